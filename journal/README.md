@@ -236,7 +236,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q2: A dead replica and long round trips were taken for a full link](bug-Q2-dead-replica-taken-for-a-full-link.md) | fixed |
 | [Q3: One faulty gateway unseated one leader after another](bug-Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](bug-Q4-pauses-taken-for-a-full-link.md) | fixed |
-| [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
+| [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | fixed |
 | [E6: the simulator's machines never reset a connection after a power cut](bug-E6-simulator-had-no-resets.md) | fixed |
 | [E6: the Python client waits for up to 30 s on its first ping to a machine that has lost power](bug-E6-first-ping-outlives-a-power-cut.md) | fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |

@@ -27,9 +27,21 @@ It waited as long, 19.5 s. Its sockets belong to gRPC, whose own keep-alives beg
 the process's sockets to that replica in `/proc/self/fd`, and turns the same keep-alives on. A shorter limit on dials, or a second dial beside the first, would have added to a crowd of handshakes.
 The test is `check/cases/python_dial_outlives_a_power_cut.py`. Each dial costs one more thread for 2 s, or until it ends.
 
+## Through an HTTP proxy
+
+The Python client still waited 19.5 s. The connection that the machine has forgotten is the proxy's, so no option on the client's socket can help. On a system other than Linux the client finds no socket at all.
+
+**Fix.** If the client finds no socket to the replica, it tests a long dial with a second one, which pings the replica and is closed after 5 s at most. The first is given up early only if the second is answered before it.
+So a slow replica has as long as before. This is done only while no replica serves the client, and only from the third stalled dial on, since the first two end within 10 s.
+
+A limit of 8 s on every dial was tried too. It ends the wait, but the client then never reached a replica whose handshakes take 12 s.
+
+**Test.** In `check/cases`, `python_dial_through_a_proxy_outlives_a_power_cut.py` now waits 1.5 s. Any second dial would satisfy it, so `python_pays_through_a_proxy_after_a_power_cut.py` times a payment
+at a real replica: 2.3 s, where it was 20.2 s. `python_reaches_a_slow_replica_through_a_proxy.py` is the slow replica.
+
+**Cost.** Such a client begins up to three more handshakes with a replica in 20 s, where it began one. That is the rate of its first dial, and it adds to a crowd. A crowd of such clients was not measured.
+A second dial may outlast the client's `close` by 5 s.
+
 ## What remains
 
-The simulator [models the reset](bug-E6-simulator-had-no-resets.md) only after a long pause. The Python client's repair works only on Linux, and not through an HTTP proxy.
-
-With a proxy, the connection that the machine has forgotten is the proxy's, so no option on the client's socket can help. Only an earlier second dial could, and that adds to a crowd of slow handshakes.
-The proxy's own TCP keep-alives would end the wait. The expected failure is `check/cases/python_dial_through_a_proxy_outlives_a_power_cut.py`, which waits 19.5 s. No other system was at hand to test on.
+The simulator [models the reset](bug-E6-simulator-had-no-resets.md) only after a long pause. A system other than Linux takes the same path as a proxy, but none was at hand to test on.

@@ -5,14 +5,20 @@
 """
 
 import atexit
+import contextlib
+import itertools
 import json
+import multiprocessing
 import os
 import re
+import select
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import tempfile
+import threading
 import time
 import urllib.request
 from pathlib import Path
@@ -187,3 +193,37 @@ class Cluster:
 
     def balance(self, i):
         return int(self.api(i, "/v1/accounts/101")["account"]["balance"])
+
+
+class Proxy:
+    """An HTTP proxy for this process's gRPC. It holds the nth dial, counted from 0, for `delay_s(nth)`.
+
+    It is a process of its own, or the Python client would find its sockets.
+    """
+
+    def __init__(self, delay_s):
+        listener, context = socket.create_server(("127.0.0.1", 0)), multiprocessing.get_context("fork")
+        os.environ |= {"grpc_proxy": f"http://127.0.0.1:{listener.getsockname()[1]}", "no_grpc_proxy": "none.invalid"}
+        # When each dial came.
+        self.dials = context.Queue()
+        context.Process(target=self._serve, args=(listener, delay_s), daemon=True).start()
+
+    def _serve(self, listener, delay_s):
+        for nth in itertools.count():
+            threading.Thread(target=self._tunnel, args=(listener.accept()[0], delay_s(nth)), daemon=True).start()
+            self.dials.put(time.monotonic())
+
+    def _tunnel(self, near, delay_s):
+        request = b""
+        with near, contextlib.suppress(OSError, IndexError):
+            while not request.endswith(b"\r\n\r\n") and (byte := near.recv(1)):
+                request += byte
+            host, _, port = request.split()[1].decode().rpartition(":")
+            near.sendall(b"HTTP/1.1 200 OK\r\n\r\n")
+            time.sleep(delay_s)
+            with socket.create_connection((host, int(port))) as far:
+                while True:
+                    source = select.select([near, far], [], [])[0][0]
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    (far if source is near else near).sendall(data)

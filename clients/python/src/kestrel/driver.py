@@ -72,6 +72,19 @@ class Link:
         )
         return call.future(request, ATTEMPT_MAX_S, self._metadata)
 
+    def answers_within(self, limit_s: float) -> bool:
+        """Pings the replica, and then closes the link."""
+        timer = threading.Timer(limit_s, self.responses.cancel)
+        timer.start()
+        self.unsent.put(SubmitRequest())
+        try:
+            return next(self.responses, None) is not None
+        except grpc.RpcError:
+            return False
+        finally:
+            timer.cancel()
+            self.close()
+
     def close(self) -> None:
         self.unsent.put(None)
         self._channel.close()
@@ -272,8 +285,7 @@ class Driver:
         match action:
             case Action.DIAL:
                 address = self._profile.replicas[replica.id].address
-                name = self._profile.server_name(replica.id, self._key)
-                self._links[replica.id] = Link(name, address, self._tls, self._key)
+                self._links[replica.id] = self._dial(replica)
                 self._start_listening(replica)
                 arguments = (replica, self._links[replica.id], address)
                 threading.Thread(target=self._watch_dial, args=arguments, daemon=True).start()
@@ -287,18 +299,41 @@ class Driver:
             case Action.HANG_UP:
                 self._hang_up(replica)
 
+    def _dial(self, replica: Replica) -> Link:
+        name = self._profile.server_name(replica.id, self._key)
+        return Link(name, self._profile.replicas[replica.id].address, self._tls, self._key)
+
     def _watch_dial(self, replica: Replica, link: Link, address: str) -> None:
         """It looks again and again, since the socket may not be connected yet."""
         while True:
             time.sleep(PROBE_INTERVAL_S)
             with self._lock:
-                # The time-out stays long until the first pong.
-                is_slow = (
-                    replica.stream is Stream.OPENING or replica.hang_up_after_s > HANG_UP_MIN_S
-                )
-                if self._links.get(replica.id) is not link or not is_slow:
+                if not self._is_slow(replica, link):
                     return
-            probe_connections_to(address)
+            if not probe_connections_to(address):
+                self._dial_beside(replica, link)
+
+    def _is_slow(self, replica: Replica, link: Link) -> bool:
+        # The time-out stays long until the first pong.
+        is_slow = replica.stream is Stream.OPENING or replica.hang_up_after_s > HANG_UP_MIN_S
+        return self._links.get(replica.id) is link and is_slow
+
+    def _dial_beside(self, replica: Replica, link: Link) -> None:
+        """Tests a long dial that no keep-alive can reach, as through a proxy.
+
+        It is given up early only if a later one is answered first, so a slow replica loses no time.
+        """
+        with self._lock:
+            is_long = replica.hang_up_after_s > 2 * HANG_UP_MIN_S
+            if self._route.gateway or not is_long or not self._is_slow(replica, link):
+                return
+            second = self._dial(replica)
+        if second.answers_within(HANG_UP_MIN_S):
+            with self._lock:
+                if self._is_slow(replica, link):
+                    self._hang_up(replica)
+                    replica.close(time.monotonic(), "timed out")
+                    self._advance()
 
     def _start_listening(self, replica: Replica) -> None:
         link = self._links[replica.id]

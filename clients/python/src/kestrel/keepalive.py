@@ -18,20 +18,22 @@ import sys
 PROBE_INTERVAL_S, PROBES_MAX = 2, 15
 
 
-def probe_connections_to(address: str) -> None:
-    """Does what it can, and raises nothing. It may wait for a name server."""
+def probe_connections_to(address: str) -> bool:
+    """Says whether it found any, and raises nothing. It may wait for a name server."""
     if sys.platform != "linux":
-        return
+        return False
+    is_found = False
     host, _, port = address.rpartition(":")
     with contextlib.suppress(OSError, ValueError):
         found = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)
         peers = {_plain(it[4]) for it in found}
         for descriptor in os.listdir("/proc/self/fd"):
             with contextlib.suppress(OSError, ValueError):
-                _probe_if_to(peers, int(descriptor))
+                is_found |= _probe_if_to(peers, int(descriptor))
+    return is_found
 
 
-def _probe_if_to(peers: set[tuple[str, int]], descriptor: int) -> None:
+def _probe_if_to(peers: set[tuple[str, int]], descriptor: int) -> bool:
     # Borrowed, since closing a duplicate would release the locks of whatever file it is by now.
     # With this type, Python leaves its blocking mode alone. gevent's `socket.socket` would not.
     borrowed = _socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK, fileno=descriptor)
@@ -42,6 +44,8 @@ def _probe_if_to(peers: set[tuple[str, int]], descriptor: int) -> None:
             borrowed.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, PROBE_INTERVAL_S)
             borrowed.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, PROBES_MAX)
             borrowed.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            return True
+        return False
     finally:
         borrowed.detach()
 
