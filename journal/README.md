@@ -316,6 +316,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [C11: A key's mark outlasts a revocation from another machine](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | fixed |
 | [C12: A repeated opening takes back the sum that a logbook's stamp had dropped](bug-C12-repeated-opening-takes-a-sum-back.md) | fixed |
 | [C13: An opening that spans a recovery writes a star under the old stamp](bug-C13-opening-spans-a-recovery.md) | fixed |
+| [C14: A child process kept a closed Python logbook locked](bug-C14-child-keeps-the-lock.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |

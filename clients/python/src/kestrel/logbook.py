@@ -189,7 +189,7 @@ class Logbook:
             self._load(Path(path))
             self._learn(self._known, self._open(self._known))
         except BaseException:
-            self._file.close()
+            self.close()
             raise
 
     def _load(self, path: Path) -> None:
@@ -586,7 +586,7 @@ class Logbook:
             self._enter(rest, link)
         except BaseException:
             # The file may hold what the memory lacks, so nothing more may be added.
-            self._file.close()
+            self.close()
             self._seqs.pop(name, None)
             raise
 
@@ -608,8 +608,13 @@ class Logbook:
     def close(self) -> None:
         """Lets another process open the file."""
         # After a fork, the lock may belong to a thread that is gone.
-        with self._lock if os.getpid() == self._pid else contextlib.nullcontext():
-            self._file.close()
+        if os.getpid() != self._pid:
+            return self._file.close()
+        with self._lock, contextlib.closing(self._file):
+            if not self._file.closed:
+                # Closing is not enough, since a child shares the file's lock. No write may follow.
+                self._file.flush()
+                fcntl.flock(self._file, fcntl.LOCK_UN)
 
     def seq(self, name: str) -> NoReturn:
         """Withdrawn. Only `submit` keeps a payment that is on its way from outliving a recovery."""

@@ -1,0 +1,22 @@
+# C14: A child process kept a closed Python logbook locked
+
+## How it showed
+
+In [random histories on real replicas](review-of-the-marks.md#a-later-attack-on-m3-and-c13), a thread closed a logbook and opened it again while another thread was starting a child process.
+It was told that another process is using the file. No answer was wrong, and nothing was lost. A forked worker would have kept the file locked for as long as it lived.
+
+## Cause
+
+The lock belongs to the open file, which a child shares until it runs its program. The Python logbook only closed its own descriptor. The Rust logbook already unlocked the file.
+
+## Fix
+
+The process that opened the logbook now unlocks the file when it closes it, also after a failed opening or a failed write. A forked child that closes it leaves it locked.
+
+## Test
+
+`clients/python/tests/test_file_lock.py`.
+
+## Cost
+
+None.
