@@ -317,6 +317,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [C12: A repeated opening takes back the sum that a logbook's stamp had dropped](bug-C12-repeated-opening-takes-a-sum-back.md) | fixed |
 | [C13: An opening that spans a recovery writes a star under the old stamp](bug-C13-opening-spans-a-recovery.md) | fixed |
 | [C14: A child process kept a closed Python logbook locked](bug-C14-child-keeps-the-lock.md) | fixed |
+| [S10: A restored cluster stopped requiring members' certificates](bug-S10-restore-drops-certificates.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |
 | [T3: a test gave a backup 10 s, and took the majority away](bug-T3-backup-without-a-majority.md) | fixed |
@@ -336,7 +337,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 
 Each fix was attacked by someone who did not write it. A finding that got no number of its own is on the page of the bug whose fix it was in.
 
-- [A review of the last repairs](review-of-repairs.md)
+- [A review of the first repairs](review-of-repairs.md)
 - [A review of the fixes to retention, backups and starts](review-of-store-fixes.md)
 - [A review of the repairs at the edge](review-of-the-edge.md)
 - [A review of the links' windows and four other fixes](review-of-link-windows.md)
