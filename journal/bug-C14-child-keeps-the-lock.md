@@ -20,3 +20,12 @@ The process that opened the logbook now unlocks the file when it closes it, also
 ## Cost
 
 None.
+
+## Review
+
+A review found two faults in the fix, both from the file's write buffer. The file now has no buffer, and `test_file_lock.py` has a test for each.
+
+- The fix let a child write over the next holder's names. A child that was forked between a write and its flush inherited the buffered line, and wrote it out when it closed the file. By then another logbook could have the lock, and its line was lost.
+- After a write that the kernel refused, as on a full disk, `close` failed to flush again and never unlocked the file. The first test had replaced the whole write, so it missed this.
+
+A child that closes the logbook leaves it locked, and so does a second opening that is refused. Every write after the opening holds the same thread lock as `close`, so none can follow the unlocking.

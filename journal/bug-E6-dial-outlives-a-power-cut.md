@@ -31,7 +31,7 @@ The test is `check/cases/python_dial_outlives_a_power_cut.py`. Each dial costs o
 
 The Python client still waited 19.5 s. The connection that the machine has forgotten is the proxy's, so no option on the client's socket can help. On a system other than Linux the client finds no socket at all.
 
-**Fix.** If the client finds no socket to the replica, it tests a long dial with a second one, which pings the replica and is closed after 5 s at most. The first is given up early only if the second is answered before it.
+**Fix.** If the client finds no socket to the replica, it tests a long dial with a second one, which pings the replica and is closed if no answer comes in 5 s. It takes the place of the first only if it is answered before it.
 So a slow replica has as long as before. This is done only while no replica serves the client, and only from the third stalled dial on, since the first two end within 10 s.
 
 A limit of 8 s on every dial was tried too. It ends the wait, but the client then never reached a replica whose handshakes take 12 s.
@@ -41,6 +41,11 @@ at a real replica: 2.3 s, where it was 20.2 s. `python_reaches_a_slow_replica_th
 
 **Cost.** Such a client begins up to three more handshakes with a replica in 20 s, where it began one. That is the rate of its first dial, and it adds to a crowd. A crowd of such clients was not measured.
 A second dial may outlast the client's `close` by 5 s.
+
+**Review.** The fix first closed the second dial even when it was answered, and dialled a third time. Behind a proxy that passes on only every other dial, the client then threw away each good one, and had not paid after 45 dials in 90 s.
+The client from before the fix had not paid either. It now keeps the connection that was answered, and pays after 4 dials: `python_keeps_the_dial_that_was_answered.py`.
+With shortened time-outs and a proxy that delayed or dropped dials at random, 300 clients, 20 at a time, paid or were closed at random moments. They left no thread or descriptor behind, and no thread raised an exception. Forty more processes exited cleanly in the middle of dialling.
+A client with no proxy also dials a second time while its SYN has no answer or its name server is slow, since it finds no connected socket then either.
 
 ## What remains
 

@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import resource
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -56,3 +58,52 @@ def test_a_child_that_closes_the_logbook_leaves_it_locked(
             logbook.close()
         with pytest.raises(LogbookError, match="another process"):
             Logbook(ledger, 7, tmp_path / "logbook")
+
+
+@pytest.mark.parametrize("room", [0, 5])
+def test_a_write_that_the_kernel_refuses_unlocks_the_file(tmp_path: Path, room: int) -> None:
+    ledger: Any = LedgerWithTimelines()
+    path, limits = tmp_path / "logbook", resource.getrlimit(resource.RLIMIT_FSIZE)
+    logbook = Logbook(ledger, 7, path)
+    with child_of(logbook):
+        resource.setrlimit(resource.RLIMIT_FSIZE, (path.stat().st_size + room, limits[1]))
+        try:
+            with pytest.raises(OSError, match="too large"):
+                logbook.submit("invoice", PAY)
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        with Logbook(ledger, 7, path) as logbook:
+            assert logbook.submit("invoice", PAY).settled
+
+
+FORK_DURING_A_WRITE = """
+import os, sys
+from test_forgetting import PAY, LedgerWithTimelines
+from kestrel import Logbook
+
+ledger, (wait, wake) = LedgerWithTimelines(), os.pipe()
+first = Logbook(ledger, 7, sys.argv[1])
+
+def fork_after_write(frame, event, function):
+    if event == "c_return" and function == first._file.write and os.fork() == 0:
+        os.close(wake)
+        os.read(wait, 1)
+        first.close()
+        os._exit(0)
+
+sys.setprofile(fork_after_write)
+first.submit("first", PAY)
+sys.setprofile(None)
+first.close()
+with Logbook(ledger, 7, sys.argv[1]) as second:
+    second.submit("second", PAY)
+    os.close(wake)
+    os.wait()
+"""
+
+
+def test_a_child_forked_during_a_write_does_not_write_over_the_next_holder(tmp_path: Path) -> None:
+    command = [sys.executable, "-c", FORK_DURING_A_WRITE, str(tmp_path / "logbook")]
+    subprocess.run(command, cwd=Path(__file__).parent, check=True)
+    lines = (tmp_path / "logbook").read_bytes().splitlines()
+    assert len(lines) == 3 and lines[1].endswith(b"first") and lines[2].endswith(b"second")

@@ -73,7 +73,7 @@ class Link:
         return call.future(request, ATTEMPT_MAX_S, self._metadata)
 
     def answers_within(self, limit_s: float) -> bool:
-        """Pings the replica, and then closes the link."""
+        """Pings the replica. This uses up the stream."""
         timer = threading.Timer(limit_s, self.responses.cancel)
         timer.start()
         self.unsent.put(SubmitRequest())
@@ -83,7 +83,6 @@ class Link:
             return False
         finally:
             timer.cancel()
-            self.close()
 
     def close(self) -> None:
         self.unsent.put(None)
@@ -284,11 +283,7 @@ class Driver:
     def _act(self, replica: Replica, action: Action) -> None:
         match action:
             case Action.DIAL:
-                address = self._profile.replicas[replica.id].address
-                self._links[replica.id] = self._dial(replica)
-                self._start_listening(replica)
-                arguments = (replica, self._links[replica.id], address)
-                threading.Thread(target=self._watch_dial, args=arguments, daemon=True).start()
+                self._adopt(replica, self._dial(replica))
             case Action.PING:
                 self._links[replica.id].unsent.put(SubmitRequest())
             case Action.REOPEN:
@@ -302,6 +297,12 @@ class Driver:
     def _dial(self, replica: Replica) -> Link:
         name = self._profile.server_name(replica.id, self._key)
         return Link(name, self._profile.replicas[replica.id].address, self._tls, self._key)
+
+    def _adopt(self, replica: Replica, link: Link) -> None:
+        self._links[replica.id] = link
+        self._start_listening(replica)
+        arguments = (replica, link, self._profile.replicas[replica.id].address)
+        threading.Thread(target=self._watch_dial, args=arguments, daemon=True).start()
 
     def _watch_dial(self, replica: Replica, link: Link, address: str) -> None:
         """It looks again and again, since the socket may not be connected yet."""
@@ -321,19 +322,25 @@ class Driver:
     def _dial_beside(self, replica: Replica, link: Link) -> None:
         """Tests a long dial that no keep-alive can reach, as through a proxy.
 
-        It is given up early only if a later one is answered first, so a slow replica loses no time.
+        A later one takes its place only if it is answered first, so a slow replica loses no time.
         """
         with self._lock:
             is_long = replica.hang_up_after_s > 2 * HANG_UP_MIN_S
             if self._route.gateway or not is_long or not self._is_slow(replica, link):
                 return
             second = self._dial(replica)
-        if second.answers_within(HANG_UP_MIN_S):
-            with self._lock:
-                if self._is_slow(replica, link):
-                    self._hang_up(replica)
-                    replica.close(time.monotonic(), "timed out")
-                    self._advance()
+        is_answered = second.answers_within(HANG_UP_MIN_S)
+        with self._lock:
+            if is_answered and self._is_slow(replica, link):
+                self._hang_up(replica)
+                replica.close(time.monotonic(), "timed out")
+                # It is kept, since the next dial might fare no better than the first.
+                replica.stream = Stream.OPENING
+                second.reopen()
+                self._adopt(replica, second)
+                self._advance()
+                return
+        second.close()
 
     def _start_listening(self, replica: Replica) -> None:
         link = self._links[replica.id]

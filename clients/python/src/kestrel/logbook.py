@@ -184,7 +184,8 @@ class Logbook:
         # The stamp. A file that has just been made has no home until the ledger has named one.
         self._home: int | None = None
         self._earlier = self._marks = 0
-        self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b")
+        # A forked child would inherit a buffer, and write it out when it closes the file.
+        self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0)
         try:
             self._load(Path(path))
             self._learn(self._known, self._open(self._known))
@@ -595,8 +596,8 @@ class Logbook:
         if data:
             self._file.truncate(self._length)
             self._file.seek(self._length)
-        self._file.write(data)
-        self._file.flush()
+        while data:
+            data = data[self._file.write(data) :]
         os.fsync(self._file.fileno())
 
     def __enter__(self) -> Self:
@@ -612,8 +613,7 @@ class Logbook:
             return self._file.close()
         with self._lock, contextlib.closing(self._file):
             if not self._file.closed:
-                # Closing is not enough, since a child shares the file's lock. No write may follow.
-                self._file.flush()
+                # Closing is not enough, since a child shares the file's lock.
                 fcntl.flock(self._file, fcntl.LOCK_UN)
 
     def seq(self, name: str) -> NoReturn:
