@@ -236,7 +236,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q2: A dead replica and long round trips were taken for a full link](bug-Q2-dead-replica-taken-for-a-full-link.md) | fixed |
 | [Q3: One faulty gateway unseated one leader after another](bug-Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](bug-Q4-pauses-taken-for-a-full-link.md) | fixed |
-| [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | partly fixed |
+| [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](bug-E6-dial-outlives-a-power-cut.md) | fixed |
 | [E6: the simulator's machines never reset a connection after a power cut](bug-E6-simulator-had-no-resets.md) | fixed |
 | [E6: the Python client waits for up to 30 s on its first ping to a machine that has lost power](bug-E6-first-ping-outlives-a-power-cut.md) | fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
@@ -316,6 +316,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [C11: A key's mark outlasts a revocation from another machine](bug-C11-mark-outlasts-a-revocation-elsewhere.md) | fixed |
 | [C12: A repeated opening takes back the sum that a logbook's stamp had dropped](bug-C12-repeated-opening-takes-a-sum-back.md) | fixed |
 | [C13: An opening that spans a recovery writes a star under the old stamp](bug-C13-opening-spans-a-recovery.md) | fixed |
+| [C14: A child process kept a closed Python logbook locked](bug-C14-child-keeps-the-lock.md) | fixed |
 | [S10: A restored cluster stopped requiring members' certificates](bug-S10-restore-drops-certificates.md) | fixed |
 | [T1: two tests of the backstop failed on a busy machine](bug-T1-unanswered-pings.md) | fixed |
 | [T2: tests of `kestrel recover` raced a survivor that still led](bug-T2-recover-races-the-leader.md) | fixed |

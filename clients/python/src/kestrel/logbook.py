@@ -184,12 +184,13 @@ class Logbook:
         # The stamp. A file that has just been made has no home until the ledger has named one.
         self._home: int | None = None
         self._earlier = self._marks = 0
-        self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b")
+        # A forked child would inherit a buffer, and write it out when it closes the file.
+        self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0)
         try:
             self._load(Path(path))
             self._learn(self._known, self._open(self._known))
         except BaseException:
-            self._file.close()
+            self.close()
             raise
 
     def _load(self, path: Path) -> None:
@@ -586,7 +587,7 @@ class Logbook:
             self._enter(rest, link)
         except BaseException:
             # The file may hold what the memory lacks, so nothing more may be added.
-            self._file.close()
+            self.close()
             self._seqs.pop(name, None)
             raise
 
@@ -595,8 +596,8 @@ class Logbook:
         if data:
             self._file.truncate(self._length)
             self._file.seek(self._length)
-        self._file.write(data)
-        self._file.flush()
+        while data:
+            data = data[self._file.write(data) :]
         os.fsync(self._file.fileno())
 
     def __enter__(self) -> Self:
@@ -608,8 +609,12 @@ class Logbook:
     def close(self) -> None:
         """Lets another process open the file."""
         # After a fork, the lock may belong to a thread that is gone.
-        with self._lock if os.getpid() == self._pid else contextlib.nullcontext():
-            self._file.close()
+        if os.getpid() != self._pid:
+            return self._file.close()
+        with self._lock, contextlib.closing(self._file):
+            if not self._file.closed:
+                # Closing is not enough, since a child shares the file's lock.
+                fcntl.flock(self._file, fcntl.LOCK_UN)
 
     def seq(self, name: str) -> NoReturn:
         """Withdrawn. Only `submit` keeps a payment that is on its way from outliving a recovery."""
