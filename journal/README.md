@@ -333,6 +333,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](bug-T14-outage-on-starved-cores.md) | open |
 | [T15: the test of idle connections could not end in one of its ways](bug-T15-count-that-comes-late.md) | fixed |
 | [T16: a test asked a replica for its reason while a peer was silent](bug-T16-readiness-in-a-silence.md) | fixed |
+| [T17: a test cut off a replica that no longer led](bug-T17-lead-moves-before-the-cut.md) | fixed |
 | [Losses that no replica can detect](bug-undetectable-losses.md) | open |
 
 Each fix was attacked by someone who did not write it. A finding that got no number of its own is on the page of the bug whose fix it was in.

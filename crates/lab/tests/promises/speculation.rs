@@ -1,16 +1,33 @@
 //! Promise 3: a guess reaches no client, and a read covers what was acknowledged.
 
-use kestrel_lab::cluster::eventually;
+use kestrel_lab::cluster::{self, eventually};
 use kestrel_wan::Delays;
 
 use super::*;
 
+/// The lead may move at any time, above all from a replica that is starved of CPU. If it moves
+/// just as the leader is cut off, the minority has nobody to order a guess.
 #[tokio::test]
 async fn a_wrong_guess_is_never_shown_and_is_undone() {
+    for _ in 0..5 {
+        match cut_off_a_guess().await {
+            Ok(()) => return,
+            Err(LeadMoved) => eprintln!("the lead moved, so the test begins again"),
+        }
+    }
+    panic!("the lead moved in every cluster");
+}
+
+struct LeadMoved;
+
+async fn cut_off_a_guess() -> Result<(), LeadMoved> {
     // A patient leader goes on speculating for long enough after it is cut off.
     let (cluster, alice) = launch(spec().set("tuning.election_timeout_ms=2000")).await;
     let ids = leader_first(&cluster).await;
     let (minority, leader) = (&ids[..3], line(&cluster, ids[0]));
+    let first = cluster.status_until(ids[0], |_| true).await.unwrap().replica;
+    // A leader that steps down because it is cut off stays in its term, so that is no excuse.
+    let has_moved = |status: &cluster::Status| !first.leads() || status.replica.term > first.term;
     let (_, before) =
         eventually(|| async { leader.balance(ALICES, None).await.ok() }).await.unwrap();
 
@@ -20,10 +37,13 @@ async fn a_wrong_guess_is_never_shown_and_is_undone() {
         async move { leader.submit(1, &[request(1, OPENING)]).await }
     });
     for &id in minority {
-        let speculates = |status: &kestrel_lab::cluster::Status| {
+        let speculates = |status: &cluster::Status| {
             status.replica.executed > status.replica.final_height().max(before)
         };
-        cluster.status_until(id, speculates).await.unwrap();
+        tokio::select! {
+            status = cluster.status_until(id, speculates) => status.unwrap(),
+            status = cluster.status_until(ids[0], has_moved) => status.unwrap(),
+        };
         match line(&cluster, id).balance(ALICES, Some(before)).await {
             Ok((balance, _)) => assert_eq!(balance, Balance(OPENING)),
             Err(status) => assert_retryable(&status),
@@ -32,6 +52,10 @@ async fn a_wrong_guess_is_never_shown_and_is_undone() {
             Ok((recorded, _)) => assert_eq!(recorded, None),
             Err(status) => assert_retryable(&status),
         }
+    }
+    if has_moved(&cluster.status_until(ids[0], |_| true).await.unwrap()) {
+        guess.abort();
+        return Err(LeadMoved);
     }
 
     // The majority spends the same money on somebody else.
@@ -50,6 +74,7 @@ async fn a_wrong_guess_is_never_shown_and_is_undone() {
         assert_eq!(account.balance, Balance(0));
         cluster.status_until(id, |status| status.counters.rollback_blocks_max > 0).await.unwrap();
     }
+    Ok(())
 }
 
 #[tokio::test]
