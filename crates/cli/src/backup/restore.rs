@@ -18,9 +18,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
-use kestrel_server::{
-    Config, list_restored_history, mark_closed, restored_history_dir, write_secret,
-};
+use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, Effect, FinalBlock,
@@ -57,7 +55,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, mut sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     ensure_empty(&layout.0)?;
     let old = args.cluster.load()?;
-    if requires_certificates(&args.cluster.layout()) {
+    if requires_certificates(&args.cluster.layout(), old.replicas.len()) {
         sites.iter_mut().for_each(|site| site.requires_member_certificates = true);
     }
     let backup = Backup::open(&args.backups, old.keys())?;
@@ -95,15 +93,17 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             name_missing(&missing)
         );
     }
-    if sites.iter().any(|site| site.requires_member_certificates) {
+    let member_certificates = sites.iter().any(|site| site.requires_member_certificates);
+    if member_certificates {
         eprintln!(
             "Members' certificates are required, and the old ones are refused. Give each member \
              its own of {dir}/keys/member-*.pem."
         );
     } else {
         eprintln!(
-            "Members' certificates are not required, since no settings beside the old profile ask \
-             for them. If they should be, restore again with --member-certificates."
+            "Members' certificates are not required, since no settings that could be read beside \
+             the old profile ask for them. If they should be, restore again with \
+             --member-certificates."
         );
     }
     let summary = json!({
@@ -114,6 +114,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "missing": missing,
         "given_up": backup.is_given_up(),
         "restored_height": height,
+        "member_certificates": member_certificates,
     });
     let text = format!(
         "Founded cluster {cluster:.12} on the ledger as it stood at height {height}, with its \
@@ -132,9 +133,22 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 }
 
 /// Whether the settings of any old replica require members' certificates. A backup does not record that.
-fn requires_certificates(old: &Layout) -> bool {
-    let mut configs = old.configs().filter_map(|path| Config::load(&path, &[]).ok());
-    configs.any(|config| config.tls.require_member_certificates)
+///
+/// It reads that one key alone. The rest may make sense only to another release, on the replica's own
+/// machine, or with its `--set`.
+fn requires_certificates(old: &Layout, replicas: usize) -> bool {
+    (0..replicas as u8).map(|id| old.config(ReplicaId(id))).any(|path| {
+        let table = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return false,
+            text => text.ok().and_then(|text| text.parse::<toml::Table>().ok()),
+        };
+        let Some(table) = table else {
+            eprintln!("Cannot read {}, which may require members' certificates.", path.display());
+            return false;
+        };
+        let value = table.get("tls").and_then(|tls| tls.get("require_member_certificates"));
+        value.is_some_and(|value| value.as_bool() != Some(false))
+    })
 }
 
 /// Draws until the new cluster's cursors can be told from those with the old one's tags.

@@ -103,6 +103,30 @@ async fn a_restored_cluster_requires_certificates_if_the_old_ones_settings_do() 
 }
 
 #[tokio::test]
+async fn a_restore_heeds_old_settings_that_it_could_not_run_and_names_those_it_cannot_read()
+-> Result<()> {
+    let old = launch(1).await?;
+    pay(&old, None, PATIENCE).await?;
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml --deadline-ms 120000")?;
+    let restore = |dir: &str| format!("restore backup --replicas 1 --profile cluster.toml {dir}");
+
+    sh(&old.dir(), "sed -i 's/certificates = false/certificates = true/' replica-0/replica.toml")?;
+    sh(&old.dir(), "echo 'key_of_another_release = 1' >> replica-0/replica.toml")?;
+    let summary = kestrel_json(&old.dir(), &restore("--dir strict"))?;
+    let config =
+        kestrel_server::Config::load(&old.dir().join("strict/replica-0/replica.toml"), &[]);
+    assert!(config?.tls.require_member_certificates);
+    assert_eq!(summary["member_certificates"], true);
+
+    sh(&old.dir(), "echo damaged > replica-0/replica.toml")?;
+    let output = kestrel(&old.dir(), &restore("--dir lax"))?;
+    assert!(
+        output.status.success() && text(&output).contains("Cannot read replica-0/replica.toml")
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_machine_with_old_settings_requires_certificates_because_its_peers_do() -> Result<()> {
     let (cluster, replaced) = (launch(3).await?, ReplicaId(2));
     kestrel_json(&cluster.dir(), "certificate member 0 1")?;
