@@ -5,7 +5,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use kestrel_store::{Disk, History, HistoryOptions, SimDisk};
+use kestrel_store::{Disk, History, HistoryOptions, SimDisk, history::Unavailable};
 use kestrel_types::{Block, BlockId, BlockTime, FinalBlock, Height, Term, Timestamp};
 
 use crate::rig::*;
@@ -225,4 +225,54 @@ fn young_segments_that_begin_with_an_empty_block_are_offered() {
     let mut history = chain.idle(&SimDisk::new(), 4);
     assert_eq!(chain.run(&mut history, 11..=31), 9);
     assert_eq!(history.keeps_from(), Height(13), "Q12: young segments are not offered");
+}
+
+/// What a peer says of a block that it has given up for want of space, once it has heard this history's offer.
+fn at_a_smaller_peer(chain: &Chain, history: &History<SimDisk>, height: u64) -> Unavailable {
+    let mut peer = History::open(SimDisk::new(), options(1)).unwrap();
+    peer.give_up_through(Height(30)).unwrap();
+    peer.append(chain.block(31)).unwrap();
+    peer.set_kept_elsewhere(Some(history.keeps_from()));
+    peer.reader().block(Height(height)).unwrap_err()
+}
+
+/// When the ledger's time jumps, ten segments are past retention at once, and each tick takes one. It takes none
+/// while a backup has the snapshot at height 0 on loan. Blocks 11 to 30 are young throughout.
+#[test]
+#[should_panic(expected = "F6: ")]
+fn young_blocks_are_offered_while_older_ones_wait_to_be_taken() {
+    for snapshot in [0, 99] {
+        let chain = Chain::new(PAUSE);
+        let mut history = chain.idle(&SimDisk::new(), 1);
+        (11..=31).for_each(|height| history.append(chain.block(height)).unwrap());
+        history.advance_clock(at(made(31)), Duration::from_secs(made(31))).unwrap();
+        for tick in 0..20 {
+            history.expire(Height(snapshot)).unwrap();
+            assert_eq!(
+                at_a_smaller_peer(&chain, &history, 12),
+                Unavailable::Elsewhere(Height(12)),
+                "F6: a young block that is kept is too old at tick {tick}"
+            );
+        }
+        assert_eq!(oldest(&history), if snapshot == 0 { 1 } else { 11 });
+    }
+}
+
+/// Retention does not make those reads again (Q7), so it never learns that the blocks are young.
+#[test]
+#[should_panic(expected = "F6: ")]
+fn young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while() {
+    let (chain, disk) = (Chain::new(PAUSE), SimDisk::new());
+    let mut history = chain.idle(&disk, 1);
+    (11..=31).for_each(|height| history.append(chain.block(height)).unwrap());
+    let mut files = disk.list().unwrap();
+    files.retain(|it| it.ends_with(".blocks"));
+    files.sort();
+    files[10..].iter().for_each(|file| disk.fail_reads_of(file, 0..10_000));
+    assert_eq!(age(&mut history, made(31)), 11);
+    files[10..].iter().for_each(|file| disk.fail_reads_of(file, 0..0));
+    assert_eq!(age(&mut history, made(31)), 11);
+    assert_eq!(&history.reader().block(Height(12)).unwrap(), chain.block(12));
+    let answer = at_a_smaller_peer(&chain, &history, 12);
+    assert_eq!(answer, Unavailable::Elsewhere(Height(12)), "F6: a young block is too old");
 }

@@ -9,6 +9,7 @@ mod execution;
 mod fetch;
 mod forged;
 mod layers;
+mod random_ages;
 mod repeats;
 mod rig;
 mod sectors;
