@@ -239,7 +239,6 @@ fn at_a_smaller_peer(chain: &Chain, history: &History<SimDisk>, height: u64) -> 
 /// When the ledger's time jumps, ten segments are past retention at once, and each tick takes one. It takes none
 /// while a backup has the snapshot at height 0 on loan. Blocks 11 to 30 are young throughout.
 #[test]
-#[should_panic(expected = "F6: ")]
 fn young_blocks_are_offered_while_older_ones_wait_to_be_taken() {
     for snapshot in [0, 99] {
         let chain = Chain::new(PAUSE);
@@ -260,7 +259,6 @@ fn young_blocks_are_offered_while_older_ones_wait_to_be_taken() {
 
 /// Retention does not make those reads again (Q7), so it never learns that the blocks are young.
 #[test]
-#[should_panic(expected = "F6: ")]
 fn young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while() {
     let (chain, disk) = (Chain::new(PAUSE), SimDisk::new());
     let mut history = chain.idle(&disk, 1);

@@ -126,7 +126,6 @@ fn run(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "F6: ")]
 fn retention_takes_no_young_block_and_offers_all_but_two_segments_of_them() {
     (0..200).for_each(run);
 }

@@ -170,16 +170,19 @@ impl<D: Disk> History<D> {
         let lowest_gap = catalog.gaps().next().filter(|gap| *gap.start() == catalog.floor.next());
         let mut left_out = lowest_gap.map_or(catalog.floor, |gap| *gap.end());
         let old = old_through(&catalog, cutoff);
+        // Retention may not have read the next segments yet. Stamps can be early, so they leave out only one.
+        let mut has_guessed = false;
         for segment in catalog.segments_from(Height(0)) {
             let too_large = options.retention.bytes_max.is_some_and(|max| bytes + margin > max)
                 && bytes - segment.bytes() >= options.kept_bytes_min;
             let Summary { first, first_time, .. } = segment.summary;
             let mut dates = catalog.made_by.range(..=first).rev().take_while(|it| *it.0 > old);
             let is_dated = dates.any(|it| *it.1 != UNDATED);
-            let is_young = first_time >= cutoff || is_dated;
+            let is_young = first_time >= cutoff || is_dated || has_guessed;
             if !too_large && is_young {
                 break;
             }
+            has_guessed = first > old;
             bytes -= segment.bytes();
             left_out = left_out.max(segment.summary.last);
         }
