@@ -392,6 +392,26 @@ fn a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted() {
     }
 }
 
+/// The first is the state at which release 2 began, and the second is a waypoint. No build mends either.
+#[test]
+#[should_panic(expected = "F7: ")]
+fn a_start_that_cannot_read_an_earlier_state_says_that_it_may_be_deleted() {
+    let upgraded = on(&sparing(), || "2".into());
+    upgraded.boot();
+    for (host, name) in [(upgraded, "builds-snapshot"), (sparing(), "builds-snapshot-40")] {
+        let host = on(&host, || "3".into());
+        host.disk.fail_reads_of(name, 100..200);
+        let errors = [(); 2].map(|()| host.try_boot().err().unwrap());
+        host.disk.remove(name).unwrap();
+        host.boot();
+        for error in errors {
+            assert!(matches!(error, Fatal::Disk(_)));
+            let says_so = error.to_string().contains(&format!("delete {name},"));
+            assert!(says_so, "F7: the advice leaves the upgrade stuck: {error}");
+        }
+    }
+}
+
 #[test]
 fn a_start_that_refuses_anothers_manifest_leaves_the_spared_files() {
     let manifest = Host::settled(1, 3).disk.read("history-manifest").unwrap().unwrap();
