@@ -201,6 +201,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [J11: A start on a full disk needs space before it removes the spared blocks](bug-J11-start-needs-space-before-it-frees-spared-blocks.md) | fixed |
 | [J12: A bad sector in a spared file stops an upgrade, and the error forbids the remedy](bug-J12-spared-file-with-a-bad-sector.md) | fixed |
 | [J13: A start removes the spared files before it refuses another's manifest](bug-J13-refused-start-removes-spared-files.md) | fixed |
+| [F7: A bad sector in an earlier state stops an upgrade, and the error forbids the remedy](bug-F7-earlier-state-with-a-bad-sector.md) | fixed |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |

@@ -72,7 +72,12 @@ impl Builds {
         let reader = &history.reader();
         let first = began.next().max(reader.extent().oldest);
         tracing::info!(from = %first, through = %snapshot, "checking what another build certified");
-        let load = |name: &str| present(load_snapshot(disk, name, options).map(|(it, _)| it));
+        let load = |name: &str| match load_snapshot(disk, name, options) {
+            Err(Fatal::Disk(error)) if name.starts_with(SNAPSHOT) => {
+                Err(advise(name, &error).into())
+            }
+            loaded => present(loaded.map(|(it, _)| it)),
+        };
         let saved = load(SNAPSHOT)?;
         let (mut base, mut reached, mut wrong) = (Height(0), Height(0), None);
         // A replica that has a snapshot does not need its genesis in order to start.
@@ -180,6 +185,15 @@ fn present(state: Result<Ledger, Fatal>) -> Result<Option<Ledger>, Fatal> {
     }
 }
 
+/// Names the remedy for a read error in a file that only the check needs. No build mends such a file.
+fn advise(name: &str, error: &io::Error) -> io::Error {
+    let why = format!(
+        "{error}. If that persists, delete {name}, in spite of the advice that follows. It serves only \
+         to check another build's results, and this build will then check less"
+    );
+    io::Error::new(error.kind(), why)
+}
+
 fn keep_state(disk: &impl Disk, execution: &mut ExecutionWorker) -> io::Result<()> {
     let Some(finality) = execution.finality().cloned() else { return Ok(()) };
     save_snapshot(disk, SNAPSHOT, &execution.ledger().checkpoint(), Some(finality))
@@ -196,15 +210,7 @@ fn execute<D: Disk>(
     for file in Spared::all(disk)? {
         let wanted = ledger.final_header().height.next()..history.extent().oldest;
         if (file.first..=file.last).contains(&wanted.start) && !wanted.is_empty() {
-            let advise = |error: io::Error| {
-                let why = format!(
-                    "{error}. If that persists, delete {}, in spite of the advice that follows. Its \
-                     blocks are past retention, and this build will then check less",
-                    file.name()
-                );
-                io::Error::new(error.kind(), why)
-            };
-            let blocks = file.read(disk).map_err(advise)?.into_iter();
+            let blocks = file.read(disk).map_err(|it| advise(&file.name(), &it))?.into_iter();
             let wrong =
                 execute_chain(ledger, blocks.filter(|it| wanted.contains(&it.header.height)))?;
             if wrong.is_some() {

@@ -394,7 +394,6 @@ fn a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted() {
 
 /// The first is the state at which release 2 began, and the second is a waypoint. No build mends either.
 #[test]
-#[should_panic(expected = "F7: ")]
 fn a_start_that_cannot_read_an_earlier_state_says_that_it_may_be_deleted() {
     let upgraded = on(&sparing(), || "2".into());
     upgraded.boot();
