@@ -347,3 +347,4 @@ Each fix was attacked by someone who did not write it. A finding that got no num
 - [A review of the logbook's fence, and of the clients' repairs](review-of-the-fence.md)
 - [A review of the last repairs](review-of-the-last-repairs.md)
 - [A review of the logbook's marks](review-of-the-marks.md)
+- [A review of retention by age](review-of-retention-by-age.md)
