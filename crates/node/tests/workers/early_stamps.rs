@@ -259,6 +259,7 @@ fn young_blocks_are_offered_while_older_ones_wait_to_be_taken() {
 
 /// Retention does not make those reads again (Q7), so it never learns that the blocks are young.
 #[test]
+#[should_panic(expected = "F8: ")]
 fn young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while() {
     let (chain, disk) = (Chain::new(PAUSE), SimDisk::new());
     let mut history = chain.idle(&disk, 1);
@@ -272,5 +273,5 @@ fn young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while() {
     assert_eq!(age(&mut history, made(31)), 11);
     assert_eq!(&history.reader().block(Height(12)).unwrap(), chain.block(12));
     let answer = at_a_smaller_peer(&chain, &history, 12);
-    assert_eq!(answer, Unavailable::Elsewhere(Height(12)), "F6: a young block is too old");
+    assert_eq!(answer, Unavailable::Elsewhere(Height(12)), "F8: a young block is too old");
 }

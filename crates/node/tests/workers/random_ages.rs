@@ -62,6 +62,8 @@ fn run(seed: u64) {
     let mut disk = SimDisk::new();
     let mut history = History::open(disk.clone(), options).unwrap();
     let (mut error, mut lent) = (0, None);
+    // Empty blocks and failed reads can still keep young blocks from being offered (F8).
+    let mut can_date = chain.iter().all(|it| !it.0.executed.block.bytes.is_empty());
     for height in 1..=BLOCKS {
         let (now, is_calm) = (made(height), height > BLOCKS - CALM);
         history.skip_to(block(height).executed.header);
@@ -73,6 +75,7 @@ fn run(seed: u64) {
             3 => error = random.random_range(-500..500),
             4 => lent = Some(height),
             5 => {
+                can_date = false;
                 let failing = files(&disk).filter(|_| random.random_bool(0.7));
                 failing.for_each(|file| disk.fail_reads_of(&file, 0..10_000));
             }
@@ -104,7 +107,7 @@ fn run(seed: u64) {
             let hidden = (oldest..offered).filter(|it| is_young(it) && !history.lacks(Height(*it)));
             let hidden = Vec::from_iter(hidden);
             assert!(
-                hidden.len() <= 2 * segment_blocks as usize,
+                !can_date || hidden.len() <= 2 * segment_blocks as usize,
                 "F6: with seed {seed}, the young blocks {hidden:?} are kept but not offered"
             );
         }

@@ -88,7 +88,25 @@ impl<D: Disk> History<D> {
         let (options, catalog) = (&self.shared.options, self.shared.catalog.read());
         let height = catalog.tip.and_then(|tip| expired(&catalog, options, &tip, snapshot));
         drop(catalog);
+        if height.is_none() {
+            tip.iter().for_each(|tip| self.date_held_blocks(tip));
+        }
         height.map_or(Ok(()), |height| self.give_up_through(height))
+    }
+
+    /// Reads on while only the snapshot holds the oldest segment back, since `keeps_from` offers what is unread.
+    fn date_held_blocks(&self, tip: &Header) {
+        for _ in 0..READS_MAX {
+            let catalog = self.shared.catalog.read();
+            let cutoff = cutoff(&catalog, self.shared.options.retention, tip);
+            let old = old_through(&catalog, cutoff);
+            let is_held = segments_through(&catalog, old).next().is_some();
+            let next = next_to_date(&catalog, old, cutoff).filter(|_| is_held);
+            drop(catalog);
+            let Some(height) = next else { return };
+            let made_by = self.reader().visit().stored(height).map_or(UNDATED, |it| made_by(&it));
+            self.shared.catalog.write().made_by.insert(height, made_by);
+        }
     }
 
     /// Reads when the blocks at the ends of segments were made, until one shows that the oldest segment is past
@@ -170,7 +188,7 @@ impl<D: Disk> History<D> {
         let lowest_gap = catalog.gaps().next().filter(|gap| *gap.start() == catalog.floor.next());
         let mut left_out = lowest_gap.map_or(catalog.floor, |gap| *gap.end());
         let old = old_through(&catalog, cutoff);
-        // Retention may not have read the next segments yet. Stamps can be early, so they leave out only one.
+        // Retention may not have read the next segments yet. Stamps can be early, so only one of those is left out.
         let mut has_guessed = false;
         for segment in catalog.segments_from(Height(0)) {
             let too_large = options.retention.bytes_max.is_some_and(|max| bytes + margin > max)
@@ -182,7 +200,7 @@ impl<D: Disk> History<D> {
             if !too_large && is_young {
                 break;
             }
-            has_guessed = first > old;
+            has_guessed = first > old && !catalog.made_by.contains_key(&first);
             bytes -= segment.bytes();
             left_out = left_out.max(segment.summary.last);
         }
