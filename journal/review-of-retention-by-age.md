@@ -14,7 +14,7 @@ Both are fixed. A rarer form of F6, [F8](bug-F8-undated-segments-not-offered.md)
 - A new build was started 1,344 times with one of the files `builds*` flipped, cut short, unreadable or replaced by another, on disks with and without room. The advice of each error was followed.
   The history kept its extent, and only F7 left a start stuck.
 - Each file of another replica was copied into a directory with spared blocks, which had room, was short of room, or was at its quota. No start that refused it removed or added a file.
-- With the fix of F7 and the first form of F6's, three cases held on real processes: `clock_that_is_behind_erases_new_history.py`, `wrong_clocks_erase_history.py` and `too_old_while_those_that_keep_it_are_down.py`.
+- With both fixes, three cases held on real processes: `clock_that_is_behind_erases_new_history.py`, `wrong_clocks_erase_history.py` and `too_old_while_those_that_keep_it_are_down.py`.
 
 ## What was not
 
