@@ -201,6 +201,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [J11: A start on a full disk needs space before it removes the spared blocks](bug-J11-start-needs-space-before-it-frees-spared-blocks.md) | fixed |
 | [J12: A bad sector in a spared file stops an upgrade, and the error forbids the remedy](bug-J12-spared-file-with-a-bad-sector.md) | fixed |
 | [J13: A start removes the spared files before it refuses another's manifest](bug-J13-refused-start-removes-spared-files.md) | fixed |
+| [F7: A bad sector in an earlier state stops an upgrade, and the error forbids the remedy](bug-F7-earlier-state-with-a-bad-sector.md) | fixed |
 | [N2: `hold confirm` under a used number said "settled" of another hold](bug-N2-confirmation-under-a-used-number.md) | fixed |
 | [N3: `kestrel feed` without a cursor fails once the history's start is gone](bug-N3-feed-past-retention.md) | fixed |
 | [N4: one flipped bit in a logbook paid an invoice twice](bug-N4-flipped-bit-in-a-logbook.md) | fixed |
@@ -247,6 +248,8 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q10: Valid batches that are refused still use the execution thread](bug-Q10-valid-refused-batches-use-execution.md) | fixed |
 | [Q11: A new leader's empty block made retention take young blocks](bug-Q11-empty-block-ages-history.md) | fixed |
 | [Q12: Young segments that begin with an empty block are not offered](bug-Q12-young-segments-not-offered.md) | fixed |
+| [F6: Young blocks that retention had not read were called too old](bug-F6-unread-segments-not-offered.md) | fixed |
+| [F8: Young segments that show no date are not offered](bug-F8-undated-segments-not-offered.md) | open |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
 | [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md) | fixed |
@@ -349,3 +352,4 @@ Each fix was attacked by someone who did not write it. A finding that got no num
 - [A review of the logbook's fence, and of the clients' repairs](review-of-the-fence.md)
 - [A review of the last repairs](review-of-the-last-repairs.md)
 - [A review of the logbook's marks](review-of-the-marks.md)
+- [A review of retention by age](review-of-retention-by-age.md)
