@@ -315,7 +315,8 @@ pub enum ArchiveJob {
     KeptElsewhere(Height),
     /// Likewise, of the peers that are in touch.
     KeptInReach(Height),
-    /// What the wall clock says. Retention counts the age of blocks up to this time at most.
+    /// What the wall clock says, or the latest that the replicas together hold the time to be if that is earlier.
+    /// Retention counts the age of blocks up to this time at most.
     AgeUntil(Timestamp),
     /// Answer a batch that holds a repeat, by looking up the first attempts.
     Resolve(Unresolved),

@@ -124,6 +124,11 @@ impl LedgerClock {
         self.known.is_set()
     }
 
+    /// The latest that the true time can be. It has no limit until the clock is set.
+    pub(crate) fn latest(&self, now: Duration) -> Timestamp {
+        timestamp(self.known.aged(Duration::ZERO, now - self.as_of).latest)
+    }
+
     /// The times for a block that is cut now, by the leader of `term`.
     pub(crate) fn stamp(&mut self, term: Term, wall: Timestamp, now: Duration) -> BlockTime {
         let TimeBounds { earliest, latest } = self.report(wall, now).bounds;

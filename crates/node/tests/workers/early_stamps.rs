@@ -5,6 +5,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+use kestrel_replica::{ArchiveJob, Clock, Command, Event};
 use kestrel_store::{Disk, History, HistoryOptions, SimDisk};
 use kestrel_types::{Block, BlockId, BlockTime, FinalBlock, Height, Term, Timestamp};
 
@@ -195,6 +196,42 @@ fn a_majority_of_clocks_that_is_behind_takes_no_block_before_half_of_the_retenti
         chain.run(&mut history, 41..=99);
         assert_eq!(age(&mut history, made(99) + PAUSE), 79);
     }
+}
+
+/// Lets three replicas with these wall clocks exchange messages for a second. Returns the time up to which the
+/// first then lets its archive count ages.
+fn ages_until(rigs: &mut [Rig; 3], second: u64, walls: [Timestamp; 3]) -> Timestamp {
+    let mut told = None;
+    for step in (0..100).map(|it| Duration::from_millis(10 * it)) {
+        for (id, wall) in walls.into_iter().enumerate() {
+            let wall = Timestamp(wall.0 + step.as_micros() as u64);
+            let clock = Clock { monotonic: Duration::from_secs(second) + step, wall };
+            for command in rigs[id].node.replica.poll(clock) {
+                match command {
+                    Command::Send(envelope) => {
+                        let to = envelope.route.to.replica.index();
+                        rigs[to].node.replica.handle(clock, Event::Message(envelope));
+                    }
+                    Command::Archive(ArchiveJob::AgeUntil(time)) if id == 0 => told = Some(time),
+                    _ => {}
+                }
+            }
+        }
+    }
+    told.unwrap()
+}
+
+/// As above, but this replica's own clock is right all along.
+#[test]
+fn a_replica_whose_clock_is_right_keeps_blocks_as_long_as_a_majority_that_is_behind() {
+    let (chain, mut rigs) = (Chain::new(0), [0, 1, 2].map(|id| Host::new(id).boot()));
+    let mut history = chain.idle(&SimDisk::new(), 1);
+    for height in 11..=30 {
+        history.append(chain.block(height)).unwrap();
+        let time = ages_until(&mut rigs, height, [made(height), height, height].map(at));
+        history.advance_clock(time, Duration::from_secs(made(height))).unwrap();
+    }
+    assert!(chain.run(&mut history, 31..=39) <= 30, "Q6: block 30 is gone within nine seconds");
 }
 
 #[test]

@@ -281,7 +281,9 @@ impl Replica {
                 let peers =
                     cx.peers.nearest_first(now).into_iter().filter_map(|id| cx.peers.route(id));
                 let tick = Tick { now, peers: peers.collect() };
-                cx.command(Command::Archive(ArchiveJob::AgeUntil(wall)));
+                // If most clocks are behind, new blocks would look old by one that is right.
+                let age_until = wall.min(self.ledger_clock.latest(now));
+                cx.command(Command::Archive(ArchiveJob::AgeUntil(age_until)));
                 cx.command(Command::Archive(ArchiveJob::Tick(tick.clone())));
                 cx.command(Command::Snapshot(SnapshotJob::Tick(tick)));
             }
