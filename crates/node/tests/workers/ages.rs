@@ -216,6 +216,34 @@ fn holding(disk: &SimDisk, blocks: impl Iterator<Item = FinalBlock>) -> History<
     history
 }
 
+/// Each second has a block, and retention is ten seconds. From block 21 on, the ledger's time and this replica's
+/// clock are a year ahead. Returns the least age, in true seconds, at which a block goes.
+fn least_age_under_clocks_that_are_ahead(restarts: bool) -> u64 {
+    let disk = SimDisk::new();
+    let (mut history, mut ages) = (holding(&disk, [].into_iter()), Vec::new());
+    for second in 1..=60 {
+        if restarts && second == 21 {
+            history.sync().unwrap();
+            // The life was too short to save the clock.
+            let saved = history.clock().unwrap();
+            history = holding(&disk, [].into_iter());
+            history.adopt_clock(saved);
+        }
+        let (block, before) = (stamped(second, 0), history.reader().extent().oldest);
+        history.append(&block).unwrap();
+        history.advance_clock(block.executed.header.time, Duration::from_secs(second)).unwrap();
+        (0..3).for_each(|_| history.expire(Height(99)).unwrap());
+        ages.extend((before.0..history.reader().extent().oldest.0).map(|height| second - height));
+    }
+    ages.into_iter().min().unwrap()
+}
+
+#[test]
+fn clocks_that_step_ahead_take_no_block_early_from_a_replica_that_keeps_running() {
+    let age = least_age_under_clocks_that_are_ahead(false);
+    assert!(age >= 10, "L4: a block is gone after {age} of its 10 seconds");
+}
+
 /// Retention is ten seconds. The older blocks come after nine, and are then kept as if they had been there.
 #[test]
 fn a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time() {

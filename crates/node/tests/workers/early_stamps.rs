@@ -234,6 +234,30 @@ fn a_replica_whose_clock_is_right_keeps_blocks_as_long_as_a_majority_that_is_beh
     assert!(chain.run(&mut history, 31..=39) <= 30, "Q6: block 30 is gone within nine seconds");
 }
 
+/// Most clocks are behind until block 31, and this replica's is one of them. Returns for how many seconds it keeps block 30.
+fn kept_under_clocks_that_are_behind(restarts: bool) -> u64 {
+    let (chain, disk) = (Chain::new(0), SimDisk::new());
+    let mut history = chain.idle(&disk, 1);
+    for height in 11..=30 {
+        history.append(chain.block(height)).unwrap();
+        history.advance_clock(at(height), Duration::from_secs(made(height))).unwrap();
+    }
+    if restarts {
+        history.sync().unwrap();
+        // The life was too short to save the clock again.
+        let saved = history.clock().unwrap();
+        history = chain.restart(&disk, 30);
+        history.adopt_clock(saved);
+    }
+    (31..=99).find(|it| chain.run(&mut history, *it..=*it) > 30).unwrap() - 30
+}
+
+#[test]
+fn clocks_that_were_behind_take_no_block_early_from_a_replica_that_keeps_running() {
+    let kept = kept_under_clocks_that_are_behind(false);
+    assert!(kept >= 20, "Q6: block 30 is gone after {kept} of its 20 seconds");
+}
+
 #[test]
 fn a_new_leaders_empty_block_makes_no_block_old_and_stops_no_retention() {
     for (segment_blocks, election) in [1, 4].into_iter().flat_map(|it| [(it, 24), (it, 25)]) {
