@@ -240,7 +240,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [E6: the simulator's machines never reset a connection after a power cut](bug-E6-simulator-had-no-resets.md) | fixed |
 | [E6: the Python client waits for up to 30 s on its first ping to a machine that has lost power](bug-E6-first-ping-outlives-a-power-cut.md) | fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
-| [Q6: One clock that is behind makes retention delete payments that are seconds old](bug-Q6-clock-behind-ages-new-blocks.md) | fixed |
+| [Q6: One clock that is behind makes retention delete payments that are seconds old](bug-Q6-clock-behind-ages-new-blocks.md) | partly fixed |
 | [Q7: Four unreadable segments stop retention by age](bug-Q7-unreadable-segments-stop-retention.md) | fixed |
 | [Q8: A bad sector in a file that the start has deleted stops an upgrade once](bug-Q8-deleted-file-stops-an-upgrade.md) | fixed |
 | [Q9: Batches that are refused use the execution thread](bug-Q9-refused-batches-use-execution.md) | fixed |

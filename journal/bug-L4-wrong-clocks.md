@@ -45,10 +45,54 @@ The times that members are shown stay wrong for up to ten times as long as if th
 
 All replicas started with clocks 20 s behind, which were then set right. A hold that was made during the wait expired 20 s early, when the step was believed. Now a hold counts from the
 later of the two times (`a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step`). The price is that one which is made while most clocks are ahead lasts longer by their
-error, unless its member releases it. So an error of over a day is not counted for its first ten minutes. If such a step was a correction, a hold of about a day that was made in those
-minutes can still expire early.
+error, unless its member releases it. So an error of over a day is not counted for its first ten minutes. If such a step was a correction, a hold that was made in those
+minutes [can still expire early](#holds-after-a-correction).
+
+## Retention under clocks that are ahead
+
+The retention clock made up any lag behind the wall clock at twice the true rate, also one that a step had caused. With a retention of 10 s, a block went after 6 s once the ledger's time had followed the step.
+
+No time passes in a step, whether it sets the clocks right or wrong. So the retention clock now makes up only the lag that it would have without steps, and otherwise runs at the true rate.
+It keeps the least difference between the wall clock and the monotonic clock that the process has seen. That can only keep a block longer. The test is
+`clocks_that_step_ahead_take_no_block_early_from_a_replica_that_keeps_running`.
+
+The cost is a lag that stays until the replica restarts: after its clock was behind and is set right, after its machine was suspended, and after the archive's thread stalled with a reading of the clock in its queue.
+The replica keeps up to that much more history. `retention_mib` is not affected.
+
+**A restart still takes blocks early.** A start under clocks that are ahead finds the same disk and the same clocks as a start after a downtime. The block then went after 7 of its 10 s, and the limit is half of the retention.
+We tried a retention clock that never runs faster than the monotonic one. It kept every block in that test. But it makes up no downtime, so every outage adds to the history for good, and eleven existing tests failed, among them
+`retention_follows_no_jump_ahead_and_makes_up_for_a_downtime` and `a_retention_that_is_set_late_frees_a_full_disk_by_the_stored_clock_alone`. It was undone.
+`clocks_that_are_ahead_take_no_block_early_from_a_replica_that_restarts` is expected to fail.
+
+## Holds after a correction
+
+All replicas started with clocks that were two days behind. The clocks were set right, and a day later the step was believed. That cut short every hold whose `holds_from` had not counted the step:
+
+| The hold was made | Lifetime | It lasted |
+|---|---|---|
+| 60 s after the correction | 80,000 s | all of it |
+| 60 s after | 2 days | 1 day |
+| 60 s after | 7 days | 5 days |
+| 590 s after | 2 days | 1 day |
+| 610 s after | 2 days | all of it |
+| a minute before the step was believed, by a leader that had just restarted | 600 s | 60 s |
+
+A replica that restarts does not know how long the step has lasted, and counts the ten minutes anew. Two fixes were tried, and undone:
+
+- **Counting the step at once.** The hold of two days then lasted. But a hold of a minute that is made while the clocks are briefly a year ahead keeps its funds reserved for a year, unless its member releases it.
+  `clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold` failed.
+- **Waiting as long as the step is large, without the limit of a day.** The hold of two days still expired early, and three existing tests failed, among them `holds_expire_and_never_early_while_the_time_is_ahead_of_the_clocks`.
+
+A hold's end is fixed when it is made. At that moment clocks that have been set right look exactly like clocks that have gone wrong, so any `holds_from` is early in one case or late by the whole step in the other.
+A ledger rule that moved the ends of open holds by a believed step could be right in both. It would change the blocks' format and execution, and has not been tried.
+`a_hold_that_is_made_just_after_a_correction_of_over_a_day_outlasts_the_step` and `a_hold_of_a_leader_that_restarted_after_a_correction_of_over_a_day_outlasts_the_step` are expected to fail.
+
+A hold from before the correction is cut short too, whatever the size of the error. One of 100 s lasted 81 s under clocks that were 20 s behind. When it is made, nothing shows that they are wrong.
+`a_hold_that_is_made_before_the_clocks_are_set_right_outlasts_the_step` is expected to fail.
 
 ## Still open
+
+Besides what the last two sections leave, there is one more case.
 
 If a majority starts at the same time with clocks that are ahead, or the cluster has one replica, nothing tells the step from a long blackout. The disks, the clocks and the messages
 are the same in both cases, and after a blackout the holds must expire, so no rule can be right in both. The ledger's time then jumps, the holds that exist expire early, and the

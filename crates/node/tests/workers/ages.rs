@@ -244,6 +244,14 @@ fn clocks_that_step_ahead_take_no_block_early_from_a_replica_that_keeps_running(
     assert!(age >= 10, "L4: a block is gone after {age} of its 10 seconds");
 }
 
+/// To the replica this looks like a downtime, which it must make up for.
+#[test]
+#[should_panic(expected = "L4: a block is gone after 7 of its 10 seconds")]
+fn clocks_that_are_ahead_take_no_block_early_from_a_replica_that_restarts() {
+    let age = least_age_under_clocks_that_are_ahead(true);
+    assert!(age >= 10, "L4: a block is gone after {age} of its 10 seconds");
+}
+
 /// Retention is ten seconds. The older blocks come after nine, and are then kept as if they had been there.
 #[test]
 fn a_wait_for_the_oldest_block_ages_nothing_that_comes_in_time() {

@@ -234,6 +234,16 @@ fn a_replica_whose_clock_is_right_keeps_blocks_as_long_as_a_majority_that_is_beh
     assert!(chain.run(&mut history, 31..=39) <= 30, "Q6: block 30 is gone within nine seconds");
 }
 
+/// It was cut off until the clocks were right again. The blocks look as if they had been made when they were stamped.
+#[test]
+#[should_panic(expected = "Q6: block 30 is gone within a second")]
+fn a_replica_that_was_cut_off_keeps_the_blocks_of_a_majority_that_was_behind() {
+    let chain = Chain::new(0);
+    let mut history = chain.idle(&SimDisk::new(), 1);
+    (11..=31).for_each(|height| history.append(chain.block(height)).unwrap());
+    assert!(age(&mut history, made(31)) <= 30, "Q6: block 30 is gone within a second");
+}
+
 /// Most clocks are behind until block 31, and this replica's is one of them. Returns for how many seconds it keeps block 30.
 fn kept_under_clocks_that_are_behind(restarts: bool) -> u64 {
     let (chain, disk) = (Chain::new(0), SimDisk::new());
@@ -255,6 +265,14 @@ fn kept_under_clocks_that_are_behind(restarts: bool) -> u64 {
 #[test]
 fn clocks_that_were_behind_take_no_block_early_from_a_replica_that_keeps_running() {
     let kept = kept_under_clocks_that_are_behind(false);
+    assert!(kept >= 20, "Q6: block 30 is gone after {kept} of its 20 seconds");
+}
+
+/// To the replica this looks like a downtime, which it must make up for.
+#[test]
+#[should_panic(expected = "Q6: block 30 is gone after 12 of its 20 seconds")]
+fn clocks_that_were_behind_take_no_block_early_from_a_replica_that_restarts() {
+    let kept = kept_under_clocks_that_are_behind(true);
     assert!(kept >= 20, "Q6: block 30 is gone after {kept} of its 20 seconds");
 }
 

@@ -317,3 +317,55 @@ fn a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time() {
     let is_right = cluster.cut(0).time <= timestamp(cluster.now + LEAD_MAX);
     assert!(is_right, "L4: the ledger's time has jumped");
 }
+
+/// A cluster that started with clocks that were this far behind.
+fn started_behind(error_ms: i64) -> Cluster {
+    let mut cluster = Cluster::new();
+    cluster.errors_ms.fill(-error_ms);
+    cluster.start(0..7);
+    cluster.run(5);
+    cluster
+}
+
+/// Whether the hold is still open two seconds before its lifetime is over.
+fn lasts(cluster: &mut Cluster, hold: &Hold) -> bool {
+    cluster.run((hold.over - cluster.now).as_secs() as u32 - 2);
+    cluster.cut(0).time < hold.expires
+}
+
+/// For its first ten minutes, such a step is taken for one of clocks that have gone wrong.
+#[test]
+#[should_panic(expected = "L4: a hold from just after the correction has expired early")]
+fn a_hold_that_is_made_just_after_a_correction_of_over_a_day_outlasts_the_step() {
+    let mut cluster = started_behind(48 * HOUR_MS);
+    cluster.errors_ms.fill(0);
+    cluster.run(60);
+    let hold = cluster.hold(0, 86_400);
+    assert!(
+        lasts(&mut cluster, &hold),
+        "L4: a hold from just after the correction has expired early"
+    );
+}
+
+/// A replica that restarts counts the ten minutes anew, and the others believe the step a minute later.
+#[test]
+#[should_panic(expected = "L4: a restarted leader's hold has expired early")]
+fn a_hold_of_a_leader_that_restarted_after_a_correction_of_over_a_day_outlasts_the_step() {
+    let mut cluster = started_behind(48 * HOUR_MS);
+    cluster.errors_ms.fill(0);
+    cluster.run(86_340);
+    cluster.start(0..1);
+    cluster.run(2);
+    let hold = cluster.hold(0, 600);
+    assert!(lasts(&mut cluster, &hold), "L4: a restarted leader's hold has expired early");
+}
+
+/// When the hold is made, nothing shows that the clocks are wrong.
+#[test]
+#[should_panic(expected = "L4: a hold from before the correction has expired early")]
+fn a_hold_that_is_made_before_the_clocks_are_set_right_outlasts_the_step() {
+    let mut cluster = started_behind(20_000);
+    let hold = cluster.hold(0, 100);
+    cluster.errors_ms.fill(0);
+    assert!(lasts(&mut cluster, &hold), "L4: a hold from before the correction has expired early");
+}
