@@ -5,6 +5,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+use kestrel_replica::{ArchiveJob, Clock, Command, Event};
 use kestrel_store::{Disk, History, HistoryOptions, SimDisk, history::Unavailable};
 use kestrel_types::{Block, BlockId, BlockTime, FinalBlock, Height, Term, Timestamp};
 
@@ -195,6 +196,84 @@ fn a_majority_of_clocks_that_is_behind_takes_no_block_before_half_of_the_retenti
         chain.run(&mut history, 41..=99);
         assert_eq!(age(&mut history, made(99) + PAUSE), 79);
     }
+}
+
+/// Lets three replicas with these wall clocks exchange messages for a second. Returns the time up to which the
+/// first then lets its archive count ages.
+fn ages_until(rigs: &mut [Rig; 3], second: u64, walls: [Timestamp; 3]) -> Timestamp {
+    let mut told = None;
+    for step in (0..100).map(|it| Duration::from_millis(10 * it)) {
+        for (id, wall) in walls.into_iter().enumerate() {
+            let wall = Timestamp(wall.0 + step.as_micros() as u64);
+            let clock = Clock { monotonic: Duration::from_secs(second) + step, wall };
+            for command in rigs[id].node.replica.poll(clock) {
+                match command {
+                    Command::Send(envelope) => {
+                        let to = envelope.route.to.replica.index();
+                        rigs[to].node.replica.handle(clock, Event::Message(envelope));
+                    }
+                    Command::Archive(ArchiveJob::AgeUntil(time)) if id == 0 => told = Some(time),
+                    _ => {}
+                }
+            }
+        }
+    }
+    told.unwrap()
+}
+
+/// As above, but this replica's own clock is right all along.
+#[test]
+fn a_replica_whose_clock_is_right_keeps_blocks_as_long_as_a_majority_that_is_behind() {
+    let (chain, mut rigs) = (Chain::new(0), [0, 1, 2].map(|id| Host::new(id).boot()));
+    let mut history = chain.idle(&SimDisk::new(), 1);
+    for height in 11..=30 {
+        history.append(chain.block(height)).unwrap();
+        let time = ages_until(&mut rigs, height, [made(height), height, height].map(at));
+        history.advance_clock(time, Duration::from_secs(made(height))).unwrap();
+    }
+    assert!(chain.run(&mut history, 31..=39) <= 30, "Q6: block 30 is gone within nine seconds");
+}
+
+/// It was cut off until the clocks were right again. The blocks look as if they had been made when they were stamped.
+#[test]
+#[should_panic(expected = "Q6: block 30 is gone within a second")]
+fn a_replica_that_was_cut_off_keeps_the_blocks_of_a_majority_that_was_behind() {
+    let chain = Chain::new(0);
+    let mut history = chain.idle(&SimDisk::new(), 1);
+    (11..=31).for_each(|height| history.append(chain.block(height)).unwrap());
+    assert!(age(&mut history, made(31)) <= 30, "Q6: block 30 is gone within a second");
+}
+
+/// Most clocks are behind until block 31, and this replica's is one of them. Returns for how many seconds it keeps block 30.
+fn kept_under_clocks_that_are_behind(restarts: bool) -> u64 {
+    let (chain, disk) = (Chain::new(0), SimDisk::new());
+    let mut history = chain.idle(&disk, 1);
+    for height in 11..=30 {
+        history.append(chain.block(height)).unwrap();
+        history.advance_clock(at(height), Duration::from_secs(made(height))).unwrap();
+    }
+    if restarts {
+        history.sync().unwrap();
+        // The life was too short to save the clock again.
+        let saved = history.clock().unwrap();
+        history = chain.restart(&disk, 30);
+        history.adopt_clock(saved);
+    }
+    (31..=99).find(|it| chain.run(&mut history, *it..=*it) > 30).unwrap() - 30
+}
+
+#[test]
+fn clocks_that_were_behind_take_no_block_early_from_a_replica_that_keeps_running() {
+    let kept = kept_under_clocks_that_are_behind(false);
+    assert!(kept >= 20, "Q6: block 30 is gone after {kept} of its 20 seconds");
+}
+
+/// To the replica this looks like a downtime, which it must make up for.
+#[test]
+#[should_panic(expected = "Q6: block 30 is gone after 12 of its 20 seconds")]
+fn clocks_that_were_behind_take_no_block_early_from_a_replica_that_restarts() {
+    let kept = kept_under_clocks_that_are_behind(true);
+    assert!(kept >= 20, "Q6: block 30 is gone after {kept} of its 20 seconds");
 }
 
 #[test]
