@@ -19,4 +19,4 @@ Both are fixed. A rarer form of F6, [F8](bug-F8-undated-segments-not-offered.md)
 ## What was not
 
 F6 to F8 were shown only on simulated disks. The random histories have no restore, no limit on size, and no majority of wrong clocks.
-The blocks that a restore adds were only read. Their `holds_from` comes from the clock of the one machine that restores, so by reading, Q11 is back if that clock is behind and the backup ends in blocks that are stamped early.
+The blocks that a restore adds were only read. Their `holds_from` came from the clock of the one machine that restores. Real processes later showed that this brought Q11 back, as [F9](bug-F9-restore-by-a-slow-clock.md), which is fixed.

@@ -171,14 +171,17 @@ fn refound(
     let keeper = Keeper { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
     let mut history = History::open_at(disk.clone(), HistoryOptions::default(), keeper, None)?;
     history.give_up_through(backup.manifest.first.previous())?;
+    // This machine's clock may be behind, and so may the blocks' times. Their `holds_from` is not.
+    let mut made_by = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
     let verified = backup.verify(backup.newest_snapshot(), |mut blocks| {
+        made_by = blocks.iter().map(|it| it.executed.body.holds_from).fold(made_by, Ord::max);
         let certificates = blocks.par_iter_mut().filter_map(|block| block.certificate.as_mut());
         certificates.for_each(|certificate| endorse(certificate, cluster, keys));
         blocks.iter().try_for_each(|block| history.append(block))
     })?;
     let mut ledger = verified.ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
-    let (block, operator) = replace_operator_keys(&mut ledger)?;
+    let (block, operator) = replace_operator_keys(&mut ledger, made_by)?;
     history.append(&block)?;
     history.sync()?;
     Ok((ledger, operator))
@@ -186,7 +189,12 @@ fn refound(
 
 /// Executes a block that gives the operator a new key, and revokes its others. Since the backup, any of
 /// those may have been thrown away, or revoked because it had leaked.
-fn replace_operator_keys(ledger: &mut Ledger) -> Result<(FinalBlock, MemberKey)> {
+///
+/// Retention takes `holds_from` for the latest time at which any block before this one was made.
+fn replace_operator_keys(
+    ledger: &mut Ledger,
+    holds_from: Timestamp,
+) -> Result<(FinalBlock, MemberKey)> {
     let member = MemberId::OPERATOR;
     let keys = ledger.final_state().member(member).context("the ledger has no operator")?.keys;
     let old = Vec::from_iter(keys.iter().filter(|it| !it.revoked).map(|it| it.id));
@@ -208,9 +216,7 @@ fn replace_operator_keys(ledger: &mut Ledger) -> Result<(FinalBlock, MemberKey)>
     let parcel = Parcel { ticket, bytes: batches.flat_map(|it| codec::encode(&it)).collect() };
 
     let parent = *ledger.final_header();
-    // Retention takes `holds_from` for the latest time at which this block or any before it was made.
-    let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
-    let time = BlockTime { time: parent.time, holds_from: now };
+    let time = BlockTime { time: parent.time, holds_from };
     let block = Block {
         id: BlockId { height: parent.height.next(), ..parent.id() },
         bytes: Block::pack(time, &rand::random(), &[parcel]),
