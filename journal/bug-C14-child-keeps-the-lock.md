@@ -29,3 +29,5 @@ A review found two faults in the fix, both from the file's write buffer. The fil
 - After a write that the kernel refused, as on a full disk, `close` failed to flush again and never unlocked the file. The first test had replaced the whole write, so it missed this.
 
 A child that closes the logbook leaves it locked, and so does a second opening that is refused. Every write after the opening holds the same thread lock as `close`, so none can follow the unlocking.
+
+A second review found no fault in the unbuffered file. It limited the file's size to each of 0 to 329 bytes, which made a write fail in 211 runs. Each time the logbook opened again, and gave every name the same number.

@@ -47,6 +47,9 @@ The client from before the fix had not paid either. It now keeps the connection 
 With shortened time-outs and a proxy that delayed or dropped dials at random, 300 clients, 20 at a time, paid or were closed at random moments. They left no thread or descriptor behind, and no thread raised an exception. Forty more processes exited cleanly in the middle of dialling.
 A client with no proxy also dials a second time while its SYN has no answer or its name server is slow, since it finds no connected socket then either.
 
+A second review found no fault in keeping the second dial. It forced that 416 times on one and on three real replicas, with 3,228 batches in flight on the connections that were replaced.
+All 33,839 payments settled, and the balances moved by exactly that much. No call failed, no batch or ping stayed owed, the time-out went back to 5 s, and no thread was left.
+
 ## What remains
 
 The simulator [models the reset](bug-E6-simulator-had-no-resets.md) only after a long pause. A system other than Linux takes the same path as a proxy, but none was at hand to test on.

@@ -27,3 +27,6 @@ To restore without the requirement, name a copy of the profile that has no such 
 
 On seven real replicas a key alone was refused after a restore, a restore of that, and a salvage and recovery. Relative, bare and default paths to the profile and `KESTREL_PROFILE` all find the settings. A symbolic link to the profile counts as a copy, and the command then says that certificates are not required.
 Settings that required certificates were passed over if anything else in them failed to load here, such as a key of another release or one that `--set` supplies. The command now reads that one key alone, names a file that it cannot read, and has `member_certificates` in its JSON (`a_restore_heeds_old_settings_that_it_could_not_run_and_names_those_it_cannot_read`).
+
+A second review restored a real backup beside 17 forms of the old settings, and found no fault in that repair. A dotted key, an inline table, a quoted `"true"`, a byte order mark and a symbolic link all keep the requirement, as does the last replica's file alone.
+If the only file that asks for certificates is not valid TOML, is empty or is a link to nothing, the restore still succeeds without them. It says that they are not required, and names the file only in the first case.

@@ -25,3 +25,8 @@ It fails with `speculative-read.patch` and with `rollback-keeps-numbers.patch`, 
 ## Cost
 
 Each new beginning takes a few seconds.
+
+## Review
+
+A review found the old test wrong and the new one [as strict](changed-tests.md#later). A leader raises its own term in the step in which it hands over, so the cut cannot hide a handover from the test.
+The test passed 8 runs of 8. It failed with each of the two planted bugs, and with `tuning.pipeline = "ordered"`, under which nobody speculates. In none of those did a new cluster save it.

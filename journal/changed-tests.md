@@ -400,6 +400,9 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Reviewed and run: stricter. The active copy would give `invoice` the same number as before, and the new part fails if the feed is not read |
 | `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Reviewed and run: as strict at a quota, where it fails without the probe, and if the start spares in spite of the probe. The old test was not wrong, but its rule has changed on purpose. Under a quota with over 1 MiB left, a replica may now stop once before the files go, which `a_worker_that_reaches_a_quota_removes_the_spared_files` covers |
 | `assert_stalled`, in the tests of bootstrapping, gives a replica 10 s to state its reason, where it looked once | Yes. [A replica counts only the peers that it hears](bug-T16-readiness-in-a-silence.md). With its peer paused, one truly said `not yet trusted` | Reviewed and run: as strict, except for those 10 s. It fails if `/readyz` never gives the reason, gives another or answers 200, and if the notice is never logged. A reason that was given in only one answer of ten passed, so the test now demands it five times in a row, and that fails too |
+| `a_wrong_guess_is_never_shown_and_is_undone` begins again with a new cluster if the replica that it cuts off did not lead, or its term has risen. It fails after five clusters | Yes. [A leader may hand over at any time](bug-T17-lead-moves-before-the-cut.md), and the minority then has nobody to order a guess | Reviewed and run: as strict. No assertion or limit changed, and a failed assertion is never retried. It fails with `speculative-read.patch`, with `rollback-keeps-numbers.patch`, and with replicas that do not speculate. A cluster that is given up skips the checks of the rollback, but the test passes only once another has met them |
+| `python_dial_through_a_proxy_outlives_a_power_cut` and `refused_batches_use_the_execution_thread` are no longer expected to fail. `check/cases/cluster.py` gains a `Proxy` | No. They follow the fixes for [E6](bug-E6-dial-outlives-a-power-cut.md) and [Q10](bug-Q10-valid-refused-batches-use-execution.md) | Reviewed and run: stricter. Neither script changed, and each finds its bug in the code of c2407c0 and holds now. Nothing that `cluster.py` already had was changed |
+| `python-logbook-skips-fsync.patch` and `last-segment-offered.patch` each have a new line of context | No. The code around them changed | Reviewed: each plants the same bug. The first was run, and its test still fails |
 
 ## The review of T6's test
 
