@@ -20,3 +20,10 @@ The two tests themselves. With a replica stopped for the length of the pause, bo
 ## Cost
 
 None.
+
+## Neither test guarded the refusal
+
+We then made the start ignore the result of `Lineage::check`. The first test still passed, because the scrub mends the history before the test reads it. The second failed only when its client gave up on a statement, after 120 s.
+
+The guide promises that such a replica exits with 78, names the file and leaves it as it is. Both tests now demand just that, through `assert_refuses_history`. With the check ignored they fail within 8 s, and say that the replica
+runs with the history of another timeline or cluster. With the check they passed 24 of 24 runs, half of them four at a time on one core.

@@ -399,6 +399,7 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | The stand-in ledger of `test_pledges.py` has a feed | No. The fix for [M3](bug-M3-star-against-a-binding.md#a-retirement-hid-the-pledge) reads it | Reviewed and run: as strict. No assertion moved, and 13 tests of that file fail if the feed is not read |
 | `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Reviewed and run: stricter. The active copy would give `invoice` the same number as before, and the new part fails if the feed is not read |
 | `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Reviewed and run: as strict at a quota, where it fails without the probe, and if the start spares in spite of the probe. The old test was not wrong, but its rule has changed on purpose. Under a quota with over 1 MiB left, a replica may now stop once before the files go, which `a_worker_that_reaches_a_quota_removes_the_spared_files` covers |
+| `left_out_history_is_not_served…` and `the_old_clusters_history_does_not_replace…` demand that each replica exits with 78, gives the reason, and leaves its history as it was. They no longer pause first | Yes. They also accepted a replica that served the right history, although the guide promises [the refusal](bug-T11-slow-refusal.md#neither-test-guarded-the-refusal) | Stricter: of the two outcomes that passed, one is left. With the result of `Lineage::check` ignored, both now fail within 8 s. Before, the first passed and the second failed after two minutes |
 
 ## The review of T6's test
 

@@ -1,6 +1,5 @@
 //! Mistakes around `kestrel restore` that involve the old cluster's disks, or a second first start.
 
-use futures_util::future::try_join_all;
 use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Seq};
 use tokio::time::timeout;
@@ -55,31 +54,10 @@ fn add_old_history(old: &Cluster, new: &Cluster, id: ReplicaId) -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_old_clusters_history_does_not_replace_that_of_the_restored_one() -> Result<()> {
     let (old, new) = old_and_new(100).await?;
-    new.ids().try_for_each(|id| add_old_history(&old, &new, id))?;
-    new.start_all()?;
-    sleep(SETTLING).await;
-    let refusals = try_join_all(new.ids().map(|id| has_refused_its_files(&new, id))).await?;
-    if !refusals.contains(&false) {
-        return Ok(());
+    for id in new.ids() {
+        add_old_history(&old, &new, id)?;
+        assert_refuses_history(&new, id, "cluster").await?;
     }
-    let period = Period { limit: Some(1000), ..Period::default() };
-    let statement = client(&new)?.statement(PAYEE, period, Freshness::Linearizable).await?.value;
-    let count = |cents| statement.entries.iter().filter(|it| it.change.0 == cents).count();
-    let mut lookups = String::new();
-    for number in [77, 78] {
-        let bank = client(&new)?;
-        let found = timeout(SETTLING, bank.status(number, Seq(1), Freshness::Linearizable)).await;
-        lookups += &format!("client {number}: {found:?}\n");
-    }
-    ensure!(
-        (count(1000), count(7)) == (0, 100),
-        "the statement shows {} payments that were given up, and {} of the 100 that settled:\n\
-         {lookups}{}{}",
-        count(1000),
-        count(7),
-        text(&kestrel(&new.dir(), "status --dir .")?),
-        text(&kestrel(&new.dir(), "backup --out copy --profile cluster.toml")?)
-    );
     Ok(())
 }
 

@@ -112,24 +112,7 @@ async fn left_out_history_is_not_served_once_the_log_has_moved_on() -> Result<()
     outgrow_the_log(&cluster).await?;
     cluster.terminate(FIRST).await?;
     sh(&cluster.replica_dir(FIRST), "cp data.lost/history-*.blocks data")?;
-    cluster.start(FIRST)?;
-    sleep(SETTLING).await;
-    if has_refused_its_files(&cluster, FIRST).await? {
-        return Ok(());
-    }
-    cluster.whole().await?;
-    let account = async |id| {
-        let replica = client(&cluster)?.pinned(id);
-        let period = Period { limit: Some(300), ..Period::default() };
-        let page = replica.statement(PAYEE, period, Freshness::Linearizable).await?.value;
-        let found = replica.status(77, Seq(1), Freshness::Linearizable).await?;
-        let sum = page.entries.iter().map(|entry| entry.change.0).sum::<i64>();
-        anyhow::Ok((sum, found.map(|it| it.decision.outcome)))
-    };
-    let told = (account(FIRST).await?, account(ReplicaId(2)).await?);
-    let status = text(&kestrel(&cluster.dir(), "status --dir .")?);
-    ensure!(told.0 == told.1, "a statement's sum and one outcome are {told:?}:\n{status}");
-    Ok(())
+    assert_refuses_history(&cluster, FIRST, "timeline").await
 }
 
 /// Whoever takes the backups has one from before the recovery. Its blocks are put below a hole in a later one.

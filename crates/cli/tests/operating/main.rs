@@ -48,7 +48,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use kestrel_client::{Client, Freshness, Options, Period, Profile};
 use kestrel_lab::cluster::{Cluster, PATIENCE, Spec, eventually};
 use kestrel_types::{AccountId, Amount, MemberId, Operation, Outcome, ReplicaId, Transfer};
@@ -181,13 +181,21 @@ async fn refuses(cluster: &Cluster, id: ReplicaId, codes: &[i32]) -> Result<Stri
     Ok(last_words)
 }
 
-/// Waits until a replica that was started answers or ends. If it ends, it must have refused its files.
-async fn has_refused_its_files(cluster: &Cluster, id: ReplicaId) -> Result<bool> {
+/// Starts a replica among whose history are files of another `owner`, which is a timeline or a cluster. It
+/// must exit with 78, name such a file, and change no block. The admin port opens only after that check.
+async fn assert_refuses_history(cluster: &Cluster, id: ReplicaId, owner: &str) -> Result<()> {
+    let files = || fingerprints(&cluster.data_dir(id), &["history-0"]);
+    let before = files()?;
+    cluster.start(id)?;
     let fate =
         || async { cluster.status(id).await.map(|_| None).or(cluster.crashed(id).map(Some)) };
-    let Some(ended) = eventually(fate).await.expect("it answers or ends") else { return Ok(false) };
-    ensure!(ended.code() == Some(78), "replica {id} ended with {ended}\n{}", cluster.log(id));
-    Ok(true)
+    let (ended, log) = (eventually(fate).await.expect("it answers or ends"), cluster.log(id));
+    let Some(ended) = ended else { bail!("replica {id} runs with the history of another {owner}") };
+    ensure!(ended.code() == Some(78), "replica {id} ended with {ended}\n{log}");
+    let reason = format!(".blocks holds blocks of another {owner}");
+    ensure!(log.contains(&reason), "replica {id} gave another reason:\n{log}");
+    ensure!(files()? == before, "replica {id} changed its history before it refused it");
+    Ok(())
 }
 
 /// The hash of each file of a directory whose name has one of these beginnings.
