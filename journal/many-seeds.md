@@ -59,7 +59,24 @@ In both the simulator was wrong, and both now pass in `crates/sim/tests/known_se
 
 Of 40,000 ordinary seeds at 46998e7, one failed. In 35015605 gateways of 2 KiB answer a steady 80 batches a second, and a backlog outlasts the deadline, as in [H11](bug-H11-leader-wakes-and-serves.md#still-open).
 
-Of 60,000 more at 0d3beb6, three failed. Two were [Q11](bug-Q11-empty-block-ages-history.md). In 36032566 one errand is still open at the deadline, behind gateways of 2 KiB and a window of 1 KiB. That fits H11, and was not traced further.
+Of 60,000 more at 0d3beb6, three failed. Two were [Q11](bug-Q11-empty-block-ages-history.md). The third is traced below.
+
+### Seed 36032566
+
+It fails at c2407c0 too: one batch gets no answer for 30 s. There is no backlog, and nothing is lost. The batch is refused for load, with a retryable error, at 23 of its 24 attempts. These alternate between the two healed gateways, which have 2 KiB each.
+
+- Replica 1 stays cut off from the leader, so it catches up from replica 0 twice a second. This seed fetches a snapshot when it is 16 blocks behind, and it installs 46 in 25 s. It thereby skips every block that holds one of its own batches.
+  Those stay unanswered and fill its memory. The one attempt that it let in is among them. A real replica takes a snapshot only when it is 16,384 blocks behind, or when no peer gives it the blocks. Otherwise it pulls them and answers.
+- At replica 0 the member's share holds about six batches. Another client of the same member keeps it full with some 100 retries a second of requests that are over bound. About one in four of the starved client's attempts finds room, and this batch missed twelve times in a row.
+
+| The same seed, with one change | Result |
+|---|---|
+| More time | Replica 0 lets the batch in 47 s after the healing, and answers it within 50 ms. Every other check passes |
+| Gateways of 4 KiB, or the real 32 MiB | Passes, and the whole run takes 13 s |
+| The real gap for a snapshot | Passes, and the whole run takes 13 s |
+
+So this is [H11](bug-H11-leader-wakes-and-serves.md#still-open)'s refusal by chance at a full share. Its scenario fails with 3 of 2,000 other dice, which is too rare for a test of its own. In those three, too, one gateway's memory
+stays full, and all pass if they are given up to 20 s more.
 
 ## What CI does not run
 
