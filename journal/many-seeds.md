@@ -78,6 +78,18 @@ It fails at c2407c0 too: one batch gets no answer for 30 s. There is no backlog,
 So this is [H11](bug-H11-leader-wakes-and-serves.md#still-open)'s refusal by chance at a full share. Its scenario fails with 3 of 2,000 other dice, which is too rare for a test of its own. In those three, too, one gateway's memory
 stays full, and all pass if they are given up to 20 s more.
 
+### 120,000 more at c2407c0
+
+Four of the seeds from 40000000 failed. Each misses the deadline of 30 s with batches still open, and each is [H11](bug-H11-leader-wakes-and-serves.md#still-open). Given more time, each answers them all and passes every other check.
+Each also passes in time once its shrunken bound has the real value.
+
+| Seed | The bound | Open a second after the healing | How they drain | Length of the run, with more time | With the real bound |
+|---|---|---|---|---|---|
+| 40033866 | Gateways of 2 KiB | 4,047 | About 120 a second | 47 s | 14 s |
+| 40035375 | A window of 1 KiB and four blocks. The gateways have their real size | 4,585 | A steady 120 a second | 54 s | 15 s |
+| 40093605 | Gateways of 2 KiB | 157 | About four a second, and the last few more slowly. As in 36032566, one of the two gateways skips its own batches with snapshot after snapshot, and stays full | 68 s | 13 s |
+| 40106919 | Gateways of 2 KiB | 2,420 | A steady 80 a second | 39 s | 8 s |
+
 ## What CI does not run
 
 CI runs all three tests that are marked `#[ignore]`, and skips no Python or browser test. The nine tests that step aside on a machine that lacks a privilege [fail there instead](bug-T8-tests-that-did-not-run.md).
