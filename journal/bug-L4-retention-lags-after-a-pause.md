@@ -36,5 +36,3 @@ We ran that seed's scenario with 400 other dice, and stalled one archive just be
 | Runs on at the true rate once it lags | 23 | 0 |
 
 Neither oracle tells the last of these from the sound clock.
-
-An old reading looks like a step of the wall clock, which [retention no longer makes up](bug-L4-wrong-clocks.md#retention-under-clocks-that-are-ahead). So this lag now stays until the replica restarts.

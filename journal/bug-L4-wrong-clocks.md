@@ -53,11 +53,17 @@ minutes [can still expire early](#holds-after-a-correction).
 The retention clock made up any lag behind the wall clock at twice the true rate, also one that a step had caused. With a retention of 10 s, a block went after 6 s once the ledger's time had followed the step.
 
 No time passes in a step, whether it sets the clocks right or wrong. So the retention clock now makes up only the lag that it would have without steps, and otherwise runs at the true rate.
-It keeps the least difference between the wall clock and the monotonic clock that the process has seen. That can only keep a block longer. The test is
+It keeps the least difference between the time that most replicas agree on and the monotonic clock that the process has seen. That can only keep a block longer. The test is
 `clocks_that_step_ahead_take_no_block_early_from_a_replica_that_keeps_running`.
 
-The cost is a lag that stays until the replica restarts: after its clock was behind and is set right, after its machine was suspended, and after the archive's thread stalled with a reading of the clock in its queue.
+The cost is a lag that stays until the replica restarts: after most clocks were behind and are set right, and after its machine was suspended.
 The replica keeps up to that much more history. `retention_mib` is not affected.
+
+**A review** of this fix, and of the limit of the agreed time ([Q6](bug-Q6-clock-behind-ages-new-blocks.md)), found no way in which either deletes a block earlier, overflows or panics. It found one new bug.
+The difference was at first taken from the replica's own wall clock, when the archive's thread came to the reading. So one clock that was behind for a moment, or one stall of that thread, left a lag for the life of the process.
+A machine that boots with its clock behind never made up a downtime, and each boot added to the history for good. The replica now takes the difference from the agreed time, which no minority of clocks can lower, and sends it with the reading.
+`one_clock_that_is_behind_at_a_start_does_not_stop_a_downtime_from_being_made_up` and `an_archive_that_has_stalled_makes_up_for_it` failed before that, and
+`a_step_of_all_clocks_is_not_made_up_once_it_is_believed` checks the fix itself from the replica to the history. The six expected failures of this page's next paragraphs and of Q6 fail for the reasons given.
 
 **A restart still takes blocks early.** A start under clocks that are ahead finds the same disk and the same clocks as a start after a downtime. The block then went after 7 of its 10 s, and the limit is half of the retention.
 We tried a retention clock that never runs faster than the monotonic one. It kept every block in that test. But it makes up no downtime, so every outage adds to the history for good, and eleven existing tests failed, among them

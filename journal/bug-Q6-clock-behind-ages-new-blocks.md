@@ -24,7 +24,7 @@ These rules can only make retention take a block later than it did.
   the retention, as they do under clocks that are ahead.
 - **A replica counts ages no further than the time that most replicas agree on.** One whose own clock was right used to delete those blocks within a second of the correction. It now keeps them as long as the others do
   (`a_replica_whose_clock_is_right_keeps_blocks_as_long_as_a_majority_that_is_behind`). With a minority of wrong clocks, that limit is never before the true time.
-- **The retention clock [makes up no step](bug-L4-wrong-clocks.md#retention-under-clocks-that-are-ahead) of the wall clock.** So a replica that keeps running through the correction keeps those blocks for the whole retention, and not for 11 of 20 s
+- **The retention clock [makes up no step](bug-L4-wrong-clocks.md#retention-under-clocks-that-are-ahead) of most clocks.** So a replica that keeps running through the correction keeps those blocks for the whole retention, and not for 11 of 20 s
   (`clocks_that_were_behind_take_no_block_early_from_a_replica_that_keeps_running`).
 
 Setting the clock back at each start was tried first. It gave only half of the retention, and nothing to a replica that had not restarted.

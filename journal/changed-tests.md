@@ -420,3 +420,8 @@ The new rule also subtracts any work that reads make every replica do, such as a
 Neither rule checks that the attacker was served at all. The new one no longer notices that execution as a whole has become dearer, which was never its claim.
 
 All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is over 0.05, `reads_with_a_token_add_no_blocks` makes the attack's read on an idle replica, and the test demands that the attacker was served.
+
+## The retention clock and the agreed time
+
+`ArchiveJob::AgeUntil` has [a second field](bug-L4-wrong-clocks.md#retention-under-clocks-that-are-ahead). Tests that build the job pass `None`. The helpers `least_age_under_clocks_that_are_ahead` and
+`kept_under_clocks_that_are_behind` drive a history without a replica, and now also tell it the agreed time, as a replica does. No assertion, limit or expected message has changed.

@@ -316,8 +316,9 @@ pub enum ArchiveJob {
     /// Likewise, of the peers that are in touch.
     KeptInReach(Height),
     /// What the wall clock says, or the latest that the replicas together hold the time to be if that is earlier.
-    /// Retention counts the age of blocks up to this time at most.
-    AgeUntil(Timestamp),
+    /// Retention counts the age of blocks up to this time at most. With it comes the lead of that latest time over the
+    /// monotonic clock, once it is known.
+    AgeUntil(Timestamp, Option<Duration>),
     /// Answer a batch that holds a repeat, by looking up the first attempts.
     Resolve(Unresolved),
     /// Send a [`Message::FinalBlocks`] of what follows this height along the route.

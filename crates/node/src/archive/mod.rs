@@ -94,7 +94,10 @@ impl<D: Disk> ArchiveWorker<D> {
             ArchiveJob::Message(route, bytes) => {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
             }
-            ArchiveJob::AgeUntil(wall) => self.history.advance_clock(wall, now)?,
+            ArchiveJob::AgeUntil(wall, lead) => {
+                lead.into_iter().for_each(|lead| self.history.note_agreed_lead(lead));
+                self.history.advance_clock(wall, now)?;
+            }
             ArchiveJob::KeptInReach(from) => self.history.set_kept_in_reach(from),
             ArchiveJob::KeptElsewhere(from) => self.history.set_kept_elsewhere(Some(from)),
             ArchiveJob::Tick(tick) => {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_replica::{ArchiveJob, Clock, Command, Tick};
+use kestrel_replica::{ArchiveJob, Clock, Command, Event, Tick};
 use kestrel_store::{Disk, History, SimDisk};
 use kestrel_types::{FinalBlock, Height, Timestamp};
 
@@ -27,7 +27,7 @@ fn oldest_after(host: &Host, seconds: u64) -> u64 {
     for tenths in 0..=10 * seconds {
         rig.now = Duration::from_millis(100 * tenths);
         let tick = Tick { now: rig.now, peers: Vec::new() };
-        for job in [ArchiveJob::AgeUntil(host.wall), ArchiveJob::Tick(tick)] {
+        for job in [ArchiveJob::AgeUntil(host.wall, None), ArchiveJob::Tick(tick)] {
             rig.command(Command::Archive(job)).unwrap();
         }
     }
@@ -50,6 +50,54 @@ fn a_second_start_with_a_clock_that_is_ahead_ages_no_history() {
 fn retention_follows_no_jump_ahead_and_makes_up_for_a_downtime() {
     assert_eq!(oldest_after(&host(), 20), 31);
     assert_eq!(oldest_after(&Host { wall: header(25).time, ..host() }, 20), 15);
+}
+
+/// Runs three replicas for so many seconds, and returns the oldest height that the first then keeps. `wall` says what
+/// a replica's clock shows in a second. The first one's archive takes no job before the second `stalled_until`.
+fn oldest_among_three(seconds: u64, stalled_until: u64, wall: impl Fn(usize, u64) -> u64) -> u64 {
+    let (mut rigs, mut queued) = ([host(), Host::new(1), Host::new(2)].map(|it| it.boot()), vec![]);
+    for now in (0..=100 * seconds).map(|it| Duration::from_millis(10 * it)) {
+        for id in 0..3 {
+            let wall = 1_000_000 * wall(id, now.as_secs()) + u64::from(now.subsec_micros());
+            let clock = Clock { monotonic: now, wall: Timestamp(wall) };
+            for command in rigs[id].node.replica.poll(clock) {
+                match command {
+                    Command::Send(envelope) => {
+                        let to = envelope.route.to.replica.index();
+                        rigs[to].node.replica.handle(clock, Event::Message(envelope));
+                    }
+                    Command::Archive(_) if id == 0 => queued.push(command),
+                    _ => {}
+                }
+            }
+        }
+        if now.as_secs() >= stalled_until {
+            rigs[0].now = now;
+            queued.drain(..).for_each(|command| rigs[0].command(command).unwrap());
+        }
+    }
+    rigs[0].node.history.extent().oldest.0
+}
+
+/// Its machine boots with a clock that is behind, and that is set right after a second.
+#[test]
+fn one_clock_that_is_behind_at_a_start_does_not_stop_a_downtime_from_being_made_up() {
+    let wall = |id, second| if (id, second) == (0, 0) { 0 } else { 1000 + second };
+    let oldest = oldest_among_three(20, 0, wall);
+    assert!(oldest >= 28, "L4: the lag stays, and it keeps from {oldest}");
+}
+
+#[test]
+fn an_archive_that_has_stalled_makes_up_for_it() {
+    let oldest = oldest_among_three(70, 30, |_, second| 25 + second);
+    assert!(oldest >= 70, "L4: the lag stays, and it keeps from {oldest}");
+}
+
+/// The step is believed after five seconds. In the end the true time is that of block 41.
+#[test]
+fn a_step_of_all_clocks_is_not_made_up_once_it_is_believed() {
+    let oldest = oldest_among_three(40, 0, |_, second| second + if second < 2 { 1 } else { 6 });
+    assert!((30..=32).contains(&oldest), "L4: it keeps from {oldest}");
 }
 
 #[test]
@@ -83,7 +131,9 @@ fn the_replica_tells_the_archive_the_time() {
     let mut commands = (0..10).flat_map(|second| {
         rig.node.replica.poll(Clock { monotonic: Duration::from_secs(second), wall: Timestamp(7) })
     });
-    assert!(commands.any(|it| matches!(it, Command::Archive(ArchiveJob::AgeUntil(Timestamp(7))))));
+    assert!(
+        commands.any(|it| matches!(it, Command::Archive(ArchiveJob::AgeUntil(Timestamp(7), _))))
+    );
 }
 
 /// No replica has a clock yet, as after a restore or an upgrade, and none has the first block.
@@ -231,7 +281,9 @@ fn least_age_under_clocks_that_are_ahead(restarts: bool) -> u64 {
         }
         let (block, before) = (stamped(second, 0), history.reader().extent().oldest);
         history.append(&block).unwrap();
-        history.advance_clock(block.executed.header.time, Duration::from_secs(second)).unwrap();
+        let (time, now) = (block.executed.header.time, Duration::from_secs(second));
+        history.note_agreed_lead(Duration::from_micros(time.0) - now);
+        history.advance_clock(time, now).unwrap();
         (0..3).for_each(|_| history.expire(Height(99)).unwrap());
         ages.extend((before.0..history.reader().extent().oldest.0).map(|height| second - height));
     }
@@ -681,7 +733,7 @@ fn retention_passes_four_segments_that_cannot_be_read() {
         for now in (0..3000).map(|tenths| Duration::from_millis(100 * tenths)) {
             rig.now = now;
             let tick = Tick { now, peers: Vec::new() };
-            for job in [ArchiveJob::AgeUntil(host.wall), ArchiveJob::Tick(tick)] {
+            for job in [ArchiveJob::AgeUntil(host.wall, None), ArchiveJob::Tick(tick)] {
                 rig.command(Command::Archive(job)).unwrap();
             }
         }

@@ -637,12 +637,12 @@ fn a_rebuilt_replica_takes_the_retention_clock_of_its_peers() {
     for now in [0, 30].map(Duration::from_secs) {
         for archive in &mut archives {
             archive.now = now;
-            archive.send(ArchiveJob::AgeUntil(header(60).time));
+            archive.send(ArchiveJob::AgeUntil(header(60).time, None));
         }
     }
     run(&mut archives, |_| {});
     archives[0].now = Duration::from_secs(30);
-    archives[0].send(ArchiveJob::AgeUntil(header(99).time));
+    archives[0].send(ArchiveJob::AgeUntil(header(99).time, None));
     archives[0].now = archives[1].now;
     run(&mut archives, |_| {});
     assert!((38..=40).contains(&archives[0].reader.extent().oldest.0));
@@ -821,7 +821,7 @@ fn a_rebuilt_replica_does_not_age_a_piece_by_the_blocks_above_it() {
             for (id, archive) in archives.iter_mut().enumerate() {
                 let peers = (0..3).filter(|it| *it != id).map(|it| route(id, it)).collect();
                 archive.now += TICK;
-                archive.send(ArchiveJob::AgeUntil(Timestamp(365 * 86_400_000_000)));
+                archive.send(ArchiveJob::AgeUntil(Timestamp(365 * 86_400_000_000), None));
                 flying.extend(archive.send(ArchiveJob::Tick(Tick { now: archive.now, peers })));
             }
             for Envelope { route, message, .. } in mem::take(&mut flying) {

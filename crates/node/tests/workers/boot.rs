@@ -428,7 +428,7 @@ fn a_ledger_whose_time_is_ahead_of_the_clock_ages_no_history_at_a_start_or_later
     assert_eq!(oldest_after_ticks(&mut rig), Height(1));
     for now in [0, 40] {
         rig.now = std::time::Duration::from_secs(now);
-        rig.command(Command::Archive(ArchiveJob::AgeUntil(header(40).time))).unwrap();
+        rig.command(Command::Archive(ArchiveJob::AgeUntil(header(40).time, None))).unwrap();
     }
     assert!((22..=30).contains(&oldest_after_ticks(&mut rig).0));
 }

@@ -212,7 +212,7 @@ fn ages_until(rigs: &mut [Rig; 3], second: u64, walls: [Timestamp; 3]) -> Timest
                         let to = envelope.route.to.replica.index();
                         rigs[to].node.replica.handle(clock, Event::Message(envelope));
                     }
-                    Command::Archive(ArchiveJob::AgeUntil(time)) if id == 0 => told = Some(time),
+                    Command::Archive(ArchiveJob::AgeUntil(time, _)) if id == 0 => told = Some(time),
                     _ => {}
                 }
             }
@@ -248,6 +248,7 @@ fn a_replica_that_was_cut_off_keeps_the_blocks_of_a_majority_that_was_behind() {
 fn kept_under_clocks_that_are_behind(restarts: bool) -> u64 {
     let (chain, disk) = (Chain::new(0), SimDisk::new());
     let mut history = chain.idle(&disk, 1);
+    history.note_agreed_lead(Duration::from_secs(YEAR - PAUSE));
     for height in 11..=30 {
         history.append(chain.block(height)).unwrap();
         history.advance_clock(at(height), Duration::from_secs(made(height))).unwrap();
@@ -259,6 +260,7 @@ fn kept_under_clocks_that_are_behind(restarts: bool) -> u64 {
         history = chain.restart(&disk, 30);
         history.adopt_clock(saved);
     }
+    history.note_agreed_lead(Duration::from_secs(YEAR));
     (31..=99).find(|it| chain.run(&mut history, *it..=*it) > 30).unwrap() - 30
 }
 

@@ -283,7 +283,8 @@ impl Replica {
                 let tick = Tick { now, peers: peers.collect() };
                 // If most clocks are behind, new blocks would look old by one that is right.
                 let age_until = wall.min(self.ledger_clock.latest(now));
-                cx.command(Command::Archive(ArchiveJob::AgeUntil(age_until)));
+                let lead = self.ledger_clock.lead();
+                cx.command(Command::Archive(ArchiveJob::AgeUntil(age_until, lead)));
                 cx.command(Command::Archive(ArchiveJob::Tick(tick.clone())));
                 cx.command(Command::Snapshot(SnapshotJob::Tick(tick)));
             }

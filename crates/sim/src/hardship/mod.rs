@@ -134,7 +134,7 @@ impl World {
         for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
             if self.dice.chance(share) {
                 Lane::ALL.into_iter().for_each(|lane| process.stall(lane, until));
-                let is_reading = |it: &_| matches!(it, ArchiveWork::Job(ArchiveJob::AgeUntil(_)));
+                let is_reading = |it: &_| matches!(it, ArchiveWork::Job(ArchiveJob::AgeUntil(..)));
                 process.paused_with_a_reading = process.queues.archive.iter().any(is_reading);
             }
         }

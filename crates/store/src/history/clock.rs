@@ -2,7 +2,7 @@
 //!
 //! A deletion cannot be undone, and a start cannot tell clocks that are ahead from a long blackout. So this
 //! clock is kept on the disk, and goes on only by the monotonic time that a process has seen. It goes back
-//! if it is ahead of both the wall clock and the newest block. It makes up a downtime, but no step of the wall clock.
+//! if it is ahead of both the wall clock and the newest block. It makes up a downtime, but no step of most clocks.
 //!
 //! ```text
 //! history-clock     frame("KSTL-CLK", version, Salt, Timestamp), frame(began_above)
@@ -56,8 +56,8 @@ pub(super) struct RetentionClock {
     wait: Wait,
     /// What the wall clock said at `as_of`.
     wall: Timestamp,
-    /// The least by which the wall clock has been ahead of the monotonic clock in this process.
-    wall_lead: Option<Duration>,
+    /// The least by which the time that most replicas agree on has been ahead of the monotonic clock in this process.
+    agreed_lead: Option<Duration>,
 }
 
 /// How long a gap has kept the clock from beginning. Its blocks were final before the wait began, so they are at
@@ -131,14 +131,18 @@ impl<D: Disk> History<D> {
         reader.height_at(TRUE_TIME_MIN).and_then(|it| reader.header(it)).ok().map(|it| it.time)
     }
 
+    /// Notes by how much the time that most replicas agree on is ahead of the monotonic clock. This replica's wall
+    /// clock will not do: one wrong or old reading of it would keep every lag from being made up.
+    pub fn note_agreed_lead(&mut self, lead: Duration) {
+        self.clock.agreed_lead = Some(self.clock.agreed_lead.map_or(lead, |it| it.min(lead)));
+    }
+
     /// Moves the retention clock towards the wall clock, as far as the monotonic time `now` allows.
     /// Retention then counts ages up to the earliest of those two and the newest block's time.
     pub fn advance_clock(&mut self, wall: Timestamp, now: Duration) -> io::Result<()> {
         let as_of = self.clock.as_of.replace(now);
         let elapsed = as_of.map_or(Duration::ZERO, |it| now.saturating_sub(it));
         self.clock.wall = wall;
-        let lead = Duration::from_micros(wall.0).saturating_sub(now);
-        let lead = *self.clock.wall_lead.insert(self.clock.wall_lead.unwrap_or(lead).min(lead));
         self.wait(elapsed)?;
         let oldest = if self.clock.time < Some(TRUE_TIME_MIN) { self.oldest_time() } else { None };
         let (clock, mut catalog) = (&mut self.clock, self.shared.catalog.write());
@@ -156,9 +160,10 @@ impl<D: Disk> History<D> {
             catalog.age_until = Some(Timestamp(0));
             return Ok(());
         };
-        // No time passes in a step of the wall clock, so it makes up only the lag that it would have without steps.
+        // No time passes in a step of most clocks, so it makes up only the lag that it would have without steps.
+        let unstepped = clock.agreed_lead.map_or(u64::MAX, |lead| (now + lead).as_micros() as u64);
         let at_speed = |speed: u32| before.0.saturating_add((elapsed * speed).as_micros() as u64);
-        let reach = ((now + lead).as_micros() as u64).clamp(at_speed(1), at_speed(SPEED_MAX));
+        let reach = unstepped.clamp(at_speed(1), at_speed(SPEED_MAX));
         // Counting on from a time that was not true must not make it pass for one.
         let reach = if before < TRUE_TIME_MIN { reach.min(TRUE_TIME_MIN.0 - 1) } else { reach };
         let time = wall.clamp(before, Timestamp(reach));
