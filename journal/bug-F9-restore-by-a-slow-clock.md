@@ -27,3 +27,13 @@ a restored hold kept its expiry, and a new one expired on time. Retention took t
 ## Cost
 
 No format or message has changed. If the backup holds a `holds_from` that is far ahead, the last restored segment stays until a block of the new cluster that retention reads is past retention too.
+
+## Review
+
+A second engineer attacked the fix on real processes, and did not break it. The case held five times out of five, and showed the bug with the fix undone.
+So did forms of it that restore a backup with an increment, a `--recent` backup, a backup with a hole, and a backup of a restored cluster: each held with the fix, and failed without it.
+
+With `holds_from` ten years ahead throughout the backup, a new hold of 3 s lasted 3.4 s, and retention took the restored blocks about a day after the restore, under `retention_days = 1`.
+Backups of two to five blocks were restored and served. None could be taken that had no block. By reading, the machine's time then stands alone, and dates only the two blocks that the restore adds.
+
+The fix trusts the backup's `holds_from`, which can be forged. That is [F10](bug-F10-holds-from-under-no-hash.md).
