@@ -35,6 +35,18 @@ impl Chain {
         Self::with_election(doubt, 0)
     }
 
+    /// The blocks at these heights are empty.
+    fn with_elections(heights: &[u64]) -> Self {
+        let blocks = Self::new(PAUSE).0.into_iter().map(|it| it.executed.block.clone());
+        let blocks =
+            Vec::from_iter(blocks.map(|block| match heights.contains(&block.id.height.0) {
+                true => Block { bytes: Default::default(), ..block },
+                false => block,
+            }));
+        let executed = genesis().execute(&blocks).into_iter();
+        Self(executed.map(|executed| FinalBlock { executed, certificate: None }).collect())
+    }
+
     /// The block at `election` is empty, as a new leader's first one is.
     fn with_election(doubt: u64, election: u64) -> Self {
         let blocks = Vec::from_iter((1..=99).map(|height| {
@@ -214,14 +226,7 @@ fn a_new_leaders_empty_block_makes_no_block_old_and_stops_no_retention() {
 /// Segment 9 to 12 is the one that retention takes next. Each of the next three begins with an election.
 #[test]
 fn young_segments_that_begin_with_an_empty_block_are_offered() {
-    let blocks = Chain::new(PAUSE).0.into_iter().map(|it| it.executed.block.clone());
-    let blocks = Vec::from_iter(blocks.map(|block| match block.id.height.0 {
-        13 | 17 | 21 => Block { bytes: Default::default(), ..block },
-        _ => block,
-    }));
-    let executed = genesis().execute(&blocks).into_iter();
-    let chain =
-        Chain(executed.map(|executed| FinalBlock { executed, certificate: None }).collect());
+    let chain = Chain::with_elections(&[13, 17, 21]);
     let mut history = chain.idle(&SimDisk::new(), 4);
     assert_eq!(chain.run(&mut history, 11..=31), 9);
     assert_eq!(history.keeps_from(), Height(13), "Q12: young segments are not offered");
@@ -257,9 +262,8 @@ fn young_blocks_are_offered_while_older_ones_wait_to_be_taken() {
     }
 }
 
-/// Retention does not make those reads again (Q7), so it never learns that the blocks are young.
+/// Their stamps are past retention, and a read that fails shows nothing else.
 #[test]
-#[should_panic(expected = "F8: ")]
 fn young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while() {
     let (chain, disk) = (Chain::new(PAUSE), SimDisk::new());
     let mut history = chain.idle(&disk, 1);
@@ -274,4 +278,36 @@ fn young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while() {
     assert_eq!(&history.reader().block(Height(12)).unwrap(), chain.block(12));
     let answer = at_a_smaller_peer(&chain, &history, 12);
     assert_eq!(answer, Unavailable::Elsewhere(Height(12)), "F8: a young block is too old");
+}
+
+/// Each segment from 13 to 28 begins and ends with an election. The offer follows the blocks in between, so it
+/// neither hides a segment of young blocks nor names one that a peer with shorter segments has given up.
+#[test]
+fn segments_with_an_empty_block_at_each_end_are_offered_until_one_inside_is_old() {
+    let chain = Chain::with_elections(&[13, 16, 17, 20, 21, 24, 25, 28]);
+    let [mut history, mut peer] = [4, 1].map(|blocks| chain.idle(&SimDisk::new(), blocks));
+    chain.run(&mut history, 11..=30);
+    chain.run(&mut peer, 11..=30);
+    for height in 31..=60 {
+        chain.run(&mut history, height..=height);
+        let (offered, oldest) = (history.keeps_from().0, chain.run(&mut peer, height..=height));
+        assert!(offered < height - 20 + 4, "F8: it offers from {offered} at block {height}");
+        assert!(offered >= oldest, "it offers block {offered}, which its peer has given up");
+    }
+}
+
+/// Segment 13 to 16 has come of age, and cannot be read at first.
+#[test]
+fn an_old_segment_is_offered_only_until_it_can_be_read() {
+    let (chain, disk) = (Chain::new(PAUSE), SimDisk::new());
+    let mut history = chain.idle(&disk, 4);
+    (11..=35).for_each(|height| history.append(chain.block(height)).unwrap());
+    let mut files = disk.list().unwrap();
+    files.retain(|it| it.ends_with(".blocks"));
+    files.sort();
+    for (failing, offered) in [(0..10_000, 13), (0..0, 17)] {
+        disk.fail_reads_of(&files[3], failing);
+        age(&mut history, made(35));
+        assert_eq!(history.keeps_from(), Height(offered), "F8");
+    }
 }

@@ -62,8 +62,6 @@ fn run(seed: u64) {
     let mut disk = SimDisk::new();
     let mut history = History::open(disk.clone(), options).unwrap();
     let (mut error, mut lent) = (0, None);
-    // Empty blocks and failed reads can still keep young blocks from being offered (F8).
-    let mut can_date = chain.iter().all(|it| !it.0.executed.block.bytes.is_empty());
     for height in 1..=BLOCKS {
         let (now, is_calm) = (made(height), height > BLOCKS - CALM);
         history.skip_to(block(height).executed.header);
@@ -75,7 +73,6 @@ fn run(seed: u64) {
             3 => error = random.random_range(-500..500),
             4 => lent = Some(height),
             5 => {
-                can_date = false;
                 let failing = files(&disk).filter(|_| random.random_bool(0.7));
                 failing.for_each(|file| disk.fail_reads_of(&file, 0..10_000));
             }
@@ -107,8 +104,8 @@ fn run(seed: u64) {
             let hidden = (oldest..offered).filter(|it| is_young(it) && !history.lacks(Height(*it)));
             let hidden = Vec::from_iter(hidden);
             assert!(
-                !can_date || hidden.len() <= 2 * segment_blocks as usize,
-                "F6: with seed {seed}, the young blocks {hidden:?} are kept but not offered"
+                hidden.len() < segment_blocks as usize,
+                "F6, F8: with seed {seed}, the young blocks {hidden:?} are kept but not offered"
             );
         }
         files(&disk).for_each(|file| disk.fail_reads_of(&file, 0..0));
@@ -129,6 +126,6 @@ fn run(seed: u64) {
 }
 
 #[test]
-fn retention_takes_no_young_block_and_offers_all_but_two_segments_of_them() {
+fn retention_takes_no_young_block_and_offers_all_that_share_no_segment_with_an_old_one() {
     (0..200).for_each(run);
 }

@@ -90,6 +90,8 @@ pub(super) struct Catalog {
     pub(super) age_until: Option<Timestamp>,
     /// The latest time at which a block can have been made, for those held blocks that retention has read.
     pub(super) made_by: BTreeMap<Height, Timestamp>,
+    /// Likewise, for the first blocks of segments, up to one that is not empty. Nothing is deleted by these.
+    pub(super) openings: BTreeMap<Height, Timestamp>,
     /// The highest header that the history was shown since it was opened, with or without a block.
     pub(super) tip: Option<Header>,
     /// Whether blocks have been put into a gap since the last sync.
@@ -183,7 +185,8 @@ impl Catalog {
         self.held_blocks -= segment.summary.blocks();
         self.segment_bytes -= segment.bytes();
         let heights = segment.summary.first..=segment.summary.last;
-        self.made_by.extract_if(heights, |_, _| true).for_each(drop);
+        self.made_by.extract_if(heights.clone(), |_, _| true).for_each(drop);
+        self.openings.extract_if(heights, |_, _| true).for_each(drop);
         true
     }
 

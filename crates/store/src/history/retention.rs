@@ -15,7 +15,7 @@ use super::{
 };
 use crate::Disk;
 
-/// One step of retention reads no more blocks than this, since appending waits for it.
+/// One step of retention reads no more blocks than this to delete by, and as many to offer by. Appending waits for it.
 const READS_MAX: usize = 8;
 /// Stands for the time of a block that does not show when it was made.
 const UNDATED: Timestamp = Timestamp(u64::MAX);
@@ -49,6 +49,23 @@ fn next_to_date(catalog: &Catalog, above: Height, cutoff: Timestamp) -> Option<H
     let ends = summaries.flat_map(|it| [(it.first, it.first_time), (it.last, it.last_time)]);
     let mut heights = ends.take_while(|it| it.1 < cutoff).map(|it| it.0);
     heights.find(|it| *it > above && !catalog.made_by.contains_key(it))
+}
+
+/// As `old_through`, with the blocks that were read only to decide what peers are offered.
+fn shown_old_through(catalog: &Catalog, cutoff: Timestamp) -> Height {
+    let opening = catalog.openings.iter().rfind(|it| *it.1 < cutoff);
+    opening.map_or(Height(0), |it| *it.0).max(old_through(catalog, cutoff))
+}
+
+/// The next block that may show a segment to begin before `cutoff`. That is its first one that is not empty.
+fn next_opening(catalog: &Catalog, cutoff: Timestamp) -> Option<Height> {
+    let old = shown_old_through(catalog, cutoff);
+    let summaries = catalog.segments_from(old).map(|it| it.summary).filter(|it| it.first > old);
+    summaries.take_while(|it| it.first_time < cutoff).find_map(|it| {
+        let mut heights = (it.first.0..=it.last.0).map(Height);
+        let opening = heights.find(|it| catalog.openings.get(it) != Some(&UNDATED));
+        opening.filter(|it| !catalog.openings.contains_key(it))
+    })
 }
 
 /// The end of the oldest segment, or of the gap before it, if that is past retention as of `tip`.
@@ -88,24 +105,17 @@ impl<D: Disk> History<D> {
         let (options, catalog) = (&self.shared.options, self.shared.catalog.read());
         let height = catalog.tip.and_then(|tip| expired(&catalog, options, &tip, snapshot));
         drop(catalog);
-        if height.is_none() {
-            tip.iter().for_each(|tip| self.date_held_blocks(tip));
-        }
+        tip.iter().for_each(|tip| self.date_openings(tip));
         height.map_or(Ok(()), |height| self.give_up_through(height))
     }
 
-    /// Reads on while only the snapshot holds the oldest segment back, since `keeps_from` offers what is unread.
-    fn date_held_blocks(&self, tip: &Header) {
+    /// Reads when the next segments began, for `keeps_from`. A read that fails is made again in the next step.
+    fn date_openings(&self, tip: &Header) {
+        let cutoff = cutoff(&self.shared.catalog.read(), self.shared.options.retention, tip);
         for _ in 0..READS_MAX {
-            let catalog = self.shared.catalog.read();
-            let cutoff = cutoff(&catalog, self.shared.options.retention, tip);
-            let old = old_through(&catalog, cutoff);
-            let is_held = segments_through(&catalog, old).next().is_some();
-            let next = next_to_date(&catalog, old, cutoff).filter(|_| is_held);
-            drop(catalog);
-            let Some(height) = next else { return };
-            let made_by = self.reader().visit().stored(height).map_or(UNDATED, |it| made_by(&it));
-            self.shared.catalog.write().made_by.insert(height, made_by);
+            let Some(height) = next_opening(&self.shared.catalog.read(), cutoff) else { return };
+            let Ok(stored) = self.reader().visit().stored(height) else { return };
+            self.shared.catalog.write().openings.insert(height, made_by(&stored));
         }
     }
 
@@ -178,6 +188,9 @@ impl<D: Disk> History<D> {
     /// Where the history begins that peers may refer their clients to. It may have gaps. It leaves out
     /// the segment that retention takes next. Each replica cuts its own segments, so floors differ by
     /// that much under the same setting, and clients would otherwise have to search for the lowest.
+    ///
+    /// Only a block that was read shows a segment to be old, since stamps can be early. If too much is offered,
+    /// a client asks one more replica. If too little is, it is wrongly told `too old`, which is final.
     pub fn keeps_from(&self) -> Height {
         let (options, catalog) = (&self.shared.options, self.shared.catalog.read());
         let cutoff =
@@ -187,20 +200,13 @@ impl<D: Disk> History<D> {
             (catalog.extent().bytes, oldest.max(options.segment_bytes_max.into()));
         let lowest_gap = catalog.gaps().next().filter(|gap| *gap.start() == catalog.floor.next());
         let mut left_out = lowest_gap.map_or(catalog.floor, |gap| *gap.end());
-        let old = old_through(&catalog, cutoff);
-        // Retention may not have read the next segments yet. Stamps can be early, so only one of those is left out.
-        let mut has_guessed = false;
+        let old = shown_old_through(&catalog, cutoff);
         for segment in catalog.segments_from(Height(0)) {
             let too_large = options.retention.bytes_max.is_some_and(|max| bytes + margin > max)
                 && bytes - segment.bytes() >= options.kept_bytes_min;
-            let Summary { first, first_time, .. } = segment.summary;
-            let mut dates = catalog.made_by.range(..=first).rev().take_while(|it| *it.0 > old);
-            let is_dated = dates.any(|it| *it.1 != UNDATED);
-            let is_young = first_time >= cutoff || is_dated || has_guessed;
-            if !too_large && is_young {
+            if !too_large && segment.summary.first > old {
                 break;
             }
-            has_guessed = first > old && !catalog.made_by.contains_key(&first);
             bytes -= segment.bytes();
             left_out = left_out.max(segment.summary.last);
         }
