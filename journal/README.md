@@ -249,7 +249,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q11: A new leader's empty block made retention take young blocks](bug-Q11-empty-block-ages-history.md) | fixed |
 | [Q12: Young segments that begin with an empty block are not offered](bug-Q12-young-segments-not-offered.md) | fixed |
 | [F6: Young blocks that retention had not read were called too old](bug-F6-unread-segments-not-offered.md) | fixed |
-| [F8: Young segments that show no date are not offered](bug-F8-undated-segments-not-offered.md) | open |
+| [F8: Young segments that show no date are not offered](bug-F8-undated-segments-not-offered.md) | fixed |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
 | [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md) | fixed |

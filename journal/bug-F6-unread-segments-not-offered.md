@@ -15,7 +15,7 @@ But retention stops reading as soon as it knows that the oldest segment may go. 
 ## Fix
 
 Only one segment that retention has not read is left out on its stamp. Those above it are offered until they have been read. While a snapshot holds the oldest segment back, retention reads on,
-so that it does not offer old segments for long. The rule for deleting has not changed. Segments that were read and showed no date are [F8](bug-F8-undated-segments-not-offered.md).
+so that it does not offer old segments for long. The rule for deleting has not changed. The fix of [F8](bug-F8-undated-segments-not-offered.md) has since replaced this rule.
 
 ## Test
 
@@ -25,3 +25,8 @@ Without the reading on, simulator seeds 3245, 4368, 7846, 9051, 12969 and 14740,
 ## Cost
 
 While a replica works off two segments or more that it has not read, it offers blocks that are past retention. Its peers then answer `history missing` instead of `too old`, and the client gets its answer from that replica.
+
+## A second engineer's attack
+
+The fix did not hold for segments that were read and showed no date, which is F8. It hid four segments in a row that began and ended with an empty block, and `random_ages.rs` failed on its fifth history once it checked the offers in all of them.
+The rule that replaced it leaves out no segment on its stamp. It passes this page's tests, the six seeds above, and 20,000 random histories with loans and backlogs.

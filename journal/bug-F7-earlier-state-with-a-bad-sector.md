@@ -20,3 +20,8 @@ The error names the file, and says that it may be deleted. The start still stops
 ## Cost
 
 None.
+
+## A second engineer's attack
+
+A new build was started in 2,460 cases. Each had one bad byte, at one of about forty offsets, in each file of some subset of four earlier states, on a disk that had room or was full. The advice of each error was followed, and every start then succeeded.
+A snapshot or a layer that cannot be read stops the old build too, and its error rightly does not advise deleting it. The fix held.

@@ -11,7 +11,7 @@ Only the last segment or two that retention is about to take may be left out. By
 
 ## Fix
 
-A segment counts as young if any block at or below its first one is dated, and is not past retention.
+A segment counts as young if any block at or below its first one is dated, and is not past retention. The fix of [F8](bug-F8-undated-segments-not-offered.md) has since replaced this rule.
 
 ## Test
 

@@ -400,6 +400,7 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on` goes on with a retirement. The active copy writes the name `invoice` before the recovery | No. A retired logbook takes no new name | Reviewed and run: stricter. The active copy would give `invoice` the same number as before, and the new part fails if the feed is not read |
 | `a_start_that_applies_a_retention_frees_the_spared_blocks_too` now runs on a disk that is at its quota | It stood for that case with a disk that had room, where a start now spares the blocks ([W11](bug-W11-rollback-past-a-snapshot.md)). Its assertions are the same | Reviewed and run: as strict at a quota, where it fails without the probe, and if the start spares in spite of the probe. The old test was not wrong, but its rule has changed on purpose. Under a quota with over 1 MiB left, a replica may now stop once before the files go, which `a_worker_that_reaches_a_quota_removes_the_spared_files` covers |
 | `assert_stalled`, in the tests of bootstrapping, gives a replica 10 s to state its reason, where it looked once | Yes. [A replica counts only the peers that it hears](bug-T16-readiness-in-a-silence.md). With its peer paused, one truly said `not yet trusted` | Reviewed and run: as strict, except for those 10 s. It fails if `/readyz` never gives the reason, gives another or answers 200, and if the notice is never logged. A reason that was given in only one answer of ten passed, so the test now demands it five times in a row, and that fails too |
+| `young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while` is an ordinary test. `random_ages.rs` checks the offers in every history, and lets less than one segment of young blocks be left out, where it let two. Q12's test builds the same chain with a shared function, and the planted bug `last-segment-offered` was made anew | No. They follow [F8](bug-F8-undated-segments-not-offered.md) | By their author: stricter or the same. No assertion was loosened |
 
 ## The review of T6's test
 

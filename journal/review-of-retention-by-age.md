@@ -1,13 +1,13 @@
 # A review of retention by age
 
 It attacked the fixes of Q6, Q7, Q11, Q12, J12 and J13 in the [index](README.md). It found a wrong answer, [F6](bug-F6-unread-segments-not-offered.md), and a sibling of J12, [F7](bug-F7-earlier-state-with-a-bad-sector.md).
-Both are fixed. A rarer form of F6, [F8](bug-F8-undated-segments-not-offered.md), is open. It found no lost data.
+Both are fixed. A rarer form of F6, [F8](bug-F8-undated-segments-not-offered.md), was fixed later. It found no lost data.
 
 ## What was tried
 
 - `crates/node/tests/workers/random_ages.rs` checks random histories against the true time at which each block was made. They have pauses, early stamps, runs of empty blocks, a `holds_from` that is far ahead,
   a wall clock that steps either way, loans, reads that fail for a while, gaps, power cuts and rebuilds. Before the fix of F6, 2,685 of 5,000 did not offer young blocks that they kept.
-  With a first form of that fix, which had the same rule for deleting, none of 100,000 deleted a young block or stopped its retention for good. CI runs 200, and checks the offers only where F8 cannot arise.
+  With a first form of that fix, which had the same rule for deleting, none of 100,000 deleted a young block or stopped its retention for good. CI runs 200.
 - That first form failed seven of the simulator's 20,000 seeds. With the final one, all those of the 20,000 pass that have a retention by age.
 - The dating by `holds_from` (Q6) and the rule for empty blocks (Q11) were undone in turn, and a read that fails was made to count as old. Each time, that test found a young block gone.
   Without Q12's rule, its own test still fails.
