@@ -241,7 +241,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [E6: the simulator's machines never reset a connection after a power cut](bug-E6-simulator-had-no-resets.md) | fixed |
 | [E6: the Python client waits for up to 30 s on its first ping to a machine that has lost power](bug-E6-first-ping-outlives-a-power-cut.md) | fixed |
 | [Q5: a replica fetched one snapshot after another](bug-Q5-snapshot-chase.md) | fixed |
-| [Q6: One clock that is behind makes retention delete payments that are seconds old](bug-Q6-clock-behind-ages-new-blocks.md) | fixed |
+| [Q6: One clock that is behind makes retention delete payments that are seconds old](bug-Q6-clock-behind-ages-new-blocks.md) | partly fixed |
 | [Q7: Four unreadable segments stop retention by age](bug-Q7-unreadable-segments-stop-retention.md) | fixed |
 | [Q8: A bad sector in a file that the start has deleted stops an upgrade once](bug-Q8-deleted-file-stops-an-upgrade.md) | fixed |
 | [Q9: Batches that are refused use the execution thread](bug-Q9-refused-batches-use-execution.md) | fixed |
@@ -250,6 +250,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q12: Young segments that begin with an empty block are not offered](bug-Q12-young-segments-not-offered.md) | fixed |
 | [F6: Young blocks that retention had not read were called too old](bug-F6-unread-segments-not-offered.md) | fixed |
 | [F8: Young segments that show no date are not offered](bug-F8-undated-segments-not-offered.md) | fixed |
+| [F9: A restore by a clock that is behind makes retention take young blocks](bug-F9-restore-by-a-slow-clock.md) | fixed |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
 | [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md) | fixed |
