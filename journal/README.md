@@ -249,7 +249,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [Q11: A new leader's empty block made retention take young blocks](bug-Q11-empty-block-ages-history.md) | fixed |
 | [Q12: Young segments that begin with an empty block are not offered](bug-Q12-young-segments-not-offered.md) | fixed |
 | [F6: Young blocks that retention had not read were called too old](bug-F6-unread-segments-not-offered.md) | fixed |
-| [F8: Young segments that show no date are not offered](bug-F8-undated-segments-not-offered.md) | open |
+| [F8: Young segments that show no date are not offered](bug-F8-undated-segments-not-offered.md) | fixed |
 | [F9: A restore by a clock that is behind makes retention take young blocks](bug-F9-restore-by-a-slow-clock.md) | fixed |
 | [F10: No header covers a block's `holds_from`](bug-F10-holds-from-under-no-hash.md) | open |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
