@@ -36,4 +36,4 @@ So did forms of it that restore a backup with an increment, a `--recent` backup,
 With `holds_from` ten years ahead throughout the backup, a new hold of 3 s lasted 3.4 s, and retention took the restored blocks about a day after the restore, under `retention_days = 1`.
 Backups of two to five blocks were restored and served. None could be taken that had no block. By reading, the machine's time then stands alone, and dates only the two blocks that the restore adds.
 
-The fix trusts the backup's `holds_from`, which can be forged. That is [F10](bug-F10-holds-from-under-no-hash.md).
+The fix trusts the backup's `holds_from`, which could be forged. That was [F10](bug-F10-holds-from-under-no-hash.md).

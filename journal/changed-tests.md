@@ -430,3 +430,8 @@ All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is ov
 
 `ArchiveJob::AgeUntil` has [a second field](bug-L4-wrong-clocks.md#retention-under-clocks-that-are-ahead). Tests that build the job pass `None`. The helpers `least_age_under_clocks_that_are_ahead` and
 `kept_under_clocks_that_are_behind` drive a history without a replica, and now also tell it the agreed time, as a replica does. No assertion, limit or expected message has changed.
+
+## A header covers its block's bytes
+
+[F10](bug-F10-holds-from-under-no-hash.md) changed `requests_root` and raised the versions of four files and of the wire. The golden files, the receipts' vectors, the two hashes in `the_format_is_pinned` and the pinned greeting were renewed.
+The history's model passes its block's bytes to the tree. The fuzzer's check of backups is stricter, since it also compares each block's bytes. `forged_holds_from_passes_an_audit.py` is unchanged, and is now expected to hold.

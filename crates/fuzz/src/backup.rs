@@ -50,9 +50,10 @@ pub(crate) fn audit(bytes: &[u8]) {
     let truth = |height: Height| &*RECORDING.blocks[height.0 as usize - 1].executed;
     assert_eq!(*ledger.final_header(), truth(ledger.final_header().height).header);
     for block in kept {
-        let Executed { header, body, effects, openings, .. } = &*block.executed;
+        let Executed { block, header, body, effects, openings, .. } = &*block.executed;
         let truth = truth(header.height);
         assert_eq!((header, effects), (&truth.header, &truth.effects));
+        assert_eq!(*block, truth.block);
         assert!(body.requests().eq(truth.body.requests()));
         let are_true = openings.iter().all(|it| truth.openings.contains(it));
         assert!(are_true && openings.len() == truth.openings.len());

@@ -153,6 +153,7 @@ impl Model {
             requests_total: parent.requests_total + effects.len() as u64,
             parent: parent.hash(),
             requests_root: RequestTree {
+                bytes: &block.bytes,
                 body: &body,
                 effects: &effects,
                 currencies: &currencies,

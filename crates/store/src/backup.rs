@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Disk, File, frame, history::StoredBlock, version::Format};
 
-const FORMAT: Format = Format { kind: *b"KSTL-BAK", version: 2 };
+const FORMAT: Format = Format { kind: *b"KSTL-BAK", version: 3 };
 const MANIFEST: &str = "manifest";
 const BLOCKS: &str = "blocks";
 const HOLES_FORMAT: Format = Format { kind: *b"KSTL-HOL", version: 1 };

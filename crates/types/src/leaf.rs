@@ -10,7 +10,8 @@
 //! that one payee's receipt need not show what the others got. The seal does the same for the
 //! sender's numbers, by which a payee could count its requests. `docs/receipts.md` has every byte.
 //!
-//! One more leaf follows those of the requests, for the accounts as the block found them. No receipt shows it.
+//! One more leaf follows those of the requests, for the block's own bytes and for the accounts as the block
+//! found them. No receipt shows it.
 
 use crate::{
     Admin, Body, Currencies, Currency, Digest, Effect, Executed, MemberId, Opening, Operation,
@@ -21,6 +22,7 @@ use crate::{
 const REQUEST: Domain = Domain::named("kestrel request v1");
 const SEAL: Domain = Domain::named("kestrel seal v1");
 const OPENINGS: Domain = Domain::named("kestrel openings v1");
+const BLOCK: Domain = Domain::named("kestrel block v1");
 const LEG: Domain = Domain::named("kestrel leg v1");
 
 /// Leaves are padded to a multiple of this. All but a few fit in one, and are hashed together.
@@ -29,6 +31,8 @@ const LEAF_BYTES: usize = 128;
 /// A block's requests with what execution made of them: all that its `requests_root` commits to.
 #[derive(Clone, Copy)]
 pub struct RequestTree<'a> {
+    /// The block exactly as it was ordered.
+    pub bytes: &'a [u8],
     /// The requests, and the salt that blinds them.
     pub body: &'a Body,
     /// One for each request.
@@ -42,8 +46,8 @@ pub struct RequestTree<'a> {
 impl Executed {
     /// What its header's `requests_root` is the root of.
     pub fn request_tree(&self) -> RequestTree<'_> {
-        let Self { body, effects, currencies, openings, .. } = self;
-        RequestTree { body, effects, currencies, openings }
+        let Self { block, body, effects, currencies, openings, .. } = self;
+        RequestTree { bytes: &block.bytes, body, effects, currencies, openings }
     }
 }
 
@@ -87,7 +91,8 @@ impl RequestTree<'_> {
             }
         }
         // It is there even if nothing settled, or a path would tell whether anything had.
-        if !leaves.is_empty() || !self.openings.is_empty() {
+        // A block with no request has it too, unless it is empty, since retention reads its `holds_from`.
+        if !leaves.is_empty() || !self.bytes.is_empty() || !self.openings.is_empty() {
             leaves.push(self.openings_leaf());
         }
         leaves
@@ -98,8 +103,8 @@ impl RequestTree<'_> {
         let mut sorted = self.openings.to_vec();
         sorted.sort_unstable_by_key(|opening| opening.account);
         let mut message =
-            Message(Vec::with_capacity(size_of::<Salt>() + size_of_val(self.openings)));
-        message.bytes(&self.body.salt);
+            Message(Vec::with_capacity(size_of::<(Salt, Node)>() + size_of_val(self.openings)));
+        message.bytes(&self.body.salt).bytes(&BLOCK.hash(self.bytes));
         for Opening { account, owner, balance } in sorted {
             message.numbers([account.0, owner.0, balance.0.cast_unsigned()]);
         }

@@ -160,3 +160,30 @@ fn a_header_commits_to_its_blocks_openings() {
         assert_eq!(history.fill(&[block]).unwrap(), 0, "{nth}");
     }
 }
+
+/// Retention and the operator's log read a block's `holds_from`, even if the block has no request. Nothing but an
+/// empty block is without one.
+#[test]
+fn a_header_commits_to_every_byte_of_its_block() {
+    let id = chain(1).executed.block.id;
+    let barrier = Block::pack(Timestamp(1_000_000), &[1; 32], &[]);
+    let blank = Block::pack(Timestamp(0), &[0; 32], &[]);
+    for bytes in [chain(1).executed.block.bytes.clone(), barrier, Default::default()] {
+        let blocks = [Block { id, bytes: bytes.clone() }];
+        let executed = genesis().try_execute(&blocks, RulesSet::KNOWN).unwrap().remove(0);
+        let passes = |bytes: Vec<u8>| {
+            let block = Block { id, bytes: bytes.into() };
+            let forged = Executed { block, ..(*executed).clone() }.into();
+            let stored = StoredBlock::new(&FinalBlock { executed: forged, certificate: None });
+            stored.check(executed.header.hash()).is_some()
+        };
+        assert!(passes(bytes.to_vec()));
+        for at in 0..bytes.len() {
+            let mut changed = bytes.to_vec();
+            changed[at] ^= 1;
+            assert!(!passes(changed), "byte {at} of {}", bytes.len());
+        }
+        assert!(!passes([&bytes[..], &[0]].concat()) && !passes(blank.to_vec()));
+        assert_eq!(passes(Vec::new()), bytes.is_empty());
+    }
+}

@@ -27,7 +27,7 @@ use crate::{
     version::{Format, other_version},
 };
 
-const FORMAT: Format = Format { kind: *b"KSTL-BLK", version: 2 };
+const FORMAT: Format = Format { kind: *b"KSTL-BLK", version: 3 };
 /// Version 1 had no head, and this salt for every frame.
 const VERSION_1_SALT: u64 = u64::from_le_bytes(*b"history1");
 /// Where the first block's frame starts.

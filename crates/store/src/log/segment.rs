@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{Life, Owner, witness::Stamp};
 use crate::{Disk, File, frame, version::Format};
 
-pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 4 };
+pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 5 };
 
 const PREFIX: &str = "log-";
 

@@ -395,5 +395,5 @@ fn the_format_is_pinned() {
     assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
     let marker = format!("witness-{}-0", Digest::default());
     let found = [digest(&disk, "log-00000000000000000000"), digest(&witness, &marker)];
-    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["d20b3202c5957336", "80d7cedf7a36f233"]);
+    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["6820623f04bf3962", "80d7cedf7a36f233"]);
 }

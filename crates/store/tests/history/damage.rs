@@ -73,6 +73,22 @@ fn a_file_of_the_first_format_is_refused_by_name_and_left_as_it_is() {
     assert!(files(&disk).contains(&(name.into(), bytes)));
 }
 
+/// The headers in version 2 did not cover their blocks' bytes, so its blocks would be taken for damaged.
+#[test]
+fn a_file_of_the_second_format_is_refused_by_name_and_left_as_it_is() {
+    let disk = SimDisk::new();
+    filled(&disk, HistoryOptions::default(), &Chain::random(14, 20));
+    let (bytes, mut older) = (disk.read(BLOCKS).unwrap().unwrap(), Vec::new());
+    let (head, blocks) = frame::split(&bytes, 0).unwrap();
+    let head = [&head[..8], &2u32.to_le_bytes(), &head[12..]].concat();
+    frame::append_with(&mut older, 0, |it| it.extend(head));
+    older.extend(blocks);
+    disk.replace(BLOCKS, &older).unwrap();
+    let error = History::open(disk.clone(), HistoryOptions::default()).err().unwrap();
+    assert!(error.to_string().contains(&format!("{BLOCKS} has format version 2")), "{error}");
+    assert!(files(&disk).contains(&(BLOCKS.into(), older)));
+}
+
 /// The process exits at the failed sync, and the next one starts without a reboot.
 #[test]
 fn blocks_whose_sync_failed_are_durable_after_the_next_start() {
