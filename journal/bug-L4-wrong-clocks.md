@@ -65,6 +65,9 @@ A machine that boots with its clock behind never made up a downtime, and each bo
 `one_clock_that_is_behind_at_a_start_does_not_stop_a_downtime_from_being_made_up` and `an_archive_that_has_stalled_makes_up_for_it` failed before that, and
 `a_step_of_all_clocks_is_not_made_up_once_it_is_believed` checks the fix itself from the replica to the history. The six expected failures of this page's next paragraphs and of Q6 fail for the reasons given.
 
+**A second review**, of that repair, found nothing. On real processes, one replica of five, and then all of three, were killed for 70 s. By the file `history-clock`, the lag fell by a second each second, and was gone at the first save after that.
+The same pauses by SIGSTOP left no lag at all. Wrong clocks were tried only in the tests above.
+
 **A restart still takes blocks early.** A start under clocks that are ahead finds the same disk and the same clocks as a start after a downtime. The block then went after 7 of its 10 s, and the limit is half of the retention.
 We tried a retention clock that never runs faster than the monotonic one. It kept every block in that test. But it makes up no downtime, so every outage adds to the history for good, and eleven existing tests failed, among them
 `retention_follows_no_jump_ahead_and_makes_up_for_a_downtime` and `a_retention_that_is_set_late_frees_a_full_disk_by_the_stored_clock_alone`. It was undone.

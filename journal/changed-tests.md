@@ -403,7 +403,8 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `a_wrong_guess_is_never_shown_and_is_undone` begins again with a new cluster if the replica that it cuts off did not lead, or its term has risen. It fails after five clusters | Yes. [A leader may hand over at any time](bug-T17-lead-moves-before-the-cut.md), and the minority then has nobody to order a guess | Reviewed and run: as strict. No assertion or limit changed, and a failed assertion is never retried. It fails with `speculative-read.patch`, with `rollback-keeps-numbers.patch`, and with replicas that do not speculate. A cluster that is given up skips the checks of the rollback, but the test passes only once another has met them |
 | `python_dial_through_a_proxy_outlives_a_power_cut` and `refused_batches_use_the_execution_thread` are no longer expected to fail. `check/cases/cluster.py` gains a `Proxy` | No. They follow the fixes for [E6](bug-E6-dial-outlives-a-power-cut.md) and [Q10](bug-Q10-valid-refused-batches-use-execution.md) | Reviewed and run: stricter. Neither script changed, and each finds its bug in the code of c2407c0 and holds now. Nothing that `cluster.py` already had was changed |
 | `python-logbook-skips-fsync.patch` and `last-segment-offered.patch` each have a new line of context | No. The code around them changed | Reviewed: each plants the same bug. The first was run, and its test still fails |
-| `young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while` is an ordinary test. `random_ages.rs` checks the offers in every history, and lets less than one segment of young blocks be left out, where it let two. Q12's test builds the same chain with a shared function, and the planted bug `last-segment-offered` was made anew | No. They follow [F8](bug-F8-undated-segments-not-offered.md) | By their author: stricter or the same. No assertion was loosened |
+| `young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while` is an ordinary test. `random_ages.rs` checks the offers in every history, and lets less than one segment of young blocks be left out, where it let two. Q12's test builds the same chain with a shared function, and the planted bug `last-segment-offered` was made anew | No. They follow [F8](bug-F8-undated-segments-not-offered.md) | Reviewed and run: stricter. The new limit implies the old one, for the same seeds, and Q12's chain is the same. Tests fail if no opening is read, if a failed read is final, and with `last-segment-offered.patch` |
+| `an_old_segment_is_offered_only_until_it_can_be_read` runs the scrub once the reads work again, as each tick of a replica does | Yes. It demanded that retention itself repeats a failed read, which was [a stall](bug-F8-undated-segments-not-offered.md#a-second-engineers-attack) | By its author: the assertions are the same. It still fails if no opening is read, and if a failed read is final |
 | `left_out_history_is_not_served…` and `the_old_clusters_history_does_not_replace…` demand that each replica exits with 78, gives the reason, and leaves its history as it was. They no longer pause first | Yes. They also accepted a replica that served the right history, although the guide promises [the refusal](bug-T11-slow-refusal.md#neither-test-guarded-the-refusal) | Stricter: of the two outcomes that passed, one is left. With the result of `Lineage::check` ignored, both now fail within 8 s. Before, the first passed and the second failed after two minutes |
 
 ## The review of T6's test
@@ -430,3 +431,6 @@ All three were then added: the build fails if `MEMBER_CORES / LOOK_WEIGHT` is ov
 
 `ArchiveJob::AgeUntil` has [a second field](bug-L4-wrong-clocks.md#retention-under-clocks-that-are-ahead). Tests that build the job pass `None`. The helpers `least_age_under_clocks_that_are_ahead` and
 `kept_under_clocks_that_are_behind` drive a history without a replica, and now also tell it the agreed time, as a replica does. No assertion, limit or expected message has changed.
+
+Reviewed and run: as strict. Each helper gives the lead that the history used to work out itself, and both of their tests fail if the last lead is kept in place of the least. Tests that pass `None` no longer reach that limit,
+but the new ones do: one fails if the replica sends no lead, and another if it takes the lead from its own wall clock.

@@ -388,7 +388,30 @@ fn an_old_segment_is_offered_only_until_it_can_be_read() {
     files.sort();
     for (failing, offered) in [(0..10_000, 13), (0..0, 17)] {
         disk.fail_reads_of(&files[3], failing);
+        if history.has_failed_reads() {
+            history.scrub(Duration::ZERO).unwrap();
+        }
         age(&mut history, made(35));
         assert_eq!(history.keeps_from(), Height(offered), "F8");
     }
+}
+
+/// A real disk can take seconds to fail a read. Ten ticks a second queue up meanwhile, and appending waits for them.
+/// A loan keeps every block, so only the offer moves: past segment 13 to 16 once the next has come of age.
+#[test]
+fn a_read_that_failed_is_not_made_in_every_tick_and_hides_no_later_segment() {
+    let (chain, disk) = (Chain::new(PAUSE), SimDisk::new());
+    let mut history = chain.idle(&disk, 4);
+    (11..=39).for_each(|height| history.append(chain.block(height)).unwrap());
+    let mut files = disk.list().unwrap();
+    files.retain(|it| it.ends_with(".blocks"));
+    files.sort();
+    disk.fail_reads_of(&files[3], 0..10_000);
+    history.advance_clock(at(made(39)), Duration::from_secs(made(39))).unwrap();
+    let [_, reads] = [(); 2].map(|()| {
+        let before = disk.reads();
+        (0..100).for_each(|_| history.expire(Height(0)).unwrap());
+        disk.reads() - before
+    });
+    assert_eq!((reads, history.keeps_from()), (0, Height(21)), "F8: reads in 100 ticks, and offer");
 }

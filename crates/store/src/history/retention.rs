@@ -3,7 +3,7 @@
 //! A block's time may be far too early, if the replicas could not tell whose clock was right. Its `holds_from`
 //! cannot. So a block is past retention by age only once that time is too, in it or in any later block.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use kestrel_types::{Header, Height, Timestamp};
 
@@ -58,10 +58,15 @@ fn shown_old_through(catalog: &Catalog, cutoff: Timestamp) -> Height {
 }
 
 /// The next block that may show a segment to begin before `cutoff`. That is its first one that is not empty.
-fn next_opening(catalog: &Catalog, cutoff: Timestamp) -> Option<Height> {
+fn next_opening(
+    catalog: &Catalog,
+    cutoff: Timestamp,
+    unreadable: &BTreeSet<Serial>,
+) -> Option<Height> {
     let old = shown_old_through(catalog, cutoff);
     let summaries = catalog.segments_from(old).map(|it| it.summary).filter(|it| it.first > old);
-    summaries.take_while(|it| it.first_time < cutoff).find_map(|it| {
+    let summaries = summaries.take_while(|it| it.first_time < cutoff);
+    summaries.filter(|it| !unreadable.contains(&it.serial)).find_map(|it| {
         let mut heights = (it.first.0..=it.last.0).map(Height);
         let opening = heights.find(|it| catalog.openings.get(it) != Some(&UNDATED));
         opening.filter(|it| !catalog.openings.contains_key(it))
@@ -109,11 +114,14 @@ impl<D: Disk> History<D> {
         height.map_or(Ok(()), |height| self.give_up_through(height))
     }
 
-    /// Reads when the next segments began, for `keeps_from`. A read that fails is made again in the next step.
+    /// Reads when the next segments began, for `keeps_from`. A read can take seconds to fail, so it is made again only
+    /// once the scrub has read or replaced that file.
     fn date_openings(&self, tip: &Header) {
         let cutoff = cutoff(&self.shared.catalog.read(), self.shared.options.retention, tip);
+        let unreadable = self.shared.unreadable.lock().clone();
         for _ in 0..READS_MAX {
-            let Some(height) = next_opening(&self.shared.catalog.read(), cutoff) else { return };
+            let next = next_opening(&self.shared.catalog.read(), cutoff, &unreadable);
+            let Some(height) = next else { return };
             let Ok(stored) = self.reader().visit().stored(height) else { return };
             self.shared.catalog.write().openings.insert(height, made_by(&stored));
         }
