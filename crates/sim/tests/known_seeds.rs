@@ -46,3 +46,9 @@ fn replicas_with_the_same_retention_agree_on_what_is_too_old_after_an_election()
         assert_eq!(run_hard_seed(None, seed, false).failures, []);
     }
 }
+
+/// Three replicas keep an old segment that ends in an empty block, below a gap that the others have given up.
+#[test]
+fn no_reader_is_referred_to_a_gap_that_every_replica_lacks() {
+    assert_eq!(run_hard_seed(None, 41_031_294, false).failures, []);
+}

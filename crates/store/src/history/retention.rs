@@ -218,7 +218,11 @@ impl<D: Disk> History<D> {
             bytes -= segment.bytes();
             left_out = left_out.max(segment.summary.last);
         }
-        left_out.next()
+        // A gap just above those is left out too, as it will be once they are gone.
+        let from = left_out.next();
+        let held = catalog.segments_from(from).next().map_or(from, |it| it.summary.first);
+        drop(catalog);
+        if held > from && !self.may_regain_through(held.previous()) { held } else { from }
     }
 
     /// Takes note of the first height that some peer may keep. Readers call nothing from there on
