@@ -380,8 +380,8 @@ fn segments_with_an_empty_block_at_each_end_are_offered_until_one_inside_is_old(
 /// Segment 1 to 4 ends in an empty block and nothing above it is old, so it stays. The peer has given up all through 10.
 #[test]
 fn a_gap_above_the_last_old_segment_is_not_offered_until_it_is_filled() {
-    let chain = Chain::with_elections(&[4, 11]);
-    let mut history = History::open(SimDisk::new(), options(4)).unwrap();
+    let (chain, disk) = (Chain::with_elections(&[4, 11]), SimDisk::new());
+    let mut history = History::open(disk.clone(), options(4)).unwrap();
     (1..=4).for_each(|height| history.append(chain.block(height)).unwrap());
     age(&mut history, 0);
     assert_eq!(chain.run(&mut history, 11..=31), 1);
@@ -390,6 +390,8 @@ fn a_gap_above_the_last_old_segment_is_not_offered_until_it_is_filled() {
     assert_eq!(at_a_smaller_peer(&chain, &history, 5), too_old);
     history.append(chain.block(10)).unwrap();
     assert_eq!(history.keeps_from(), Height(10));
+    disk.replace("unreadable-segment", &[]).unwrap();
+    assert_eq!(history.keeps_from(), Height(5), "that file may yet supply the gap");
 }
 
 /// Segment 13 to 16 has come of age, and cannot be read at first.
