@@ -252,6 +252,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [F8: Young segments that show no date are not offered](bug-F8-undated-segments-not-offered.md) | fixed |
 | [F9: A restore by a clock that is behind makes retention take young blocks](bug-F9-restore-by-a-slow-clock.md) | fixed |
 | [F10: No header covers a block's `holds_from`](bug-F10-holds-from-under-no-hash.md) | fixed |
+| [F11: A replica offers its peers a gap that every replica lacks](bug-F11-gap-on-offer.md) | fixed |
 | [R1: A rebuilt replica deleted history early](bug-R1-rebuilt-replica-deletes-history-early.md) | fixed |
 | [R2: Statements of blocks that were kept were called too old](bug-R2-statements-beside-a-gap.md) | fixed |
 | [R3: A retry was too old although a peer answered it](bug-R3-too-old-although-a-peer-answers.md) | fixed |

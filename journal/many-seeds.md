@@ -90,6 +90,10 @@ Each also passes in time once its shrunken bound has the real value.
 | 40093605 | Gateways of 2 KiB | 157 | About four a second, and the last few more slowly. As in 36032566, one of the two gateways skips its own batches with snapshot after snapshot, and stays full | 68 s | 13 s |
 | 40106919 | Gateways of 2 KiB | 2,420 | A steady 80 a second | 39 s | 8 s |
 
+### 40,000 more at d3911503
+
+One of the seeds from 41000000 failed. In 41031294 four replicas referred readers to a gap that every replica lacked, instead of saying `too old`. The oracle was right. That is [F11](bug-F11-gap-on-offer.md), which is fixed.
+
 ## What CI does not run
 
 CI runs all three tests that are marked `#[ignore]`, and skips no Python or browser test. The nine tests that step aside on a machine that lacks a privilege [fail there instead](bug-T8-tests-that-did-not-run.md).
