@@ -25,7 +25,7 @@ The gap stays on offer while a file that could not be read may yet supply it. No
 `a_gap_above_the_last_old_segment_is_not_offered_until_it_is_filled` in `crates/node/tests/workers/early_stamps.rs`, and `no_reader_is_referred_to_a_gap_that_every_replica_lacks` in `crates/sim/tests/known_seeds.rs`.
 Both fail without the fix. The oracle is unchanged.
 
-With the fix, the 1,988 of CI's 20,000 simulator seeds that have a retention by age pass.
+With the fix, all 4,058 of CI's 20,000 simulator seeds that have a retention pass. Of those, 1,988 have one by age.
 
 ## Cost
 
