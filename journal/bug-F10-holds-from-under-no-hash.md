@@ -43,3 +43,19 @@ The log is now format version 5, a file of history 3, a snapshot or genesis 4, a
 and replicas of the two builds do not connect. **Nothing carries an existing ledger or backup across this change.**
 
 Each block's bytes are hashed once more, wherever its root is computed. That was not measured.
+
+## A second engineer's attack
+
+It found no wrong answer, lost data or stall.
+
+- **Roots agree.** By reading, a block's bytes are packed once and only copied afterwards, and a founding block has neither bytes nor a leaf. Three real replicas went through kills, trial rules, rebuilds, a recovery,
+  a restore and the check of another build. None logged an error, the receipts that were sampled verified, and the backups before and after the restore passed their audits.
+- **No forgery passed.** One bit was flipped in each of the 1,536 bytes of five blocks below a backup's snapshot, and the checksum was mended. `audit --from-snapshot` failed every time.
+- **Receipts show no more**, by reading. The block's secret salt blinds the leaf, and a block with a request has as many leaves as before.
+- **Older files are refused by name and unchanged:** a data directory, a genesis, a log, a file of history, a backup, and an increment beside a new backup. The older build then ran on that directory again.
+
+Three things differ from what the cost above says, and none loses anything:
+
+- A first start moves an older `restored-history-*` into the data directory before it refuses the genesis. The older build still starts from there, with that history.
+- An older `builds-snapshot*`, `builds-blocks-*` or superseded snapshot that is copied into a new replica's directory does not stop its start.
+- `kestrel backup` of one build, run against a cluster of the other, fails with `block N is not what its header commits to` and names no version. Use the cluster's own build.

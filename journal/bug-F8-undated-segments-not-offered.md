@@ -44,3 +44,6 @@ By reading, a read that takes 7 s to fail would have held that replica's history
 
 The rest held. With 40,000 empty blocks in a row, the longest step took 11 ms, and a later one 1 ms. A retention by size alone read nothing.
 By reading, a gap hides no young block, and the dates go with their segment, whether retention, a repair or a recovery removes it.
+
+A review of that repair found nothing. By reading, a file that is passed over can only make the offer larger, the scrub tries it again whatever its own rate is set to, and the blocks that retention deletes are the same.
+The new test counts 300 reads again if no file is passed over. No failing disk was tried on real processes.
