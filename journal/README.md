@@ -341,6 +341,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [T15: the test of idle connections could not end in one of its ways](bug-T15-count-that-comes-late.md) | fixed |
 | [T16: a test asked a replica for its reason while a peer was silent](bug-T16-readiness-in-a-silence.md) | fixed |
 | [T17: a test cut off a replica that no longer led](bug-T17-lead-moves-before-the-cut.md) | fixed |
+| [T18: the storm's judge rejected true errors after a recovery](bug-T18-judge-rejects-a-void-token.md) | fixed |
 | [Losses that no replica can detect](bug-undetectable-losses.md) | open |
 
 Each fix was attacked by someone who did not write it. A finding that got no number of its own is on the page of the bug whose fix it was in.

@@ -1,0 +1,22 @@
+# T18: the storm's judge rejected true errors after a recovery
+
+## How it showed
+
+`check/run --storm --seconds 150 --seed 5600 --rate 1500 --workers 1 --disasters 0.4` failed, since 21 reads were told "no replica has reached that height". Every other rule held.
+
+## Cause
+
+The judge was wrong. A recovery had kept height 1,221 and given up the blocks to 1,283. Just after the cluster was opened, the check's clients went on naming heights 1,281 to 1,283.
+[The runbook](../docs/operating.md#a-majority-of-disks-is-lost) says that those are void, so the error was true. The judge knew that of cursors, but not of tokens or of a receipt's place.
+
+## Fix
+
+The judge accepts that error if the height lies above what an earlier recovery kept, and above all that anybody had been told of when the call began. The seed was not run again. The same record was judged again, and held.
+
+## Test
+
+Three doctored records in `check/tests/test_storm.py` must still fail: that error with no recovery, of a height that a recovery kept, and of a height that had been told since.
+
+## Cost
+
+None.
