@@ -406,6 +406,7 @@ These are all changes to existing tests, oracles, cases and CI up to 9bd8d2b, ap
 | `young_blocks_are_offered_after_reads_of_them_have_failed_for_a_while` is an ordinary test. `random_ages.rs` checks the offers in every history, and lets less than one segment of young blocks be left out, where it let two. Q12's test builds the same chain with a shared function, and the planted bug `last-segment-offered` was made anew | No. They follow [F8](bug-F8-undated-segments-not-offered.md) | Reviewed and run: stricter. The new limit implies the old one, for the same seeds, and Q12's chain is the same. Tests fail if no opening is read, if a failed read is final, and with `last-segment-offered.patch` |
 | `an_old_segment_is_offered_only_until_it_can_be_read` runs the scrub once the reads work again, as each tick of a replica does | Yes. It demanded that retention itself repeats a failed read, which was [a stall](bug-F8-undated-segments-not-offered.md#a-second-engineers-attack) | Reviewed by reading: as strict. The assertions are the same, and the scrub runs only after a read has failed. Its author saw it fail if no opening is read, and if a failed read is final |
 | `left_out_history_is_not_served…` and `the_old_clusters_history_does_not_replace…` demand that each replica exits with 78, gives the reason, and leaves its history as it was. They no longer pause first | Yes. They also accepted a replica that served the right history, although the guide promises [the refusal](bug-T11-slow-refusal.md#neither-test-guarded-the-refusal) | Stricter: of the two outcomes that passed, one is left. With the result of `Lineage::check` ignored, both now fail within 8 s. Before, one passed and the other failed after two minutes. Reviewed and run: the old tests were weak, the new ones are stricter, and the outcome does not depend on timing. The old cluster's file is refused by its head, and the left-out file by any one of some 300 blocks, before the history or a port is opened. Both passed 39 of 39 runs, six of them three at a time on one core, and failed both runs with the check ignored. The left-out file is also refused if it replaces a sealed segment, lies beside an unfinished index, or is cut short |
+| The storm's judge accepts "no replica has reached that height" of a token or a receipt's place that a recovery made void ([T18](bug-T18-judge-rejects-a-void-token.md)) | Yes. All 21 reads named heights 1,281 to 1,283, when the recovery had kept 1,221 and nobody had been told of more than 1,262 since. Three were attempts inside the Python client, which then read again and gave the application a true answer. Had the error reached the application, its process would have crashed and failed the check | Yes, after a review tightened it. It had excused that text under any status code, and a height that a later recovery kept if an earlier one kept less. The record that failed holds under the tighter rule, and each of the five doctored refusals was rejected when applied to it. No new storm was run for the review |
 
 ## The review of T6's test
 
