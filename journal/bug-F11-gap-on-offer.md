@@ -30,3 +30,15 @@ With the fix, all 4,058 of CI's 20,000 simulator seeds that have a retention pas
 ## Cost
 
 While a replica has such a gap, it lists its directory once more in each tick. The replica with the gap still answers `history missing` for it, which is [Y6](bug-Y6-gap-that-every-peer-let-expire.md#still-open).
+
+## A second engineer's attack
+
+It found no wrong answer, no lost data and no deadlock. A throwaway test made 1,500 random histories with a gap and empty blocks, and filled each gap from its top. They had no retention, one by size, or one by age.
+The fix raised the offer in 1,523 of 41,919 steps, and never past a block that the replica held. Without a retention it changed nothing. The tests of `archive.rs` and `early_stamps.rs` pass, and Y6's expected failure there still fails as it should.
+
+The rest is by reading. A peer says `too old` only below its own floor and below every other replica's offer. A holder that is down counts by its last word, and one that has not spoken as keeping everything.
+So a gap that others share, or are filling, stays retryable while its holder offers it. A rebuilt replica's gap lies directly above its floor, and was left out before. A directory that cannot be listed keeps the gap on offer.
+The catalog's lock is released before `may_regain_through` takes it again, and the one caller holds none.
+
+A replica that fills such a gap offers the new blocks only from its next heartbeat on. If their source has left them out as its own oldest segment, they are `too old` until then, as they would be if nobody copied them.
+That was already so for a gap directly above the floor. Nothing was run on real processes.
