@@ -94,15 +94,17 @@ Each also passes in time once its shrunken bound has the real value.
 
 One of the seeds from 41000000 failed. In 41031294 four replicas referred readers to a gap that every replica lacked, instead of saying `too old`. The oracle was right. That is [F11](bug-F11-gap-on-offer.md), which is fixed.
 
-### More at 041183e4
+### More at 041183e4, and with the fix of F11
 
-These seeds from 42000000 missed the deadline with batches still open, and each is [H11](bug-H11-leader-wakes-and-serves.md#still-open). They fail in the same way with the fix of F11, which is the code that was traced.
+The seeds from 42000000 ran at 041183e4, and those from 43000000 with the fix of F11. These missed the deadline with batches still open, and each is [H11](bug-H11-leader-wakes-and-serves.md#still-open).
+All were traced with that fix, and fail in the same way with it.
 Given more time, each answers all its batches and passes every other check. Each also passes in time once its shrunken bound has the real value.
 
 | Seed | The bound | Open a second after the healing | How they drain | Length of the run, with more time | With the real bound |
 |---|---|---|---|---|---|
 | 42014624 | Gateways that let in 16 transfers, instead of 262,144 | 155 | Four are left after 21 s, and one at the deadline. That one was refused for load, with a retryable error, at all of its 25 attempts, while other batches were answered. It settles 43 s after the healing | 48 s | 7 s |
 | 42038479 | Gateways of 2 KiB | 2,972 | A steady 75 a second | 49 s | 10 s |
+| 43007990 | Gateways of 2 KiB | About 2,800 | About 60 a second | 59 s | 10 s |
 
 ## What CI does not run
 
