@@ -105,6 +105,17 @@ Given more time, each answers all its batches and passes every other check. Each
 | 42014624 | Gateways that let in 16 transfers, instead of 262,144 | 155 | Four are left after 21 s, and one at the deadline. That one was refused for load, with a retryable error, at all of its 25 attempts, while other batches were answered. It settles 43 s after the healing | 48 s | 7 s |
 | 42038479 | Gateways of 2 KiB | 2,972 | A steady 75 a second | 49 s | 10 s |
 | 43007990 | Gateways of 2 KiB | About 2,800 | About 60 a second | 59 s | 10 s |
+| 43058777 | Gateways of 2 KiB | About 950 | About 30 a second, and two are left at the deadline | 40 s | 10 s |
+
+### Seed 43044913
+
+This one is not H11. Two of three replicas are healed, and no block becomes final, even in 300 s more. No oracle reports a wrong answer or lost data. It fails at 041183e4 too.
+
+The seed's network reorders messages. The leader hears from its only follower that it has appended block 215. Then come two older rejections, of the appends after 216 and after 215, in that order.
+From then on the leader sends only empty appends after block 214, and the follower confirms 214 each time. The follower answers heartbeats, so the leader stays.
+
+By reading, the first rejection makes raft-rs probe, and the second lowers `next_idx` to 215, although `matched` is 215 already. `trim_probe` empties the repeated probes, raft-rs sees no progress in their answers,
+and `correct_progress` resumes only if `next_idx` is `matched + 1`. The real transport keeps each stream in order. We did not find out whether a reconnection can reorder these three messages.
 
 ## What CI does not run
 
