@@ -191,6 +191,7 @@ What is open is also among the [known issues](../README.md#known-issues). The nu
 | [I1, I4 and I5: earlier states filled a disk and stayed on it, and a foreign one ended the copying](bug-I1-earlier-states-on-a-full-disk.md) | fixed |
 | [I2 and I3: a retention clock that began above missing blocks was still given to peers](bug-I2-guessed-clock-is-shared.md) | fixed |
 | [H13: Links never cross a narrow black hole again once all of them have been down](bug-H13-black-hole-outlasts-a-restart.md) | fixed |
+| [H14: Two stale rejections stopped a leader's appends to a follower for good](bug-H14-probe-below-what-matched.md) | fixed |
 | [I6: A rebuilt replica fetches far more than its retention](bug-I6-rebuild-fetches-past-retention.md) | fixed |
 | [F5: A key's mark outlasts its revocation](bug-F5-mark-outlasts-a-revocation.md) | fixed |
 | [I7: A clock that began at the end of a segment ages that segment's earlier blocks elsewhere](bug-I7-clock-begins-at-a-segments-end.md) | fixed |

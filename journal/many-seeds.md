@@ -109,13 +109,7 @@ Given more time, each answers all its batches and passes every other check. Each
 
 ### Seed 43044913
 
-This one is not H11. Two of three replicas are healed, and no block becomes final, even in 300 s more. No oracle reports a wrong answer or lost data. It fails at 041183e4 too.
-
-The seed's network reorders messages. The leader hears from its only follower that it has appended block 215. Then come two older rejections, of the appends after 216 and after 215, in that order.
-From then on the leader sends only empty appends after block 214, and the follower confirms 214 each time. The follower answers heartbeats, so the leader stays.
-
-By reading, the first rejection makes raft-rs probe, and the second lowers `next_idx` to 215, although `matched` is 215 already. `trim_probe` empties the repeated probes, raft-rs sees no progress in their answers,
-and `correct_progress` resumes only if `next_idx` is `matched + 1`. The real transport keeps each stream in order. We did not find out whether a reconnection can reorder these three messages.
+This one was not H11, but a lasting stall. It is fixed as [H14](bug-H14-probe-below-what-matched.md).
 
 ## What CI does not run
 

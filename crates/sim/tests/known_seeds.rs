@@ -52,3 +52,9 @@ fn replicas_with_the_same_retention_agree_on_what_is_too_old_after_an_election()
 fn no_reader_is_referred_to_a_gap_that_every_replica_lacks() {
     assert_eq!(run_hard_seed(None, 41_031_294, false).failures, []);
 }
+
+/// Two stale rejections arrive after a follower's acknowledgement, and only that follower is left.
+#[test]
+fn a_leader_goes_on_after_rejections_that_arrive_behind_a_later_acknowledgement() {
+    assert_eq!(run_hard_seed(None, 43_044_913, false).failures, []);
+}

@@ -335,6 +335,13 @@ impl Order {
             {
                 self.stream_after(follower, height);
             }
+            // Stale rejections can move a probe below what has matched, where no answer is progress.
+            RaftKind::Appended { .. }
+                if progress.state == ProgressState::Probe
+                    && progress.next_idx <= progress.matched =>
+            {
+                self.probe(follower);
+            }
             RaftKind::HeartbeatReply if progress.next_idx <= self.node.store().base().height.0 => {
                 self.probe(follower);
             }
