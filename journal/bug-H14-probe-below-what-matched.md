@@ -16,13 +16,18 @@ The first rejection makes raft-rs probe, and the second lowers `next_idx` to 215
 
 ## Fix
 
-If a follower acknowledges an append while its probe lies at or below what has matched, the leader forgets what it believed of that follower, and takes its word afresh. It already does so for a follower that has restarted.
-That can only lower what the leader counts as stored.
+If a follower acknowledges an append while its probe lies at or below what has matched, the leader forgets what it believed of that follower, and takes its word afresh. It already does so for a follower that is back from catching up.
+That lowers what the leader counts as stored, and the acknowledgement is then counted as it would have been anyway.
 
 ## Test
 
 `a_leader_goes_on_after_rejections_that_arrive_behind_a_later_acknowledgement` in `crates/sim/tests/known_seeds.rs` runs that seed, which fails without the fix.
+With the fix, the seed meets the same order of messages earlier, resumes at once, and then takes another course. So it does not reach the very stall that it showed.
 
 ## Cost
 
-In that state, a few blocks may be sent again.
+In that state, all blocks after the acknowledged one may be sent again. The fix changed the course of 11 of 500 simulator seeds, and of none of 8 overloads, going by their counts.
+
+## Review
+
+A second engineer read the fix against raft-rs, and found no harm to safety, no loop and no other way to the same stall.
