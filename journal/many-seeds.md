@@ -96,7 +96,7 @@ One of the seeds from 41000000 failed. In 41031294 four replicas referred reader
 
 ### More at 041183e4, and with the fix of F11
 
-The seeds from 42000000 ran at 041183e4, and those from 43000000 with the fix of F11. These missed the deadline with batches still open, and each is [H11](bug-H11-leader-wakes-and-serves.md#still-open).
+40,000 seeds from 42000000 ran at 041183e4, and 70,000 from 43000000 with the fix of F11. Five failed. These four missed the deadline with batches still open, and each is [H11](bug-H11-leader-wakes-and-serves.md#still-open).
 All were traced with that fix, and fail in the same way with it.
 Given more time, each answers all its batches and passes every other check. Each also passes in time once its shrunken bound has the real value.
 
@@ -110,6 +110,33 @@ Given more time, each answers all its batches and passes every other check. Each
 ### Seed 43044913
 
 This one was not H11, but a lasting stall. It is fixed as [H14](bug-H14-probe-below-what-matched.md).
+
+### With the fix of H14
+
+That fix changes the course of about one seed in fifty. With it, 30,000 seeds from 44000000 ran, and 44016472 failed. It has gateways of 2 KiB and 16 transfers, and two batches are open at the deadline.
+Given more time it passes every check, in a run of 41 s. That fits H11. It was not run with the real bounds.
+
+## The suites on real processes, run again and again
+
+At 041183e4 each suite ran whole four times, at load averages of 60 to 400. The first three runs went on beside the fourth, which was part of `.ci/run`. **All passed,** and none was repeated after a failure. Times are in seconds.
+
+| Suite | Runs |
+|---|---|
+| `api` | 25, 23, 24, 33 |
+| `backup` | 14, 16, 13, 13 |
+| `client` | 23, 24, 19, 18 |
+| `operating` | 262, 277, 248, 248 |
+| `attacks` | 252, 227, 218, 254 |
+| `hard_bounds` | 305, 280, 226, 245 |
+| `commands` | 32, 34, 31, 33 |
+| `promises` | 29, 29, 28, 30 |
+| `proxy` and `networks` | 6, 7, 7, 4 |
+| The Python client, Schemathesis and the console | 307, 274, 224, 193 |
+| The outside check: its own tests, each fault, and a storm | 539, 423, 511, 472 |
+| `check/cases/run` | 178, 188, 175, and one that was not timed |
+
+The Rust suites had run twice before. At c2407c0, on a machine as busy, three tests failed: [T14](bug-T14-outage-on-starved-cores.md), which is open, [T16](bug-T16-readiness-in-a-silence.md) and [T17](bug-T17-lead-moves-before-the-cut.md).
+At 9773c4b2, with the fixes of those two, all passed.
 
 ## What CI does not run
 
