@@ -1,6 +1,6 @@
 """Any user of the operator's machine can stop `status` and `recover` with an empty file in /dev/shm.
 
-Promised (journal/bug-K5-wrong-setting-is-called-a-failing-disk.md): only a wrong setting is refused.
+Promised (journal/bugs/server/K5-wrong-setting-is-called-a-failing-disk.md): only a wrong setting is refused.
 What happens: both commands load copies of the replicas' settings, and the check of those looks at `witness_dir` on this
 machine. Its default is a name that follows from the cluster's id, in a directory that all can write to.
 """

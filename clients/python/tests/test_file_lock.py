@@ -1,4 +1,7 @@
-"""A child process shares the lock on a logbook's file: journal/bug-C14-child-keeps-the-lock.md."""
+"""A child process shares the lock on a logbook's file.
+
+See journal/bugs/clients/C14-child-keeps-the-lock.md.
+"""
 
 import contextlib
 import os

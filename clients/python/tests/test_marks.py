@@ -1,4 +1,4 @@
-"""What a review of the logbook's marks and stars found: journal/review-of-the-marks.md."""
+"""What a review of the logbook's marks and stars found: journal/reviews/review-of-the-marks.md."""
 
 import contextlib
 import os

@@ -1,4 +1,7 @@
-"""A recovery between the reads of an opening: journal/bug-C13-opening-spans-a-recovery.md."""
+"""A recovery between the reads of an opening.
+
+See journal/bugs/clients/C13-opening-spans-a-recovery.md.
+"""
 
 import contextlib
 from pathlib import Path

@@ -1,4 +1,6 @@
-"""Two copies of a logbook that go by different evidence: journal/bug-M3-star-against-a-binding.md.
+"""Two copies of a logbook that go by different evidence.
+
+See journal/bugs/clients/M3-star-against-a-binding.md.
 
 The standby's first binding was final and has its star. A recovery lost it, and kept the active
 copy's from a deposed leader's log. Some replicas call that one too old, and others still answer.

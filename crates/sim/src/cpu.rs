@@ -30,7 +30,7 @@ pub struct Costs {
 }
 
 impl Costs {
-    /// About what the profiles of a replica on a small VM show (`journal/flow-control.md`).
+    /// About what the profiles of a replica on a small VM show (`journal/decisions/flow-control.md`).
     pub const MEASURED: Self = Self {
         handshake: us(1500),
         member_message: us(25),
@@ -44,7 +44,7 @@ impl Costs {
         lookup: us(100),
     };
 
-    /// The real ledger on a large machine, as traced in a cluster (`journal/streaming-executor.md`).
+    /// The real ledger on a large machine, as traced in a cluster (`journal/decisions/streaming-executor.md`).
     pub const LEDGER: Self = Self { execute: Duration::ZERO, ledger: us(2200), ..Self::MEASURED };
 
     /// What a block of this many transfers costs the thread that applies it, and those that hash it

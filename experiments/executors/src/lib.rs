@@ -1,4 +1,4 @@
-//! Two parallel executors that lost to the ledger's own. `journal/executors.md` has the figures, and
+//! Two parallel executors that lost to the ledger's own. `journal/decisions/executors.md` has the figures, and
 //! `kestrel-lab exec --rivals` measures them again.
 
 mod optimistic;

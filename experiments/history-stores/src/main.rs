@@ -1,7 +1,7 @@
 //! Writes the same blocks and the same index keys to the history, to fjall and to redb.
 //!
 //! `cargo run --release -- [TRANSFERS] [TRANSFERS_PER_BLOCK]`. The figures are in
-//! `journal/history.md`. Each store syncs once per 300,000 transfers, and no key carries a value.
+//! `journal/decisions/history.md`. Each store syncs once per 300,000 transfers, and no key carries a value.
 
 use std::{
     fs,

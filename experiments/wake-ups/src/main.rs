@@ -2,7 +2,7 @@
 //!
 //! Events come at random, as they do from peers and workers. Each design is judged by the CPU of
 //! both ends, by how late an event is seen, and by how late a deadline is met. See
-//! `journal/threads.md`.
+//! `journal/decisions/threads.md`.
 
 #[expect(dead_code, reason = "only the waiting is under test")]
 #[path = "../../../crates/server/src/mailbox.rs"]

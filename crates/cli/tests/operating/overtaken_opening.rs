@@ -1,4 +1,4 @@
-//! A recovery between the reads of a logbook's opening: `journal/bug-C13-opening-spans-a-recovery.md`.
+//! A recovery between the reads of a logbook's opening: `journal/bugs/clients/C13-opening-spans-a-recovery.md`.
 
 use std::convert::Infallible;
 

@@ -1,35 +1,0 @@
-# Y7: After a recovery, a disk that lost its log and its file `timeline` was refused
-
-## How it showed
-
-A storm (`--seed 4704 --retaining 3 --disasters 0.2`) ran `kestrel recover`, and later deleted one replica's log and emptied its file `timeline`. The replica exited
-with 78 at every start, and said that its own snapshot was of another timeline. Renaming its data directory is a way out. Either loss alone is mended.
-
-## Cause
-
-Only those two files record the timeline ([H10](bug-H10-honest-disk-refused-after-recover.md)). Without them `crates/node/src/boot.rs` assumes the first timeline, which
-does not admit the files of a later one.
-
-## Fix
-
-A replica that enters a timeline also writes it to `copy-of-timeline`, so it takes a third loss. That makes the fault rarer, and does not remove it.
-
-## Test
-
-`a_disk_that_loses_its_log_and_one_copy_of_its_timeline_starts`, and `a_bad_sector_in_one_copy_of_the_timeline_does_not_stop_a_start` (R7).
-
-## Cost
-
-One more small file.
-
-## Still open
-
-A disk that loses the log and both files is still refused, and must be renamed and rebuilt. So is one that entered its timeline under an earlier release, and loses two. Nothing is lost.
-Its other files do not record where the timeline branched, so a start cannot tell them from files that were put back. To ask its peers, it would have to run without opening them, which was not built.
-Two ways without peers were considered, and neither is safe:
-
-- **To read the timeline from the blocks.** The terms show where each timeline began, but only while retention keeps those blocks, and the storm's cluster had a retention. A new directory into which the files of
-  a timeline that was given up have been copied also looks the same, and would then join that timeline instead of being refused ([L11](bug-L11-history-put-back.md)).
-- **To set all files aside and start empty.** They may hold the last copies of payments, and `kestrel recover` would count the disk as empty. That is for the operator to decide, by renaming the directory.
-
-The expected failures are `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts` and `disk_that_loses_its_timeline_is_refused.py`, which now empties both files.

@@ -1,0 +1,300 @@
+# Bugs
+
+Each page gives a bug's symptom, cause, fix and test. The [early bugs](early.md), all of which are fixed, share one page.
+
+In a bug's number, L is for lost data, S for security, W for wrong answers, H for hangs and crashes, and T for unsteady tests. The other letters are for what the check of the promises and the reviews found afterwards.
+The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promise-list.md#exceptions) are exceptions, not these bugs.
+
+<!-- `check/docs --write` generates the rest of this page. -->
+
+## Not fixed
+
+| Bug | Status |
+|---|---|
+| [W3: two holders of one logbook or lease were told a false "settled", or paid twice](clients/W3-two-holders.md) | partly fixed |
+| [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | partly fixed |
+| [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | partly fixed |
+| [S3: a revoked key paid between two steps of the restore runbook](recovery/S3-lost-revocations.md) | partly fixed |
+| [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | partly fixed |
+| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | open |
+| [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
+| [I8: A start on a full disk writes an index before retention has freed anything](retention/I8-start-indexes-before-it-frees.md) | partly fixed |
+| [L4: Clocks that were ahead for some seconds deleted the history](retention/L4-wrong-clocks.md) | partly fixed |
+| [Q6: One clock that is behind makes retention delete payments that are seconds old](retention/Q6-clock-behind-ages-new-blocks.md) | partly fixed |
+| [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | open |
+| [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | open |
+| [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
+| [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | open |
+| [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
+| [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
+| [V4: A bad copy of an old block stops a sound release](upgrades/V4-bad-copy-stops-a-sound-release.md) | open |
+| [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | partly fixed |
+
+## Backup
+
+| Bug | Status |
+|---|---|
+| [R9: `kestrel status` said healthy while every whole backup failed](backup/R9-healthy-while-backups-fail.md) | fixed |
+| [S10: A restored cluster stopped requiring members' certificates](backup/S10-restore-drops-certificates.md) | fixed |
+| [T10: a backup with holes gives up blocks that another replica can prove](backup/T10-backup-takes-one-replicas-certificates.md) | fixed |
+| [V2: Payments that a recovery had given up passed an audit and a restore](backup/V2-given-up-blocks-below-a-hole.md) | fixed |
+| [V8: Increments could not fill a hole if one of them ended inside it](backup/V8-increment-that-ends-in-a-hole.md) | fixed |
+| [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
+| [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
+
+## Clients
+
+| Bug | Status |
+|---|---|
+| [A1: The Python client sent a request whose sequence number was `None` under number 0](clients/A1-none-as-a-number.md) | fixed |
+| [B1: A retired logbook sent its payments without a fence](clients/B1-retired-logbook-has-no-fence.md) | fixed |
+| [B3: A payment waited for a timeline that had ended](clients/B3-greater-timeline-waits.md) | fixed |
+| [C1: A logbook that was made after a loss left no mark, so the old file paid a name again](clients/C1-new-file-leaves-no-mark.md) | fixed |
+| [C2: A logbook called a payment retired that had been made](clients/C2-binding-called-retired.md) | fixed |
+| [C3: A payment that was kept without its mark passed for a copy's own](clients/C3-payment-without-its-mark.md) | fixed |
+| [C4: Past retention, a retired logbook looked up every binding and erased its stars](clients/C4-retired-logbook-past-retention.md) | fixed |
+| [C5: An honest logbook was refused after a mark that was never recorded](clients/C5-mark-that-was-never-sent.md) | fixed |
+| [C6: A closed logbook sent a mark, and so shut its own file out](clients/C6-closed-logbook-sends-a-mark.md) | fixed |
+| [C7: A late thread of a Python logbook wrote a lost binding's star under the new stamp](clients/C7-late-star.md) | fixed |
+| [C8: Under gevent, a stalled dial made the process's other sockets non-blocking](clients/C8-keep-alives-under-gevent.md) | fixed |
+| [C9: The fence let a batch go to a deposed leader that was newer than the last final block](clients/C9-fence-takes-too-low-a-term.md) | fixed |
+| [C10: A logbook's star counts again after its mark is lost](clients/C10-earlier-sum-comes-back.md) | fixed |
+| [C12: A repeated opening takes back the sum that a logbook's stamp had dropped](clients/C12-repeated-opening-takes-a-sum-back.md) | fixed |
+| [C13: An opening that spans a recovery writes a star under the old stamp](clients/C13-opening-spans-a-recovery.md) | fixed |
+| [C14: A child process kept a closed Python logbook locked](clients/C14-child-keeps-the-lock.md) | fixed |
+| [D2: A client gives the wrong reason while the cluster is closed to members](clients/D2-closed-cluster-gives-the-wrong-reason.md) | fixed |
+| [E6: the clients waited for up to 30 s on a dial to a machine that had lost power](clients/E6-dial-outlives-a-power-cut.md) | fixed |
+| [E6: the Python client waits for up to 30 s on its first ping to a machine that has lost power](clients/E6-first-ping-outlives-a-power-cut.md) | fixed |
+| [H5: a stall, an interrupt or a bad argument broke the Python client for all its threads](clients/H5-python-client.md) | fixed |
+| [J1: After a second recovery, a logbook's payment passed the fence and was made twice](clients/J1-fence-admits-a-greater-timeline.md) | fixed |
+| [J2: After a recovery, a retired logbook was told `Invalid` of every name](clients/J2-retired-logbook-after-a-recovery.md) | fixed |
+| [J3: a client's token was briefly too low after a recovery](clients/J3-token-too-low.md) | fixed |
+| [M3: One copy of a logbook went by its star and another by its binding, and both paid](clients/M3-star-against-a-binding.md) | fixed |
+| [N4: one flipped bit in a logbook paid an invoice twice](clients/N4-flipped-bit-in-a-logbook.md) | fixed |
+| [N6: a call that timed out was told "no majority answered in time" by a cluster that served](clients/N6-timeout-blames-a-majority.md) | fixed |
+| [U1: after a recovery, the copy of a logbook that had lost stopped the one that had won](clients/U1-logbook-after-a-recovery.md) | fixed |
+| [U2: after two recoveries, a copy of a logbook was told "settled" of the other's payment](clients/U2-loser-told-settled-after-two-recoveries.md) | fixed |
+| [U3: a copy of a logbook that had lost opened again past retention, and paid twice](clients/U3-loser-opens-past-retention.md) | fixed |
+| [U4: an open logbook paid nothing while one replica was down](clients/U4-logbook-stalls-while-a-keeper-is-down.md) | fixed |
+| [U8: a client that stayed open through a recovery could not read](clients/U8-void-token.md) | fixed |
+| [W3: two holders of one logbook or lease were told a false "settled", or paid twice](clients/W3-two-holders.md) | partly fixed |
+| [W5: a restarted client's read missed its own transfer](clients/W5-restarted-client.md) | fixed |
+| [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
+| [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
+
+## Command line
+
+| Bug | Status |
+|---|---|
+| [C11: A key's mark outlasts a revocation from another machine](command-line/C11-mark-outlasts-a-revocation-elsewhere.md) | fixed |
+| [F2: A mark that was left behind lets a leaked key be added again](command-line/F2-stale-pending-mark.md) | fixed |
+| [F5: A key's mark outlasts its revocation](command-line/F5-mark-outlasts-a-revocation.md) | fixed |
+| [H12: an early Ctrl-C left `kestrel dev` refusing its directory](command-line/H12-dev-early-interrupt.md) | fixed |
+| [M4: A command that died while it wrote a new key left an empty key file](command-line/M4-empty-key-file.md) | fixed |
+| [N2: `hold confirm` under a used number said "settled" of another hold](command-line/N2-confirmation-under-a-used-number.md) | fixed |
+| [N3: `kestrel feed` without a cursor failed once the history's start was gone](command-line/N3-feed-past-retention.md) | fixed |
+| [U6: `hold confirm` guessed when its search of the feed gave up](command-line/U6-confirmation-guessed.md) | fixed |
+| [U7: `kestrel feed` said that history was no longer kept while a replica that was down kept it](command-line/U7-feed-says-history-is-gone.md) | fixed |
+| [U9: a power cut could take the only copy of a new key](command-line/U9-keys-not-synced.md) | fixed |
+| [W4: the command line moved money, and then exited as a failure or without its number](command-line/W4-command-line-endings.md) | fixed |
+| [W6: `kestrel feed` missed a transfer that had just been acknowledged](command-line/W6-feed-command.md) | fixed |
+| [W8: a repeated command acted again](command-line/W8-repeated-commands.md) | fixed |
+| [W13: `kestrel request` called the operator's number unused](command-line/W13-request-of-the-operator.md) | fixed |
+| [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
+
+## Consensus
+
+| Bug | Status |
+|---|---|
+| [E2: A leader sent its backlog again without bound](consensus/E2-backlog-sent-without-bound.md) | fixed |
+| [G1: After a network had flapped, there was no leader for up to 35 s](consensus/G1-no-leader-after-flapping.md) | fixed |
+| [G2: A candidate never finished copying a log over a thin link](consensus/G2-log-copied-over-a-thin-link.md) | fixed |
+| [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | partly fixed |
+| [H2: After a pause of 40 s the leader cut no block for 200 s](consensus/H2-no-block-after-a-pause.md) | fixed |
+| [H3: No broken link came back while the first name server was down](consensus/H3-silent-name-server.md) | fixed |
+| [H4: No leader was elected although four replicas all reached one of them](consensus/H4-no-leader-with-one-link-down.md) | fixed |
+| [H7: Full links were choked by the replicas' own resends](consensus/H7-full-links.md) | fixed |
+| [H8: A long stall made a block too large to send](consensus/H8-barriers-fill-a-block.md) | fixed |
+| [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | partly fixed |
+| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | fixed |
+| [H13: Links never cross a narrow black hole again once all of them have been down](consensus/H13-black-hole-outlasts-a-restart.md) | fixed |
+| [H14: Two stale rejections stopped a leader's appends to a follower for good](consensus/H14-probe-below-what-matched.md) | fixed |
+| [Q2: A dead replica and long round trips were taken for a full link](consensus/Q2-dead-replica-taken-for-a-full-link.md) | fixed |
+| [Q3: One faulty gateway unseated one leader after another](consensus/Q3-gateway-unseats-every-leader.md) | fixed |
+| [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |
+| [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
+
+## Recovery
+
+| Bug | Status |
+|---|---|
+| [A3: A restore kept the name of the timeline](recovery/A3-restore-keeps-the-timelines-name.md) | fixed |
+| [A5: `kestrel recover` waited for a replica that it had already told](recovery/A5-recover-waits-for-a-told-replica.md) | fixed |
+| [D1: A revoked key paid through a machine that a recovery had not closed](recovery/D1-old-machine-is-not-closed.md) | fixed |
+| [F1: A machine that joins a closed cluster honours the key of an earlier closing](recovery/F1-joiner-keeps-an-older-closing.md) | fixed |
+| [F3: A machine that joins a closed cluster serves before it has closed itself](recovery/F3-joiner-serves-before-it-is-closed.md) | fixed |
+| [F4: A machine that cannot write its closing is open after a restart](recovery/F4-joiner-that-cannot-write.md) | fixed |
+| [G5: A stray file in `/dev/shm` stops `status` and `recover`](recovery/G5-stray-file-stops-recover.md) | fixed |
+| [H10: After `kestrel recover`, an honest disk was refused](recovery/H10-honest-disk-refused-after-recover.md) | fixed |
+| [L6: A replica that was replaced while it still ran was believed again](recovery/L6-replaced-replica.md) | fixed |
+| [L11: A history file of another timeline, or of the cluster before a restore, was taken](recovery/L11-history-put-back.md) | fixed |
+| [M1: A replica that had moved was never believed while its old process ran](recovery/M1-twin-is-never-believed.md) | fixed |
+| [M2: A lost copy of the timeline was not written again](recovery/M2-lost-copy-of-the-timeline.md) | fixed |
+| [Q1: A second process of a replica ended every recovery round](recovery/Q1-stray-process-ends-recovery-rounds.md) | fixed |
+| [Q5: a replica fetched one snapshot after another](recovery/Q5-snapshot-chase.md) | fixed |
+| [R7: One bad sector in a copy of the timeline stopped every start](recovery/R7-bad-sector-in-a-copy-of-the-timeline.md) | fixed |
+| [S3: a revoked key paid between two steps of the restore runbook](recovery/S3-lost-revocations.md) | partly fixed |
+| [W7: after `recover`, an old cursor skipped payments in silence](recovery/W7-cursors-after-recovery.md) | fixed |
+| [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | partly fixed |
+| [W10: `status` said that nothing acknowledged was lost when it was](recovery/W10-nothing-is-lost.md) | fixed |
+| [X3: the fix for W7 refused cursors of blocks that were kept](recovery/X3-honest-cursors-refused.md) | fixed |
+| [Y2: A replica that was closed to members said that it served](recovery/Y2-closed-replica-says-that-it-serves.md) | fixed |
+| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | open |
+| [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
+| [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
+| [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
+
+## Retention
+
+| Bug | Status |
+|---|---|
+| [B2: One peer's guess at the retention clock aged another replica's history](retention/B2-one-peers-clock-ages-history.md) | fixed |
+| [F6: Young blocks that retention had not read were called too old](retention/F6-unread-segments-not-offered.md) | fixed |
+| [F8: Young segments that showed no date were not offered](retention/F8-undated-segments-not-offered.md) | fixed |
+| [F9: A restore by a clock that is behind makes retention take young blocks](retention/F9-restore-by-a-slow-clock.md) | fixed |
+| [F11: A replica offered its peers a gap that every replica lacked](retention/F11-gap-on-offer.md) | fixed |
+| [H12: A retention that freed a long history took quadratic time](retention/H12-quadratic-retention.md) | fixed |
+| [I2 and I3: A retention clock that began above missing blocks was still given to peers](retention/I2-guessed-clock-is-shared.md) | fixed |
+| [I6: A rebuilt replica fetches far more than its retention](retention/I6-rebuild-fetches-past-retention.md) | fixed |
+| [I7: A clock that began at the end of a segment ages that segment's earlier blocks elsewhere](retention/I7-clock-begins-at-a-segments-end.md) | fixed |
+| [I8: A start on a full disk writes an index before retention has freed anything](retention/I8-start-indexes-before-it-frees.md) | partly fixed |
+| [I9: A guess that was taken above the floor passes for a sound clock after damage](retention/I9-taken-guess-loses-its-beginning.md) | fixed |
+| [I10: A peer's retention clock with the greatest height stopped a replica](retention/I10-peers-clock-overflows.md) | fixed |
+| [L3: Another disk's floor deleted the history](retention/L3-strangers-floor.md) | fixed |
+| [L4: the simulator's oracle rejected a retention that lags after a pause](retention/L4-retention-lags-after-a-pause.md) | fixed |
+| [L4: Clocks that were ahead for some seconds deleted the history](retention/L4-wrong-clocks.md) | partly fixed |
+| [L5: linearizable reads wrote history past every limit](retention/L5-reads-erase-history.md) | fixed |
+| [L9: History was called too old while the replicas that kept it were down](retention/L9-too-old-while-keepers-are-down.md) | fixed |
+| [O3: A retry from an expired gap was sent after a block that did not hold it](retention/O3-wrong-reason-for-a-retry.md) | fixed |
+| [Q6: One clock that is behind makes retention delete payments that are seconds old](retention/Q6-clock-behind-ages-new-blocks.md) | partly fixed |
+| [Q7: Four unreadable segments stop retention by age](retention/Q7-unreadable-segments-stop-retention.md) | fixed |
+| [Q11: A new leader's empty block made retention take young blocks](retention/Q11-empty-block-ages-history.md) | fixed |
+| [Q12: Young segments that begin with an empty block are not offered](retention/Q12-young-segments-not-offered.md) | fixed |
+| [R1: A rebuilt replica deleted history early](retention/R1-rebuilt-replica-deletes-history-early.md) | fixed |
+| [R2: Statements of blocks that were kept were called too old](retention/R2-statements-beside-a-gap.md) | fixed |
+| [R3: A retry was too old although a peer answered it](retention/R3-too-old-although-a-peer-answers.md) | fixed |
+| [R4: Frequent restarts stopped a retention by age above a hole](retention/R4-restarts-stop-retention-above-a-hole.md) | fixed |
+| [V5: Retention by age never began if the oldest block was lost everywhere](retention/V5-hole-stops-retention-by-age.md) | fixed |
+| [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | open |
+| [W13: `retention_mib = N` kept as little as N - 32](retention/W13-retention-kept-less.md) | fixed |
+| [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | open |
+
+## Security
+
+| Bug | Status |
+|---|---|
+| [A2: After a recovery, `kestrel member keys add` put a leaked key back in force](security/A2-leaked-key-added-again.md) | fixed |
+| [A4: A closed replica showed its console to a revoked key of the operator's](security/A4-console-of-a-closed-replica.md) | fixed |
+| [A7: The admin port keeps a connection that has shown a revoked key](security/A7-admin-port-keeps-a-revoked-connection.md) | fixed |
+| [A8: The console shows a reference unescaped in the whole receipt](security/A8-console-passes-on-an-override.md) | fixed |
+| [F10: No header covers a block's `holds_from`](security/F10-holds-from-under-no-hash.md) | fixed |
+| [K1: `kestrel init --genesis` printed a key if it was given the key's file](security/K1-key-quoted-as-a-column.md) | fixed |
+| [K2: Strangers left closed sockets with the kernel at the peer port](security/K2-closed-sockets-at-the-peer-port.md) | fixed |
+| [K3: One balance proof let a neighbour see when its owner next paid](security/K3-one-proof-shows-the-next-payment.md) | fixed |
+| [L1: A member planted a block in its own requests, and the cluster executed it](security/L1-planted-block.md) | fixed |
+| [M5: The console showed a reference's line and paragraph separators as they were](security/M5-console-passes-on-a-line-separator.md) | fixed |
+| [S1: one connection grew a replica without bound](security/S1-unbounded-connection.md) | fixed |
+| [S2: A replica's TLS key alone moved money and read payments](security/S2-tls-key-alone.md) | fixed |
+| [S4: one member pinned more TCP memory than a machine has](security/S4-kernel-memory.md) | fixed |
+| [S5: No header covered the balances and owners that statements show](security/S5-openings-under-no-hash.md) | fixed |
+| [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
+| [S7: the guides exposed a key, and advised too little memory](security/S7-unsafe-advice.md) | fixed |
+| [S8: A stranger kept restarted replicas apart](security/S8-stranger-keeps-replicas-apart.md) | fixed |
+| [S9: a key paid without a valid certificate, although one was required](security/S9-members-certificates.md) | fixed |
+| [U5: a replica started with a `tls.key` that had no sealed line](security/U5-unsealed-tls-key.md) | fixed |
+| [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
+| [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
+
+## Server
+
+| Bug | Status |
+|---|---|
+| [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | open |
+| [G4: A bank's single payments keep it from reading](server/G4-payments-starve-reads.md) | fixed |
+| [H6: a reader that paused held up the rest of its member](server/H6-paused-readers.md) | fixed |
+| [H9: a full `witness_dir` stopped a replica](server/H9-full-witness-dir.md) | fixed |
+| [H12: four small ways in which a replica stayed down or hung](server/H12-server-stays-down.md) | fixed |
+| [K4: Balance proofs held up everybody's transfers](server/K4-proofs-hold-up-transfers.md) | fixed |
+| [K5: A wrong setting is called a failing disk](server/K5-wrong-setting-is-called-a-failing-disk.md) | fixed |
+| [K6: A statement with two starts is called too old](server/K6-statement-with-two-starts.md) | fixed |
+| [Q9: Batches that are refused use the execution thread, and nobody pays for that](server/Q9-refused-batches-use-execution.md) | fixed |
+| [Q10: Valid batches that are refused still use the execution thread](server/Q10-valid-refused-batches-use-execution.md) | fixed |
+| [W1: a statement that ended past retention showed a false balance](server/W1-statement-past-retention.md) | fixed |
+| [W2: a replica that lagged gave an empty page and called it the last](server/W2-short-page-at-a-lagging-replica.md) | fixed |
+| [W6: a replica with a hung disk served an empty feed](server/W6-hung-disk.md) | fixed |
+| [W12: at the limit on ranges, a batch was decided back to front](server/W12-batch-order.md) | fixed |
+| [W13: three small wrong answers of the server](server/W13-server-answers.md) | fixed |
+| [W15: `status` said healthy while disks hung or certificates had ended](server/W15-healthy-when-it-is-not.md) | fixed |
+| [Y3: `tuning.link_mbit = 0` stalled the cluster](server/Y3-link-of-zero.md) | fixed |
+| [Y4: Without a majority, a replica that was told to stop answered nothing that it held](server/Y4-drain-without-a-majority.md) | fixed |
+| [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
+| [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
+
+## Storage
+
+| Bug | Status |
+|---|---|
+| [E1: A start panicked while it set blocks aside](storage/E1-start-panics-setting-blocks-aside.md) | fixed |
+| [L2: After a failed sync of the history, the next reboot lost final blocks](storage/L2-failed-sync.md) | fixed |
+| [L7: A log that was cut short passed for sound](storage/L7-log-cut-short.md) | fixed |
+| [L8: Copies of the history decayed while `kestrel status` said healthy](storage/L8-copies-decay-unseen.md) | fixed |
+| [L10: A salvage gave up sound blocks for one bit in an index](storage/L10-salvage-and-a-damaged-index.md) | fixed |
+| [L12: One passing read error at a peer made a rebuilt replica give up history](storage/L12-read-error-at-a-peer.md) | fixed |
+| [L13: One block that was lost everywhere stranded all older ones](storage/L13-one-lost-block.md) | fixed |
+| [L14: A skip index was finished from blocks that had been given up](storage/L14-skip-index-of-blocks-given-up.md) | fixed |
+| [R8: A replica still forgot its newest final blocks for a passing read error](storage/R8-bad-sector-in-a-file-filled-downwards.md) | fixed |
+| [V1: A replica forgot its newest final blocks for a passing read error](storage/V1-read-error-hides-the-newest-blocks.md) | fixed |
+
+## Tests
+
+| Bug | Status |
+|---|---|
+| [E6: the simulator's machines never reset a connection after a power cut](tests/E6-simulator-had-no-resets.md) | fixed |
+| [G3: No test noticed three bugs that were planted in the copy of a log](tests/G3-untested-rules-of-the-copy.md) | fixed |
+| [T1: two tests of the backstop failed on a busy machine](tests/T1-unanswered-pings.md) | fixed |
+| [T2: tests of `kestrel recover` raced a survivor that still led](tests/T2-recover-races-the-leader.md) | fixed |
+| [T3: a test gave a backup 10 s, and took the majority away](tests/T3-backup-without-a-majority.md) | fixed |
+| [T4: a cluster whose machines were all starved made no progress](tests/T4-starved-tests.md) | fixed |
+| [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
+| [T6: a test of a member's reads failed now and then](tests/T6-reads-on-the-execution-thread.md) | fixed |
+| [T7: the check's flood never settled, because the check kept abandoning it](tests/T7-check-chokes-its-own-flood.md) | fixed |
+| [T8: nine tests could say `ok` without running](tests/T8-tests-that-did-not-run.md) | fixed |
+| [T9: Schemathesis failed inside Python itself](tests/T9-schemathesis-threads.md) | fixed |
+| [T11: two tests gave a replica a fixed time to refuse its files](tests/T11-slow-refusal.md) | fixed |
+| [T12: a test damaged a snapshot that was not there yet](tests/T12-no-snapshot-to-damage.md) | fixed |
+| [T13: a test's replica got a port that was taken for UDP](tests/T13-port-taken-for-udp.md) | fixed |
+| [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
+| [T15: the test of idle connections could not end in one of its ways](tests/T15-count-that-comes-late.md) | fixed |
+| [T16: a test asked a replica for its reason while a peer was silent](tests/T16-readiness-in-a-silence.md) | fixed |
+| [T17: a test cut off a replica that no longer led](tests/T17-lead-moves-before-the-cut.md) | fixed |
+| [T18: the storm's judge rejected true errors after a recovery](tests/T18-judge-rejects-a-void-token.md) | fixed |
+| [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
+
+## Upgrades
+
+| Bug | Status |
+|---|---|
+| [F7: A bad sector in an earlier state stops an upgrade, and the error forbids the remedy](upgrades/F7-earlier-state-with-a-bad-sector.md) | fixed |
+| [I1, I4 and I5: Earlier states filled a disk and stayed on it, and a foreign one ended the copying](upgrades/I1-earlier-states-on-a-full-disk.md) | fixed |
+| [J10: The spared blocks grow far beyond the history](upgrades/J10-spared-blocks-outgrow-the-history.md) | fixed |
+| [J11: A start on a full disk needs space before it removes the spared blocks](upgrades/J11-start-needs-space-before-it-frees-spared-blocks.md) | fixed |
+| [J12: A bad sector in a spared file stops an upgrade, and the error forbids the remedy](upgrades/J12-spared-file-with-a-bad-sector.md) | fixed |
+| [J13: A start removes the spared files before it refuses another's manifest](upgrades/J13-refused-start-removes-spared-files.md) | fixed |
+| [Q8: A bad sector in a file that the start has deleted stops an upgrade once](upgrades/Q8-deleted-file-stops-an-upgrade.md) | fixed |
+| [R5: An unrelated kept file and a gap stopped every upgrade](upgrades/R5-kept-file-stops-an-upgrade.md) | fixed |
+| [R6: After a read error in a build's first start, the service was not restarted](upgrades/R6-read-error-is-not-restarted.md) | fixed |
+| [V3: A passing read error let a wrong verdict go unnoticed for good](upgrades/V3-read-error-excuses-a-wrong-verdict.md) | fixed |
+| [V4: A bad copy of an old block stops a sound release](upgrades/V4-bad-copy-stops-a-sound-release.md) | open |
+| [V7: The upgrade guide spared the other replicas after a check that had only hashed](upgrades/V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
+| [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | partly fixed |

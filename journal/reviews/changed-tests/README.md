@@ -1,0 +1,23 @@
+# Tests that were changed after they failed
+
+When a fault test fails, the system is what gets fixed. A test that is itself wrong may be replaced by one as strict, and
+then someone who did not make the change checks it. These are a second engineer's verdicts. Several changes were made
+before their test was first committed; those are judged by the test as it stands and by its author's account.
+
+Each change has a page of its own, with the old test, the new test, the reason and the verdict. The early pages cover many changes each.
+
+<!-- `check/docs --write` generates the rest of this page. -->
+
+- [Changed tests: the review of T6's test](T6-members-reads.md).
+- [Changed tests: harnesses](harnesses.md).
+- [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
+- [Changed tests: other tests](other-early-tests.md).
+- [Changed tests: the retention clock and the agreed time](retention-clock.md).
+- [Changed tests: round two](round-two.md).
+- [Changed tests: the simulator](simulator.md).
+- [Changed tests: since 05ba69b](since-05ba69b.md).
+- [Changed tests: since 26d5e15](since-26d5e15.md).
+- [Changed tests: since 34ee6a8](since-34ee6a8.md).
+- [Changed tests: since 47b0503](since-47b0503.md).
+- [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
+- [Changed tests: tests that failed now and then](unsteady-tests.md).
