@@ -1,5 +1,5 @@
 # Prometheus alert rules for one cluster, whose admin ports are scraped as the job `kestrel`.
-# Each alert has a runbook of its own name in docs/operating.md.
+# Each alert has a runbook of its own name in docs/runbooks.md.
 groups:
   - name: kestrel
     rules:

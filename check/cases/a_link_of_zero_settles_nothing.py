@@ -1,6 +1,6 @@
 """`tuning.link_mbit = 0` is accepted, and then nothing settles.
 
-Promised (docs/operating.md, Settings): a mistake in the settings stops the replica with the key's name, and with 78.
+Promised (docs/reference.md, Settings): a mistake in the settings stops the replica with the key's name, and with 78.
 
 What happens: zero, which often means "no limit", paces the leader's blocks to no bytes a second.
 """

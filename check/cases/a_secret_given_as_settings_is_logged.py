@@ -1,6 +1,6 @@
 """A secret is written to the log if its file is named in place of the one beside it.
 
-Promised (docs/operating.md, Settings): "No secret is logged."
+Promised (docs/reference.md, Settings): "No secret is logged."
 
 What happens: the error of the TOML parser quotes the line that it could not read, which is the whole key.
 """

@@ -1,7 +1,7 @@
 """A majority of the disks were full, and were freed by a retention. The replica that keeps all history is down for a
 moment.
 
-Promised (docs/guarantees.md): `too old` is said "past retention", and (docs/operating.md) "if only some disks are full,
+Promised (docs/guarantees.md): `too old` is said "past retention", and (docs/runbooks.md) "if only some disks are full,
 the other replicas still answer for those blocks".
 What happens: a retry gets the final answer `too old`, and a whole backup leaves those blocks out and exits with 0.
 docs/backup.md admits both.

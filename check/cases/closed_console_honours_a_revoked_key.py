@@ -1,6 +1,6 @@
 """A replica that is closed shows its console's overview to a key of the operator's whose revocation was lost.
 
-Promised (docs/operating.md): a recovery "first closes every replica to all but `clearing/keys/operator.key`". And
+Promised (docs/runbooks.md): a recovery "first closes every replica to all but `clearing/keys/operator.key`". And
 (docs/guarantees.md) a revoked key "is shown nothing from there on".
 
 What happens: the console checks a key against the ledger, and does not ask whether the replica is closed.

@@ -1,6 +1,6 @@
 """After a recovery, a replica whose log and both copies of its timeline are lost refuses its own snapshots.
 
-Promised (docs/guarantees.md): a disk "with synced data damaged or missing" costs only time. And (docs/operating.md):
+Promised (docs/guarantees.md): a disk "with synced data damaged or missing" costs only time. And (docs/runbooks.md):
 "A replica mends its own directory when it starts, from its peers if need be."
 
 What happens: with none of them it takes itself to be in the first timeline. It exits with 78 at every start, and blames

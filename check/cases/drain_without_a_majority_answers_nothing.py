@@ -1,6 +1,6 @@
 """Without a majority, a replica that is told to stop answers none of the calls that it holds.
 
-Promised (docs/operating.md, A rolling restart): on SIGTERM a replica "answers what it holds, and exits. It gives that
+Promised (docs/runbooks.md, A rolling restart): on SIGTERM a replica "answers what it holds, and exits. It gives that
 three seconds at most."
 
 What happens: it waits out the three seconds, lingers a little more, and then drops the connections. It could have told

@@ -1,6 +1,6 @@
 """A machine that joins a closed cluster honours the key that its own, older `closed-to-members` names.
 
-Promised (docs/operating.md): a recovery "closes every replica to all but `clearing/keys/operator.key`, or the key that
+Promised (docs/runbooks.md): a recovery "closes every replica to all but `clearing/keys/operator.key`, or the key that
 `--key` names", and a machine that turns up meanwhile "closes itself too".
 
 What happens: a replica that is closed already never compares its key with its peers'. The file may be from an earlier

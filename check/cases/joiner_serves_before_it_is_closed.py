@@ -1,6 +1,6 @@
 """A machine that joins a closed cluster lets a revoked key pay, until the last report that it needs has come.
 
-Promised (docs/operating.md): "If the others are still closed to members, it closes itself too".
+Promised (docs/runbooks.md): "If the others are still closed to members, it closes itself too".
 
 What happens: a peer that has just started has no report yet, so its first frame on a link is empty, and the next comes
 half a second later. The joiner is trusted sooner. The case widens that window by holding up the thread that

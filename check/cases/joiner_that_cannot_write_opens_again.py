@@ -1,6 +1,6 @@
 """A machine that joins a closed cluster, and cannot write `closed-to-members`, is open after a restart.
 
-Promised (docs/operating.md): "If the others are still closed to members, it closes itself too".
+Promised (docs/runbooks.md): "If the others are still closed to members, it closes itself too".
 
 What happens: it only logs a warning, and goes on to rebuild its disk. At its next start a bare quorum is enough to
 serve, and that includes itself. The closed peers in it are no majority, so it stays open.

@@ -5,7 +5,7 @@ receipts with the same place are of one request". Promised (docs/integrating.md)
 replica, with no gap and no repeat".
 What happens: the receipt of a lost payment still verifies with the newest profile, and so does another for the very
 same place. A feed cursor from before the recovery is refused, as it must be.
-docs/operating.md only
+docs/runbooks.md only
 tells people to remember a height.
 """
 

@@ -1,7 +1,7 @@
 """A sealed file of the cluster from before a restore is taken, and the receipts in it no longer verify.
 
 Promised: a start "checks the log, its snapshots and every file of blocks", and "The disks of a cluster from before a
-restore count as another cluster's" (docs/operating.md). "The new cluster gives a receipt of all that it kept"
+restore count as another cluster's" (docs/runbooks.md). "The new cluster gives a receipt of all that it kept"
 (docs/backup.md).
 """
 

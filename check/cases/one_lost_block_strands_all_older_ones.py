@@ -1,6 +1,6 @@
 """Once one block is lost everywhere, the sound blocks below it can never be copied or backed up again.
 
-Promised (docs/operating.md): after `kestrel recover` "The cluster keeps its keys, its profile and its history". And
+Promised (docs/runbooks.md): after `kestrel recover` "The cluster keeps its keys, its profile and its history". And
 (docs/guarantees.md) an outcome and its receipt survive the loss of a minority of the disks; recovering gives up only
 what the lost disks alone held.
 

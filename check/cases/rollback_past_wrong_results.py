@@ -1,7 +1,7 @@
 """A faulty release runs on all replicas and certifies other results. It is rolled back after a snapshot has passed the
 last of those.
 
-Promised (docs/operating.md, "A replica that diverged"): if it "computed other results on four or more ... the old
+Promised (docs/runbooks.md, "A replica that diverged"): if it "computed other results on four or more ... the old
 release exits with 65, or signs nothing".
 What happens: a start checks nothing below its snapshot, so the old release serves, and adds results of its own. From
 then on neither release can take a whole backup, and the guide's advice to put the faulty release back stops every

@@ -1,7 +1,7 @@
 """A feed that runs through `kestrel recover` skips payments that settle after it.
 
 Promised: a feed has "no gap and no repeat" (ledger.proto), and after an error one just calls it again.
-docs/operating.md only warns that cursors above the kept height "are void", and has the operator say so two steps after
+docs/runbooks.md only warns that cursors above the kept height "are void", and has the operator say so two steps after
 the cluster serves again.
 
 What happens: a cursor names no timeline. It is refused only until the new timeline reaches its height, which on a busy

@@ -1,6 +1,6 @@
 """A bank that sends many single payments can no longer read, although it has read nothing.
 
-Promised (docs/operating.md, Budgets): a member has a share for its transfers, "and apart from that half a core for
+Promised (docs/reference.md, Budgets): a member has a share for its transfers, "and apart from that half a core for
 its reads".
 What happens: each call's key is checked by a look at the state, which costs the budget for reads 100 microseconds.
 Payments do not wait for that budget, so above 5,000 calls a second its debt grows without bound.

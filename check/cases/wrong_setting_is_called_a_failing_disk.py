@@ -1,6 +1,6 @@
 """Some wrong settings stop a replica with the code and the advice for a failing disk, or for a port that is taken.
 
-Promised (docs/operating.md, Settings): "A mistake stops it with the key's name and the mend", and the code is 78.
+Promised (docs/reference.md, Settings): "A mistake stops it with the key's name and the remedy", and the code is 78.
 What happens: a `genesis` that names a directory, or a `data_dir` that names a file, gives 74 and the advice to delete
 history. One address for two of the ports gives 75 and blames another process, so systemd tries again for ever.
 """

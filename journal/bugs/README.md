@@ -12,10 +12,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [W3: two holders of one logbook or lease were told a false "settled", or paid twice](clients/W3-two-holders.md) | partly fixed |
-| [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | partly fixed |
-| [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | partly fixed |
+| [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
+| [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
 | [S3: a revoked key paid between two steps of the restore runbook](recovery/S3-lost-revocations.md) | partly fixed |
-| [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | partly fixed |
+| [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
 | [I8: A start on a full disk writes an index before retention has freed anything](retention/I8-start-indexes-before-it-frees.md) | partly fixed |
@@ -24,7 +24,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | open |
 | [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
-| [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | open |
+| [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [V4: A bad copy of an old block stops a sound release](upgrades/V4-bad-copy-stops-a-sound-release.md) | open |
@@ -109,13 +109,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [E2: A leader sent its backlog again without bound](consensus/E2-backlog-sent-without-bound.md) | fixed |
 | [G1: After a network had flapped, there was no leader for up to 35 s](consensus/G1-no-leader-after-flapping.md) | fixed |
 | [G2: A candidate never finished copying a log over a thin link](consensus/G2-log-copied-over-a-thin-link.md) | fixed |
-| [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | partly fixed |
+| [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H2: After a pause of 40 s the leader cut no block for 200 s](consensus/H2-no-block-after-a-pause.md) | fixed |
 | [H3: No broken link came back while the first name server was down](consensus/H3-silent-name-server.md) | fixed |
 | [H4: No leader was elected although four replicas all reached one of them](consensus/H4-no-leader-with-one-link-down.md) | fixed |
 | [H7: Full links were choked by the replicas' own resends](consensus/H7-full-links.md) | fixed |
 | [H8: A long stall made a block too large to send](consensus/H8-barriers-fill-a-block.md) | fixed |
-| [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | partly fixed |
+| [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | fixed |
 | [H13: Links never cross a narrow black hole again once all of them have been down](consensus/H13-black-hole-outlasts-a-restart.md) | fixed |
 | [H14: Two stale rejections stopped a leader's appends to a follower for good](consensus/H14-probe-below-what-matched.md) | fixed |
@@ -145,7 +145,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [R7: One bad sector in a copy of the timeline stopped every start](recovery/R7-bad-sector-in-a-copy-of-the-timeline.md) | fixed |
 | [S3: a revoked key paid between two steps of the restore runbook](recovery/S3-lost-revocations.md) | partly fixed |
 | [W7: after `recover`, an old cursor skipped payments in silence](recovery/W7-cursors-after-recovery.md) | fixed |
-| [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | partly fixed |
+| [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [W10: `status` said that nothing acknowledged was lost when it was](recovery/W10-nothing-is-lost.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](recovery/X3-honest-cursors-refused.md) | fixed |
 | [Y2: A replica that was closed to members said that it served](recovery/Y2-closed-replica-says-that-it-serves.md) | fixed |
@@ -220,7 +220,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | open |
+| [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [G4: A bank's single payments keep it from reading](server/G4-payments-starve-reads.md) | fixed |
 | [H6: a reader that paused held up the rest of its member](server/H6-paused-readers.md) | fixed |
 | [H9: a full `witness_dir` stopped a replica](server/H9-full-witness-dir.md) | fixed |

@@ -111,7 +111,7 @@ Each was first made a failing test.
 | A read that a replica kept refusing ended as "has not answered". | The deadline fell in the next attempt, whose silence replaced the reason. | The reason is kept. |
 
 The systemd unit was run then for the first time, under systemd 252 in a container, by the steps of
-[operating](../../docs/operating.md#deploying): start, restart, a kill, a vouch, a rebuild, a backup, and bad settings, which must not
+[operating](../../docs/deployment.md#deploying): start, restart, a kill, a vouch, a rebuild, a backup, and bad settings, which must not
 be retried. It needed no mending. Eight more restrictions took `systemd-analyze security`'s exposure from 2.6 to 1.5.
 
 ## Found by running the targets for overload and failure

@@ -18,7 +18,7 @@ Only the last was built. Up to 64 pieces of 256 KiB are in flight or waiting. Th
 time. Each piece goes to the peer with the least product of latency and outstanding requests (the peak-EWMA rule of Finagle), and the leader is spared. Requests are paced to half of
 `tuning.link_mbit`. Peers keep no state. A history counts as whole only once what was copied has been synced, since no log holds those blocks.
 
-**What it comes to.** [Performance](../../docs/performance.md#rebuilding-a-replica) has the runs: 36 to 39 MB/s over a copy of ten seconds, which is four times as fast and **misses the target**.
+**What it comes to.** [Performance](../measurements/past-runs.md#rebuilding-a-replica) has the runs: 36 to 39 MB/s over a copy of ten seconds, which is four times as fast and **misses the target**.
 The p99 was 124 to 126 ms.
 
 **Wrong guesses.**

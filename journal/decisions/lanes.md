@@ -28,7 +28,7 @@ and we stopped it. No answer was wrong, but this was a failure that feeds itself
 
 We built the third beside the first. The first is kept as [a patch](../../experiments/gateway-throttle) to `e533839`.
 
-| Alternately, on a quiet machine ([commands](../../docs/performance.md#before-and-after)) | Windows, `05ba69b` | Lanes, `5578263` |
+| Alternately, on a quiet machine ([commands](../measurements/past-runs.md#before-and-after)) | Windows, `05ba69b` | Lanes, `5578263` |
 |---|---|---|
 | The others' p99 beside a flood of slowed execution, ms | 376, 386, 374 | 172, 171 |
 | Its goodput, a second | 49,500, 49,600, 48,900 | 48,900, 48,900 |

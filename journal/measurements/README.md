@@ -6,6 +6,7 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 
 - [The attacks](attacks.md). 28 attackers in processes of their own, and what each did before and after the defences.
 - [The baseline](baseline.md). The first commit that did the whole job, against which later work is measured.
+- [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
 - [On separate machines](separate-machines.md). The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden.
 - [From the baseline to the floor, and to a million a second](speed.md). One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation.
 - [Where the last five milliseconds go, and whose the tail is](tail.md). Indexes are written and files freed a little at a time, freed memory is kept, the log writes over zeros, and senders write to their own sockets.

@@ -85,7 +85,7 @@ Another engineer attacked these fixes, on a machine that was as overloaded. Noth
 | Minor | In a flood from many addresses, the filter pauses the members' shared address and no other | 900 members took 6.2 to 8.6 s, and 3.6 to 5.3 s without the filter, in three runs each | Anyone with over a 32nd of a run is paused |
 
 The first two need a ledger that is near `tuning.memory_mib`: it took 268 of 297 MiB. The attacker must add what is missing to nine eighths of the limit, and added 155 and
-205 MiB. So a replica that is [sized as advised](../../docs/operating.md#sizing) is out of reach, unless that setting is low. SECURITY.md's promise of service names no such condition.
+205 MiB. So a replica that is [sized as advised](../../docs/deployment.md#sizing) is out of reach, unless that setting is low. SECURITY.md's promise of service names no such condition.
 
 These held:
 

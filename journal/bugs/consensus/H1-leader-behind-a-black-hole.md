@@ -1,6 +1,6 @@
 # H1: A leader whose large packets were lost stayed in office for ever
 
-**Status:** partly fixed.
+**Status:** stated limit. The bug is fixed for paths that pass packets of 576 bytes. Without those, no majority is connected.
 
 ## How it showed
 

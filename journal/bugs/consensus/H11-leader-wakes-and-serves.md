@@ -1,6 +1,6 @@
 # H11: A leader that woke from a pause said that it served
 
-**Status:** partly fixed.
+**Status:** stated limit. The bug is fixed, but a backlog drains slowly under bounds that no real replica has.
 
 ## How it showed
 

@@ -44,7 +44,7 @@ The form of headers and receipts is unchanged, and so are their verifiers and th
 The log is now format version 5, a file of history 3, a snapshot or genesis 4, a backup 3, and the wire 4. So `start`, `audit` and `restore` refuse older files by name and leave them as they are,
 and replicas of the two builds do not connect. **Nothing carries an existing ledger or backup across this change.**
 
-Each block's bytes are hashed once more, wherever its root is computed. That was not measured by itself, but it is part of [the cost of all fixes](../../../docs/performance.md#what-the-audits-fixes-cost).
+Each block's bytes are hashed once more, wherever its root is computed. That was not measured by itself, but it is part of [the cost of all fixes](../../measurements/past-runs.md#what-the-audits-fixes-cost).
 
 ## A second engineer's attack
 

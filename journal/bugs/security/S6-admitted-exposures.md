@@ -1,6 +1,6 @@
 # S6: Three exposures that the documents admitted
 
-**Status:** partly fixed.
+**Status:** partly fixed. Requests are still not signed. That a member without a token cannot connect in a flood is a stated limit.
 
 ## How it showed
 
@@ -58,7 +58,7 @@ The machine was busy, and the earlier build had link-time optimisation and the l
 | 5,000, 1 | 1,098 and 1,222 | 2,076 and 2,105 |
 | 50,000, 8 | 628 | 1,221 |
 
-At 60,000 transfers a second that is a tenth to a fifth of a core more. The highest throughput is lower: [a million a second is no longer carried](../../../docs/performance.md#what-the-audits-fixes-cost). A first form, which updated each group's tree by itself, took 13,500 at blocks of 120.
+At 60,000 transfers a second that is a tenth to a fifth of a core more. The highest throughput is lower: [a million a second is no longer carried](../../measurements/past-runs.md#what-the-audits-fixes-cost). A first form, which updated each group's tree by itself, took 13,500 at blocks of 120.
 Every block also takes a hash for each member that has an account, and an account takes about 184 bytes of memory where it took 122. The state's digest has changed, and with it the format of
 snapshots, so `start`, `salvage`, `audit` and `restore` refuse an older snapshot or genesis by name. Nothing carries an existing ledger across this change. An empty block takes about half a millisecond with 10,000 members.
 

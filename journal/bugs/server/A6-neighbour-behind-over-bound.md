@@ -1,6 +1,6 @@
 # A6: A number next to a used one is stopped behind one that is over bound
 
-**Status:** open.
+**Status:** stated limit. No fix can keep both the limit and the batch's order.
 
 ## How it showed
 

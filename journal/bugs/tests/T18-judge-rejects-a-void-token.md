@@ -9,7 +9,7 @@
 ## Cause
 
 The judge was wrong. A recovery had kept height 1,221 and given up the blocks to 1,283. Just after the cluster was opened, the check's clients went on naming heights 1,281 to 1,283.
-[The runbook](../../../docs/operating.md#a-majority-of-disks-is-lost) says that those are void, so the error was true. The judge knew that of cursors, but not of tokens or of a receipt's place.
+[The runbook](../../../docs/runbooks.md#a-majority-of-disks-is-lost) says that those are void, so the error was true. The judge knew that of cursors, but not of tokens or of a receipt's place.
 
 Three of the reads were the Python client's, with its session's own token. The check records each attempt inside that client. As [U8](../clients/U8-void-token.md) has it, the client then lowered its token and read again,
 so the application got a true answer and no error.

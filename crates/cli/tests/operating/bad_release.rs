@@ -167,7 +167,7 @@ async fn a_later_release_notices_a_wrong_result_far_below_its_snapshot() {
 #[tokio::test]
 async fn the_log_says_whether_a_new_build_has_only_hashed_some_blocks() -> Result<()> {
     let words = "only hashed";
-    let guide = include_str!("../../../../docs/operating.md");
+    let guide = include_str!("../../../../docs/runbooks.md");
     assert!(guide.contains(&format!("does not say `{words}`")), "V7: the guide trusts any check");
     for has_every_state in [true, false] {
         let only = ReplicaId(0);

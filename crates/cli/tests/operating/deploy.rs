@@ -141,7 +141,7 @@ fn no_guide_puts_a_key_among_the_arguments_of_a_process() -> Result<()> {
 /// By default a replica closes connections once it takes three quarters of its machine.
 #[test]
 fn the_memory_advised_for_an_account_keeps_a_replica_under_its_limit() -> Result<()> {
-    let manual = document("docs/operating.md")?;
+    let manual = document("docs/deployment.md")?;
     let bytes_after = |words: &str| -> Result<u64> {
         let (_, rest) = manual.split_once(words).expect("the manual gives the figure");
         Ok(rest.split(' ').next().unwrap_or_default().parse()?)

@@ -317,7 +317,7 @@ async fn a_retention_frees_a_restored_disk_that_has_no_room_for_its_first_snapsh
 /// `ProtectSystem=strict` lets the service write only in `/var/lib/kestrel` and `/run/kestrel`.
 #[test]
 fn the_service_may_write_to_the_larger_disk_that_the_runbook_moves_it_to() -> Result<()> {
-    let (unit, runbook) = (document("deploy/kestrel.service")?, document("docs/operating.md")?);
+    let (unit, runbook) = (document("deploy/kestrel.service")?, document("docs/runbooks.md")?);
     let is_confined = unit.contains("ProtectSystem=strict");
     let moves_data_dir = runbook.contains("set `data_dir` to the copy");
     assert!(!(is_confined && moves_data_dir) || runbook.contains("ReadWritePaths"));

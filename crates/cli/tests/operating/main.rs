@@ -1,4 +1,4 @@
-//! Each procedure of `docs/operating.md`, followed on real processes.
+//! Each procedure of `docs/deployment.md` and `docs/runbooks.md`, followed on real processes.
 
 mod abuse;
 mod after_recovery;

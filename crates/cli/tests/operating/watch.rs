@@ -22,7 +22,8 @@ async fn every_alert_has_its_metrics_and_a_runbook() -> Result<()> {
     });
     assert!(settled.sum::<i64>() >= paid);
 
-    let (alerts, manual) = (document("deploy/alerts.yml")?, document("docs/operating.md")?);
+    let (alerts, runbooks) = (document("deploy/alerts.yml")?, document("docs/runbooks.md")?);
+    let reference = document("docs/reference.md")?;
     let words = || alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
     // This one has no series until somebody is refused, as in `abuse`.
     let is_expected = |word: &&str| *word != "kestrel_most_refused_per_second";
@@ -30,12 +31,12 @@ async fn every_alert_has_its_metrics_and_a_runbook() -> Result<()> {
         assert!(metrics.lines().any(|line| line.starts_with(metric)), "{metric} is not exported");
     }
     for alert in words().filter(|word| word.starts_with("Kestrel")) {
-        assert!(manual.contains(&format!("### {alert}\n")), "{alert} has no runbook");
+        assert!(runbooks.contains(&format!("### {alert}\n")), "{alert} has no runbook");
     }
     for name in
         metrics.lines().filter_map(|line| line.strip_prefix("# TYPE kestrel_")?.split(' ').next())
     {
-        assert!(manual.contains(&format!("`{name}")), "{name} is not documented");
+        assert!(reference.contains(&format!("`{name}")), "{name} is not documented");
     }
     Ok(())
 }

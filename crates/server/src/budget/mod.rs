@@ -13,7 +13,7 @@
 //!
 //! A [`backstop`] on the measured memory covers what these miss.
 //!
-//! `docs/operating.md` gives the figures, and `journal/decisions/budgets.md` the reasons for them.
+//! `docs/reference.md` gives the figures, and `journal/decisions/budgets.md` the reasons for them.
 
 mod backstop;
 mod cpu;

@@ -1,4 +1,4 @@
-//! `replica.toml`: all that one replica is told. `docs/operating.md` describes each key.
+//! `replica.toml`: all that one replica is told. `docs/reference.md` describes each key.
 //!
 //! Unknown keys are errors, since a misspelt one would otherwise leave a default silently in force.
 
@@ -213,7 +213,7 @@ impl Config {
         })?;
         overrides.iter().try_for_each(|one| one.apply(&mut table))?;
         let mut config: Self = serde_path_to_error::deserialize(table).map_err(|error| {
-            let mend = format!("edit {}; docs/operating.md lists the keys", path.display());
+            let mend = format!("edit {}; docs/reference.md lists the keys", path.display());
             ConfigError::new(&error.path().to_string(), error.inner().message(), mend)
         })?;
         let home = path::absolute(path.with_file_name("."));

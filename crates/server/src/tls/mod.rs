@@ -109,7 +109,7 @@ impl Tls {
                            replica to clients";
             let remedy = format!(
                 "{REISSUE}. If an earlier build issued the file, go on to replace the authority, as \
-                 docs/operating.md describes"
+                 docs/runbooks.md describes"
             );
             ConfigError::new("tls.key", problem, remedy)
         })?;

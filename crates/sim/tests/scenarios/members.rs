@@ -1,5 +1,5 @@
 //! Members that run the real client, on replicas whose work costs CPU time. The limits are the
-//! product's targets (`docs/performance.md`).
+//! product's targets (`journal/measurements/past-runs.md`).
 
 use std::time::Duration;
 
