@@ -65,7 +65,7 @@ pub(crate) fn local_address(config: &Config) -> SocketAddr {
 }
 
 /// It takes no proxy from the environment, which would see the token of a vouch.
-pub(crate) fn agent(patience: Duration) -> ureq::Agent {
-    let config = ureq::Agent::config_builder().timeout_global(Some(patience)).proxy(None);
+pub(crate) fn agent(time_limit: Duration) -> ureq::Agent {
+    let config = ureq::Agent::config_builder().timeout_global(Some(time_limit)).proxy(None);
     config.http_status_as_error(false).build().into()
 }

@@ -120,7 +120,7 @@ fn read_accounts(path: &Path) -> Result<Vec<GenesisAccount>> {
     read().with_context(|| format!("cannot read the opening accounts in {}", path.display()))
 }
 
-/// Founds a new cluster of these named members, among whom is the operator, with a key for each.
+/// Creates a new cluster of these named members, among whom is the operator, with a key for each.
 pub(crate) fn create(
     layout: &Layout,
     sites: &[Site],

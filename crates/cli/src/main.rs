@@ -1,4 +1,4 @@
-//! `kestrel`: founds a cluster, runs its replicas, and speaks to it for members and the operator.
+//! `kestrel`: creates a cluster, runs its replicas, and speaks to it for members and the operator.
 
 mod admin;
 mod backup;

@@ -151,7 +151,7 @@ fn row(report: &Report, term_width: usize) -> String {
     let role = match report.standing {
         Standing::Active if report.leader == Some(report.id) => "leader",
         Standing::Active => "follower",
-        Standing::Suspect => "suspect",
+        Standing::Recovering => "suspect",
         Standing::CatchingUp => "catching up",
         Standing::Draining => "draining",
     };

@@ -60,7 +60,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// The error for a problem that no retry would mend.
+    /// The error for a problem that no retry would repair.
     pub(crate) fn lasting(problem: &Problem) -> Option<Self> {
         let detail = problem.detail.as_str().into();
         match problem.code {

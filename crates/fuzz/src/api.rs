@@ -95,13 +95,13 @@ fn exchange(bytes: &[u8]) -> Option<(Parts, Bytes)> {
     let (request, (runtime, routes)) = (request(bytes)?, &*API);
     let path = request.uri().path().to_lowercase();
     let may_wait = path.ends_with("feed") || path.ends_with("watch");
-    let patience = if may_wait { Duration::from_millis(2) } else { Duration::from_secs(60) };
+    let time_limit = if may_wait { Duration::from_millis(2) } else { Duration::from_secs(60) };
     let exchange = async {
         let Ok(response) = routes.clone().oneshot(request).await;
         let (head, body) = response.into_parts();
         (head, to_bytes(body, usize::MAX).await.expect("a body is whole"))
     };
-    let response = runtime.block_on(async { timeout(patience, exchange).await }).ok();
+    let response = runtime.block_on(async { timeout(time_limit, exchange).await }).ok();
     assert!(response.is_some() || may_wait, "{path} hangs");
     response
 }

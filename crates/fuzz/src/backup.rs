@@ -16,13 +16,13 @@ use crate::{client::Genuine, disk, host::Host, recording::RECORDING};
 static BACKUP: LazyLock<[SimDisk; 1]> = LazyLock::new(|| [take().expect("the disks are well")]);
 
 fn take() -> anyhow::Result<SimDisk> {
-    let [data, witness] = RECORDING.disks.each_ref().map(SimDisk::copy);
+    let [data, boot_marker] = RECORDING.disks.each_ref().map(SimDisk::copy);
     let (backup, snapshots) = (SimDisk::new(), snapshot::heights(&data)?);
     for name in snapshots.iter().map(|height| snapshot::name(*height)) {
         let (ledger, finality) = &mut load_snapshot(&data, &name, Default::default())?;
         save_snapshot(&backup, &name, &ledger.checkpoint(), finality.clone())?;
     }
-    let history = Host::boot(0, 2, data, witness)?.node.history;
+    let history = Host::boot(0, 2, data, boot_marker)?.node.history;
     let blocks: Result<Vec<_>, _> = history.stored(1..=history.newest().0).collect();
     BlockWriter::create(&backup)?.append(&blocks?)?;
     let end = history.finality(history.newest())?;

@@ -23,7 +23,7 @@ fn transport(id: u8) -> Transport {
 }
 
 /// Datagrams for replica 0, each after a `u16` of its length, while that sends messages of its own.
-/// Their tags are not mended: only a message that was really sent may be delivered.
+/// Their tags are not repaired: only a message that was really sent may be delivered.
 pub(crate) fn receive(mut bytes: &[u8]) {
     let (mut transport, mut now, mut deliveries) = (transport(0), Duration::ZERO, Vec::new());
     while let Some((length, rest)) = bytes.split_first_chunk() {

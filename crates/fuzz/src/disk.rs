@@ -11,8 +11,8 @@ use crate::{host::Host, recording::RECORDING};
 pub(crate) fn boot(bytes: &[u8]) {
     let disks = RECORDING.disks.each_ref().map(SimDisk::copy);
     replace_one(&disks, bytes);
-    let [disk, witness] = disks;
-    if let Ok(host) = Host::boot(0, 2, disk, witness) {
+    let [disk, boot_marker] = disks;
+    if let Ok(host) = Host::boot(0, 2, disk, boot_marker) {
         host.browse();
     }
 }
@@ -26,7 +26,7 @@ pub(crate) fn replace_one(disks: &[SimDisk], bytes: &[u8]) -> bool {
     let Some((&nth, replacement)) = bytes.split_first() else { return false };
     let Some((disk, name, original)) = list(disks).nth(nth.into()) else { return false };
     let mut replacement = replacement.to_vec();
-    mend_checksums(&original, &mut replacement);
+    repair_checksums(&original, &mut replacement);
     disk.replace(&name, &replacement).expect("the disk is well");
     replacement != original
 }
@@ -44,7 +44,7 @@ fn list(disks: &[SimDisk]) -> impl Iterator<Item = (&SimDisk, String, Vec<u8>)> 
 }
 
 /// Makes each frame that has kept its place and length sound again.
-fn mend_checksums(mut original: &[u8], mut changed: &mut [u8]) -> Option<()> {
+fn repair_checksums(mut original: &[u8], mut changed: &mut [u8]) -> Option<()> {
     loop {
         let length = original.first_chunk()?;
         let size = HEADER_BYTES + u32::from_le_bytes(*length) as usize;
@@ -67,7 +67,7 @@ mod tests {
         (0..2).for_each(|salt| frame::append(&mut original, salt + 77, b"payload"));
         let mut changed = original.clone();
         *changed.last_mut().unwrap() = b'n';
-        super::mend_checksums(&original, &mut changed);
+        super::repair_checksums(&original, &mut changed);
         let (_, rest) = frame::split(&changed, 77).unwrap();
         assert_eq!(frame::split(rest, 78).unwrap().0, b"payloan");
     }

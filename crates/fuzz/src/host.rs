@@ -51,11 +51,16 @@ pub(crate) fn genesis() -> Ledger {
 pub(crate) struct Host {
     pub(crate) node: Node<SimDisk>,
     pub(crate) disk: SimDisk,
-    pub(crate) witness: SimDisk,
+    pub(crate) boot_marker: SimDisk,
 }
 
 impl Host {
-    pub(crate) fn boot(id: u8, life: u64, disk: SimDisk, witness: SimDisk) -> Result<Self, Fatal> {
+    pub(crate) fn boot(
+        id: u8,
+        life: u64,
+        disk: SimDisk,
+        boot_marker: SimDisk,
+    ) -> Result<Self, Fatal> {
         let config = Config {
             id: ReplicaId(id),
             incarnation: Incarnation(life),
@@ -77,8 +82,8 @@ impl Host {
         };
         let (clock, genesis) = (Clock::default(), || Ok(genesis()));
         let node =
-            kestrel_node::boot(config, options, disk.clone(), witness.clone(), genesis, clock)?;
-        Ok(Self { node, disk, witness })
+            kestrel_node::boot(config, options, disk.clone(), boot_marker.clone(), genesis, clock)?;
+        Ok(Self { node, disk, boot_marker })
     }
 
     pub(crate) fn empty(id: u8, life: u64) -> Self {

@@ -2,7 +2,7 @@
 //!
 //! Decoding is the easy half, so each target goes on to *use* what it decoded. The seeds are what a
 //! small real cluster sent and stored, and the guards that would stop nearly every mutation at the
-//! door are lifted: any signature passes, and checksums are mended.
+//! door are lifted: any signature passes, and checksums are repaired.
 //!
 //! `fuzz/` runs the targets under libFuzzer; this crate's test runs them on seeded mutations.
 

@@ -2,7 +2,7 @@
 
 use kestrel_replica::Standing;
 use kestrel_server::{Counters, Diagnosis, Happening, LinkDown, Report, Transcript};
-use kestrel_types::{Height, Provenance, ReplicaId, Term, Timestamp};
+use kestrel_types::{DiskState, Height, ReplicaId, Term, Timestamp};
 
 use crate::recording::RECORDING;
 
@@ -35,17 +35,17 @@ pub(crate) fn links() -> Vec<Vec<u8>> {
 
 /// Of a cluster with one replica in each kind of trouble.
 fn report(id: u8) -> Report {
-    let (standing, provenance) = match id {
-        0 => (Standing::Active, Provenance::Witnessed),
-        1 => (Standing::CatchingUp, Provenance::Unknown),
-        _ => (Standing::Suspect, Provenance::WentBack),
+    let (standing, disk_state) = match id {
+        0 => (Standing::Active, DiskState::Current),
+        1 => (Standing::CatchingUp, DiskState::Unknown),
+        _ => (Standing::Recovering, DiskState::Stale),
     };
     let (peer, at) = (ReplicaId(1), Timestamp(9));
     Report {
         id: ReplicaId(id),
         at,
         standing,
-        provenance,
+        disk_state,
         timeline: Default::default(),
         is_closed: false,
         only_key: None,

@@ -24,7 +24,7 @@ pub(crate) struct Recording {
     pub(crate) blocks: Vec<FinalBlock>,
     pub(crate) receipts: Vec<Receipt>,
     pub(crate) balance: BalanceProof,
-    /// Replica 0's data and witness.
+    /// Replica 0's data and boot marker.
     pub(crate) disks: [SimDisk; 2],
 }
 
@@ -128,7 +128,7 @@ fn record() -> Recording {
     cluster.run_until(is_well);
 
     let Cluster { mut hosts, envelopes, inboxes, .. } = cluster;
-    let Host { node, disk, witness } = hosts.swap_remove(0).0;
+    let Host { node, disk, boot_marker } = hosts.swap_remove(0).0;
     let heights = (1..=node.history.newest().0).map(Height);
     let blocks: Vec<_> = heights.map(|it| node.history.block(it).expect("it is held")).collect();
     let receipt = |block: &FinalBlock| {
@@ -140,5 +140,5 @@ fn record() -> Recording {
     let finality = node.execution.finality().expect("blocks are final");
     let balance = node.execution.final_state().prove_balance(AccountId(1), finality);
     let balance = balance.expect("the account exists");
-    Recording { envelopes, inboxes, blocks, receipts, balance, disks: [disk, witness] }
+    Recording { envelopes, inboxes, blocks, receipts, balance, disks: [disk, boot_marker] }
 }

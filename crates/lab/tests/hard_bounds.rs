@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use futures_util::future::join_all;
 use kestrel_client::Profile;
-use kestrel_lab::cluster::{Cluster, PATIENCE, Spec};
+use kestrel_lab::cluster::{Cluster, Spec, TIMEOUT};
 use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Request, Seq};
 use rustls::{
     ClientConfig, RootCertStore,
@@ -272,7 +272,7 @@ async fn failed_tries_of_a_crowd(cluster: &Arc<Cluster>) -> Result<usize> {
     let one =
         |(member, cluster): (u64, Arc<Cluster>)| async move { insist(&cluster, member).await };
     let crowd = JoinSet::from_iter((1..=CROWD).zip(std::iter::repeat(cluster.clone())).map(one));
-    let failed = timeout(PATIENCE, crowd.join_all()).await?.iter().map(|(_, failed)| failed).sum();
+    let failed = timeout(TIMEOUT, crowd.join_all()).await?.iter().map(|(_, failed)| failed).sum();
     eprintln!("the crowd took {:.1?}, and {failed} tries failed", began.elapsed());
     Ok(failed)
 }

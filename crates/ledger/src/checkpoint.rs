@@ -19,7 +19,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    digest::{Charter, Forest},
+    digest::{Forest, GenesisParams},
     state::{ROWS_MAX, State, TABLES},
     storage::{CHUNK_ROWS, Pin, SlotSet, Tree, chunk_slots},
 };
@@ -31,7 +31,7 @@ const INTERVALS_MAX: usize = 4;
 /// Says what each chunk of a checkpoint must hold.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    pub(crate) charter: Charter,
+    pub(crate) params: GenesisParams,
     pub(crate) lens: [usize; TABLES],
     pub(crate) roots: [Vec<Digest>; TABLES],
     groups_root: Digest,
@@ -65,7 +65,7 @@ impl Manifest {
         let fits =
             tables.all(|(len, all)| *len <= ROWS_MAX && len.div_ceil(CHUNK_ROWS) == all.len());
         let root = |roots: &Vec<Digest>| merkle::root(roots.iter().map(|root| root.0).collect());
-        let rest = self.charter.rest(self.lens, self.roots.each_ref().map(root));
+        let rest = self.params.rest(self.lens, self.roots.each_ref().map(root));
         fits && state_digest(self.groups_root, rest) == header.state
     }
 }
@@ -157,7 +157,7 @@ impl Checkpoint {
         intervals.end(header.height, state.write().tables_mut().map(|table| table.take_dirty()));
         let roots = forest.trees.each_ref().map(Tree::final_chunk_roots);
         let groups_root = forest.groups.final_root();
-        let manifest = Arc::new(Manifest { charter: forest.charter, lens, roots, groups_root });
+        let manifest = Arc::new(Manifest { params: forest.params, lens, roots, groups_root });
         Self { header, manifest, state: Arc::clone(state), pin, intervals: intervals.clone() }
     }
 

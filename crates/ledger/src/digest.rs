@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Limits,
     groups::Groups,
-    lanes::Lanes,
+    parallelism::Parallelism,
     rows::AccountRow,
     state::{ACCOUNTS, State, TABLES},
     storage::{AnyChunk, AnyTable, Changes, Leaf, Row, Subtree, Tree},
@@ -32,12 +32,12 @@ const REST: Domain = Domain::named("kestrel rest v1");
 
 /// What genesis fixes for ever, besides rows.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Charter {
+pub(crate) struct GenesisParams {
     pub(crate) secret: [u8; 32],
     pub(crate) limits: Limits,
 }
 
-impl Charter {
+impl GenesisParams {
     /// The blind of an account's leaf as it stands.
     pub(crate) fn blind(&self, account: &AccountRow) -> Blind {
         let hash = Domain(self.secret).hash(&account.leaf());
@@ -88,26 +88,38 @@ impl Charter {
 /// A tree for each table. It shares nothing with the tables, so it can take in one block while
 /// they execute the next.
 pub(crate) struct Forest {
-    pub(crate) charter: Charter,
+    pub(crate) params: GenesisParams,
     pub(crate) trees: [Tree; TABLES],
     pub(crate) groups: Groups,
 }
 
 impl Forest {
-    pub(crate) fn blank(charter: Charter, lens: [usize; TABLES], lanes: Lanes) -> Self {
-        Self { charter, trees: lens.map(|len| Tree::blank(len, lanes)), groups: Groups::default() }
+    pub(crate) fn blank(
+        params: GenesisParams,
+        lens: [usize; TABLES],
+        parallelism: Parallelism,
+    ) -> Self {
+        Self {
+            params,
+            trees: lens.map(|len| Tree::blank(len, parallelism)),
+            groups: Groups::default(),
+        }
     }
 
     /// Completes a blank forest whose trees have been filled. Returns the state's digest.
-    pub(crate) fn complete(&mut self, state: &State, lanes: Lanes) -> Digest {
-        self.groups = Groups::of(state.accounts.rows(), &self.trees[ACCOUNTS], lanes);
+    pub(crate) fn complete(&mut self, state: &State, parallelism: Parallelism) -> Digest {
+        self.groups = Groups::of(state.accounts.rows(), &self.trees[ACCOUNTS], parallelism);
         let rest = self.final_rest(state.tables().map(AnyTable::final_len));
-        state_digest(self.groups.seal(&self.charter, rest), rest)
+        state_digest(self.groups.seal(&self.params, rest), rest)
     }
 
     /// Applies some blocks, and returns the state's digest after each.
-    pub(crate) fn update(&mut self, blocks: &mut [[Changes; TABLES]], lanes: Lanes) -> Vec<Digest> {
-        let Self { charter, trees, groups } = self;
+    pub(crate) fn update(
+        &mut self,
+        blocks: &mut [[Changes; TABLES]],
+        parallelism: Parallelism,
+    ) -> Vec<Digest> {
+        let Self { params, trees, groups } = self;
         let mut by_table: [Vec<&mut Changes>; TABLES] = Default::default();
         for block in blocks.iter_mut() {
             by_table.iter_mut().zip(block).for_each(|(list, changes)| list.push(changes));
@@ -116,16 +128,16 @@ impl Forest {
         let mut tables = trees.iter_mut().zip(by_table).zip(&mut roots).enumerate();
         let accounts = tables.next().into_iter();
         let update = |(table, ((tree, mut changes), roots)): (_, ((&mut Tree, Vec<_>), &mut _))| {
-            let hash = |leaves: &mut _, nodes: &mut _| charter.hash(table, leaves, nodes);
-            *roots = tree.update(&mut changes, hash, lanes);
+            let hash = |leaves: &mut _, nodes: &mut _| params.hash(table, leaves, nodes);
+            *roots = tree.update(&mut changes, hash, parallelism);
         };
-        lanes.join(|| accounts.for_each(update), || tables.for_each(update));
+        parallelism.join(|| accounts.for_each(update), || tables.for_each(update));
 
         let digests = blocks.iter().enumerate().map(|(nth, block)| {
             let lens = block.each_ref().map(|changes| changes.len);
-            let rest = charter.rest(lens, roots.each_ref().map(|roots| roots[nth]));
+            let rest = params.rest(lens, roots.each_ref().map(|roots| roots[nth]));
             groups.update(&block[ACCOUNTS]);
-            state_digest(groups.seal(charter, rest), rest)
+            state_digest(groups.seal(params, rest), rest)
         });
         digests.collect()
     }
@@ -144,6 +156,6 @@ impl Forest {
 
     /// The final state's `rest`, given the length of each of its tables.
     pub(crate) fn final_rest(&self, lens: [usize; TABLES]) -> Digest {
-        self.charter.rest(lens, self.trees.each_ref().map(Tree::final_root))
+        self.params.rest(lens, self.trees.each_ref().map(Tree::final_root))
     }
 }

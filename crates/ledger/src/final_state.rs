@@ -218,7 +218,7 @@ impl<'a> FinalState<'a> {
         let rest = forest.final_rest(self.state.tables().map(AnyTable::final_len));
         Some(BalanceProof {
             account: account.view(),
-            blind: forest.charter.blind(account),
+            blind: forest.params.blind(account),
             path: forest.groups.final_path(slot),
             rest,
             finality: finality.clone(),

@@ -9,8 +9,8 @@ use kestrel_types::{
 
 use crate::{
     Ledger, Limits, Options,
-    digest::{Charter, Forest},
-    lanes::Pool,
+    digest::{Forest, GenesisParams},
+    parallelism::Pool,
     rows::AccountRow,
     state::{ROWS_MAX, State},
     storage::{AnyTable, CHUNK_ROWS, Slot},
@@ -170,7 +170,7 @@ impl Ledger {
         for account in accounts {
             endow(&mut state, account).map_err(|rule| GenesisError::Account(account.id, rule))?;
         }
-        pool.run(usize::MAX, |lanes| state.tables_mut().map(|table| table.open(lanes)));
+        pool.run(usize::MAX, |parallelism| state.tables_mut().map(|table| table.open(parallelism)));
         let mut accounts = state.accounts.rows().iter().zip(0..);
         if let Some((twin, _)) =
             accounts.find(|(row, slot): &(_, Slot)| state.account(row.id) != Some(*slot))
@@ -179,19 +179,19 @@ impl Ledger {
         }
 
         let lens = state.tables().map(AnyTable::final_len);
-        let (digest, forest) = pool.run(usize::MAX, |lanes| {
-            let mut forest = Forest::blank(Charter { secret, limits }, lens, lanes);
-            let Forest { charter, trees, .. } = &mut forest;
+        let (digest, forest) = pool.run(usize::MAX, |parallelism| {
+            let mut forest = Forest::blank(GenesisParams { secret, limits }, lens, parallelism);
+            let Forest { params, trees, .. } = &mut forest;
             for (nth, (table, tree)) in state.tables_mut().into_iter().zip(trees).enumerate() {
                 let all = 0..lens[nth].div_ceil(CHUNK_ROWS);
                 let mut roots = vec![Node::default(); all.len()];
                 let chunks = table.chunks_mut(all.clone()).into_iter().zip(tree.subtrees(all));
-                lanes.each(chunks.zip(&mut roots), |((rows, subtree), root)| {
-                    *root = charter.hash_chunk(nth, &*rows, subtree).0;
+                parallelism.each(chunks.zip(&mut roots), |((rows, subtree), root)| {
+                    *root = params.hash_chunk(nth, &*rows, subtree).0;
                 });
                 tree.top().fill(roots);
             }
-            (forest.complete(&state, lanes), forest)
+            (forest.complete(&state, parallelism), forest)
         });
         let header = Header { cluster, time, state: digest, ..Header::default() };
         Ok(Self::new(header, state, forest, pool))

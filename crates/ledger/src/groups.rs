@@ -17,8 +17,8 @@ use kestrel_types::{
 };
 
 use crate::{
-    digest::Charter,
-    lanes::Lanes,
+    digest::GenesisParams,
+    parallelism::Parallelism,
     rows::AccountRow,
     storage::{Changes, Slot, Tree},
 };
@@ -108,7 +108,7 @@ pub(crate) struct Groups {
 
 impl Groups {
     /// Those of a final state, whose accounts have their leaves in `tree`.
-    pub(crate) fn of(accounts: &[AccountRow], tree: &Tree, lanes: Lanes) -> Self {
+    pub(crate) fn of(accounts: &[AccountRow], tree: &Tree, parallelism: Parallelism) -> Self {
         let mut all = Self { seats: Vec::with_capacity(accounts.len()), ..Self::default() };
         accounts.iter().for_each(|account| all.seat(account.owner));
         for group in &mut all.groups {
@@ -117,7 +117,7 @@ impl Groups {
         for (seat, slot) in all.seats.iter().zip(0..) {
             *all.groups[seat.group as usize].node_mut(0, seat.index as usize) = tree.leaf(slot);
         }
-        lanes.each(all.groups.iter_mut(), Group::fill);
+        parallelism.each(all.groups.iter_mut(), Group::fill);
         all.roots = all.groups.iter().map(|it| it.node(merkle::height(it.len), 0)).collect();
         all
     }
@@ -186,9 +186,9 @@ impl Groups {
     }
 
     /// Computes the top of the tree for the newest block, or else for the final state, and returns its root.
-    pub(crate) fn seal(&mut self, charter: &Charter, Digest(rest): Digest) -> Digest {
+    pub(crate) fn seal(&mut self, params: &GenesisParams, Digest(rest): Digest) -> Digest {
         let mut salts = vec![Node::default(); self.roots.len()];
-        let mut stream = blake3::Hasher::new_keyed(&charter.secret);
+        let mut stream = blake3::Hasher::new_keyed(&params.secret);
         stream.update(&rest).finalize_xof().fill(salts.as_flattened_mut());
         let (mut masks, mut families) = (salts.clone(), [[rest; ARITY]; HASHES_AT_ONCE]);
         for (roots, masks) in

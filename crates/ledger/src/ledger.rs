@@ -15,7 +15,7 @@ use crate::{
     Checkpoint, FinalState, Limits, QueuedBlock,
     checkpoint::Intervals,
     digest::Forest,
-    lanes::Pool,
+    parallelism::Pool,
     rules::{Openings, Rules},
     stages::{Applied, Hasher, Prepared, StateChange, THREAD_BYTES_MIN, Task, apply::execute},
     state::State,
@@ -62,7 +62,7 @@ impl Ledger {
             final_header: header,
             applied: header,
             state: Arc::new(RwLock::new(state)),
-            limits: forest.charter.limits,
+            limits: forest.params.limits,
             hasher: Hasher::new(header, forest),
             intervals: Intervals::starting_at(header.height),
             openings: Openings::default(),
@@ -280,7 +280,7 @@ impl Ledger {
         Arc::strong_count(&self.state) - 1
     }
 
-    /// Founds another cluster on the final state. Its first header follows the old cluster's last
+    /// Creates another cluster on the final state. Its first header follows the old cluster's last
     /// as that of an empty block would, so one chain runs through the histories of both.
     #[must_use]
     pub fn refound(mut self, cluster: ClusterId) -> Self {

@@ -7,7 +7,7 @@ use kestrel_types::Header;
 use crate::{
     Ledger, Manifest, Options,
     digest::Forest,
-    lanes::{Lanes, Pool},
+    parallelism::{Parallelism, Pool},
     state::State,
     storage::CHUNK_ROWS,
 };
@@ -44,9 +44,9 @@ impl Restore {
         }
         let (mut state, pool) = (State::default(), Pool::new(options.threads));
         let tables = state.tables_mut().into_iter().zip(manifest.lens);
-        let forest = pool.run(usize::MAX, |lanes| {
-            tables.for_each(|(table, len)| table.allocate(len, lanes));
-            Forest::blank(manifest.charter, manifest.lens, lanes)
+        let forest = pool.run(usize::MAX, |parallelism| {
+            tables.for_each(|(table, len)| table.allocate(len, parallelism));
+            Forest::blank(manifest.params, manifest.lens, parallelism)
         });
         let is_added = vec![false; manifest.chunks()];
         Ok(Self { header, manifest, state, forest, is_added, pool })
@@ -64,7 +64,7 @@ impl Restore {
         mut indices: Range<usize>,
         read: impl Fn(usize) -> Option<B> + Sync,
     ) -> Result<(), RestoreError> {
-        let Self { manifest, state, forest: Forest { charter, trees, .. }, is_added, pool, .. } =
+        let Self { manifest, state, forest: Forest { params, trees, .. }, is_added, pool, .. } =
             self;
         let mut first = 0;
         for (nth, (table, tree)) in state.tables_mut().into_iter().zip(trees).enumerate() {
@@ -74,11 +74,11 @@ impl Restore {
             let parts = table.chunks_mut(chunks.clone()).into_iter();
             let parts = parts.zip(tree.subtrees(chunks.clone()));
             let work = chunks.clone().zip(parts).zip(&mut is_added[first + chunks.start..]);
-            pool.run(chunks.len(), |lanes| {
-                lanes.each(work, |((chunk, (mut rows, subtree)), is_added)| {
+            pool.run(chunks.len(), |parallelism| {
+                parallelism.each(work, |((chunk, (mut rows, subtree)), is_added)| {
                     *is_added = *is_added
                         || read(first + chunk).is_some_and(|it| rows.decode(it.as_ref()).is_ok())
-                            && charter.hash_chunk(nth, &*rows, subtree) == roots[chunk];
+                            && params.hash_chunk(nth, &*rows, subtree) == roots[chunk];
                 });
             });
             first += roots.len();
@@ -100,10 +100,10 @@ impl Restore {
         for (tree, roots) in self.forest.trees.iter_mut().zip(&self.manifest.roots) {
             tree.top().fill(roots.iter().map(|root| root.0).collect());
         }
-        let digest = self.pool.run(usize::MAX, |lanes| {
-            lanes.each(self.state.tables_mut().into_iter(), |table| table.open(lanes));
-            link_positions(&mut self.state, lanes);
-            self.forest.complete(&self.state, lanes)
+        let digest = self.pool.run(usize::MAX, |parallelism| {
+            parallelism.each(self.state.tables_mut().into_iter(), |table| table.open(parallelism));
+            link_positions(&mut self.state, parallelism);
+            self.forest.complete(&self.state, parallelism)
         });
         // No chunk could be checked against the manifest's root of the groups.
         if digest != self.header.state {
@@ -114,9 +114,9 @@ impl Restore {
 }
 
 /// Chunks leave out each account's position, which every certified state has.
-fn link_positions(State { accounts, positions, .. }: &mut State, lanes: Lanes) {
-    let piece = lanes.piece(accounts.rows().len(), CHUNK_ROWS);
-    lanes.each(accounts.rows_mut().chunks_mut(piece), |accounts| {
+fn link_positions(State { accounts, positions, .. }: &mut State, parallelism: Parallelism) {
+    let piece = parallelism.piece(accounts.rows().len(), CHUNK_ROWS);
+    parallelism.each(accounts.rows_mut().chunks_mut(piece), |accounts| {
         for account in accounts {
             account.position = positions.slots()[&(account.owner, account.currency)];
         }

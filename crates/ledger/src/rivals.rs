@@ -20,7 +20,7 @@ use crate::{
     },
     storage::Slot,
 };
-pub use crate::{lanes::Lanes, rules::Verdict};
+pub use crate::{parallelism::Parallelism, rules::Verdict};
 
 /// Stands for a payee that cannot be paid. Nothing takes from its cells, and no request that adds
 /// to them settles.
@@ -113,7 +113,7 @@ pub struct Solution {
 /// Another way to execute.
 pub trait Rival: Sync {
     /// Gives the result of taking the run's requests one by one.
-    fn solve(&self, run: &Run<'_>, lanes: Lanes) -> Solution;
+    fn solve(&self, run: &Run<'_>, parallelism: Parallelism) -> Solution;
 }
 
 impl Ledger {
@@ -124,9 +124,9 @@ impl Ledger {
         rival: &dyn Rival,
         requests_min: usize,
     ) -> Vec<Arc<Executed>> {
-        let executed = self.pool.clone().run(usize::MAX, |lanes| {
+        let executed = self.pool.clone().run(usize::MAX, |parallelism| {
             self.execute_by(blocks, &[], RulesSet::KNOWN, |rules: &mut Rules<'_>, block: &_| {
-                execute(rules, block, rival, requests_min, lanes)
+                execute(rules, block, rival, requests_min, parallelism)
             })
         });
         executed.expect("the rules are known")
@@ -138,14 +138,14 @@ fn execute(
     Prepared { body, guesses }: &Prepared,
     rival: &dyn Rival,
     requests_min: usize,
-    lanes: Lanes,
+    parallelism: Parallelism,
 ) -> Vec<Effect> {
     let (mut waiting, mut verdicts) = (Vec::new(), Vec::new());
     let mut flush = |rules: &mut Rules<'_>, waiting: &mut Vec<Waiting<'_>>| {
         let solved = if waiting.len() < requests_min.max(1) {
             waiting.iter().map(|one| rules.link(one.sender, one.transfers, one.guesses)).collect()
         } else {
-            let solution = rival.solve(&Run { rules, requests: waiting }, lanes);
+            let solution = rival.solve(&Run { rules, requests: waiting }, parallelism);
             write(rules, &solution.changes);
             solution.verdicts
         };

@@ -1,7 +1,7 @@
 //! What can happen to a replica's process, host and disk. Each fault ends in a new start.
 
 use kestrel_replica::recovery_protocol as rules;
-use kestrel_types::{Provenance, ReplicaId};
+use kestrel_types::{DiskState, ReplicaId};
 
 use crate::{
     Protocol,
@@ -77,7 +77,7 @@ fn strike(cluster: &mut Cluster, id: u8, fault: Fault) {
     let replica = &mut cluster[id];
     let older = match (fault, replica.spare) {
         (Fault::Restart, _) => None,
-        (Fault::Wipe, _) => Some(Disk { provenance: Provenance::WentBack, ..Disk::default() }),
+        (Fault::Wipe, _) => Some(Disk { disk_state: DiskState::Stale, ..Disk::default() }),
         (Fault::Restore, spare) => spare.map(Disk::rebooted),
         (Fault::Move, Some(_)) => replica.spare.replace(replica.disk),
         (Fault::Move, None) | (Fault::Reboot, _) => {
@@ -98,7 +98,7 @@ fn strike(cluster: &mut Cluster, id: u8, fault: Fault) {
 
 pub(crate) fn restart(protocol: &Protocol, cluster: &mut Cluster, id: u8) {
     let replica = &mut cluster[id];
-    replica.enter(Stage::Recovering(rules::Protocol::new(replica.disk.provenance)));
+    replica.enter(Stage::Recovering(rules::Protocol::new(replica.disk.disk_state)));
     (replica.fresh, replica.early_votes) = (Some(BlockSet::default()), Default::default());
     for peer in protocol.peers(id) {
         recovery::apply(protocol, cluster, peer, |it, local| it.on_restart(ReplicaId(id), local));

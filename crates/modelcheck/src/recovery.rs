@@ -1,8 +1,8 @@
 //! How a replica that has started comes to be trusted. The rules are the replica's own
 //! [`rules::Protocol`]. This module only carries its messages, in every possible order.
 
-use kestrel_replica::recovery_protocol::{self as rules, Heartbeat, Local};
-use kestrel_types::{Promise, Provenance, ReplicaId, Term};
+use kestrel_replica::recovery_protocol::{self as rules, Local, PeerState};
+use kestrel_types::{DiskState, HardState, ReplicaId, Term};
 
 use crate::{
     Protocol, faults,
@@ -90,7 +90,7 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
                 }
             });
             if must_stop {
-                cluster[to].disk.provenance = Provenance::WentBack;
+                cluster[to].disk.disk_state = DiskState::Stale;
                 faults::restart(protocol, cluster, to);
             }
         }
@@ -126,10 +126,10 @@ pub(crate) fn take(protocol: &Protocol, cluster: &mut Cluster, step: Step) {
     }
 }
 
-fn heartbeat(sender: &Replica) -> Heartbeat {
-    let recovering = (!sender.is_trusted()).then_some(sender.disk.provenance);
+fn heartbeat(sender: &Replica) -> PeerState {
+    let recovering = (!sender.is_trusted()).then_some(sender.disk.disk_state);
     let (term, log_end) = (Term(sender.disk.term.into()), sender.disk.log.end().into());
-    Heartbeat { recovering, generations: sender.disk.generations(), term, log_end }
+    PeerState { recovering, generations: sender.disk.generations(), term, log_end }
 }
 
 fn answer(protocol: &Protocol, cluster: &mut Cluster, id: u8, peer: u8) {
@@ -155,13 +155,13 @@ pub(crate) fn apply(
     let replica = &mut cluster[id];
     let trusted = rules::Protocol {
         stage: rules::Stage::Trusted,
-        ..rules::Protocol::new(Provenance::Unknown)
+        ..rules::Protocol::new(DiskState::Unknown)
     };
     let mut recovery = replica.recovery().unwrap_or(trusted);
     let mut local = Local {
         id: ReplicaId(id),
         replicas: protocol.bounds.replicas.into(),
-        provenance: replica.disk.provenance,
+        disk_state: replica.disk.disk_state,
         generations: replica.disk.generations(),
         has_generation: replica.fresh.is_none(),
         hard_state: hard_state(id, &replica.disk),
@@ -173,7 +173,7 @@ pub(crate) fn apply(
     disk.set_generations(&local.generations);
     (disk.term, disk.has_voted) =
         (local.hard_state.term.0 as u8, local.hard_state.voted_for.is_some());
-    disk.provenance = local.provenance;
+    disk.disk_state = local.disk_state;
     replica.fresh = replica.fresh.filter(|_| !local.has_generation);
     match recovery.stage {
         _ if replica.is_trusted() => {}
@@ -183,14 +183,14 @@ pub(crate) fn apply(
 }
 
 /// Whom it voted for does not matter here.
-fn hard_state(id: u8, disk: &Disk) -> Promise {
-    Promise { term: Term(disk.term.into()), voted_for: disk.has_voted.then_some(ReplicaId(id)) }
+fn hard_state(id: u8, disk: &Disk) -> HardState {
+    HardState { term: Term(disk.term.into()), voted_for: disk.has_voted.then_some(ReplicaId(id)) }
 }
 
 fn trust(replica: &mut Replica) {
-    if let Some(left) = replica.spare.as_mut().filter(|it| it.provenance == Provenance::Witnessed) {
+    if let Some(left) = replica.spare.as_mut().filter(|it| it.disk_state == DiskState::Current) {
         left.is_superseded = true;
     }
-    replica.disk.provenance = Provenance::Witnessed;
+    replica.disk.disk_state = DiskState::Current;
     replica.enter(Stage::Follower);
 }

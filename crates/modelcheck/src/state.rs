@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use kestrel_replica::recovery_protocol::{self as rules, ReplicaSet};
-use kestrel_types::{BlockId, Generations, Height, Provenance, ReplicaId};
+use kestrel_types::{BlockId, DiskState, Generations, Height, ReplicaId};
 
 use crate::{
     Bounds,
@@ -73,7 +73,7 @@ pub(crate) struct Disk {
     pub(crate) has_voted: bool,
     pub(crate) log: Log,
     pub(crate) generations: [Position; REPLICAS_MAX],
-    pub(crate) provenance: Provenance,
+    pub(crate) disk_state: DiskState,
     /// Whether the replica was trusted on another host while this disk lay beside its boot marker.
     /// Only the checker knows.
     pub(crate) is_superseded: bool,
@@ -98,7 +98,7 @@ impl Cluster {
         let mut cluster = Self { faults_left: bounds.faults_max, ..Self::default() };
         for id in 0..bounds.replicas {
             (cluster[id].stage, cluster[id].is_victim) = (Stage::Follower, id < bounds.victims);
-            cluster[id].disk.provenance = Provenance::Witnessed;
+            cluster[id].disk.disk_state = DiskState::Current;
         }
         if bounds.terms == 1 {
             (0..bounds.replicas).for_each(|id| cluster[id].raise_term(1));
@@ -162,8 +162,8 @@ impl Replica {
 impl Disk {
     /// The same disk, without its boot marker.
     pub(crate) fn rebooted(self) -> Self {
-        let is_lost = self.provenance == Provenance::WentBack;
-        Self { provenance: if is_lost { self.provenance } else { Provenance::Unknown }, ..self }
+        let is_lost = self.disk_state == DiskState::Stale;
+        Self { disk_state: if is_lost { self.disk_state } else { DiskState::Unknown }, ..self }
     }
 
     pub(crate) fn generations(&self) -> Generations {

@@ -9,7 +9,7 @@
 use std::io;
 
 use kestrel_store::{Disk, History, Logged, history::Unavailable};
-use kestrel_types::{BlockId, Header, Provenance, Verifier};
+use kestrel_types::{BlockId, DiskState, Header, Verifier};
 
 /// A start holds them in memory, and writes them at once. A history that leads further than this is
 /// left to a peer's snapshot, or else to [`salvage`](crate::salvage()).
@@ -21,12 +21,12 @@ pub(crate) fn continuation<D: Disk>(
     history: &mut History<D>,
     start: &Header,
     log: &[Logged],
-    provenance: Provenance,
+    disk_state: DiskState,
     verifier: &dyn Verifier,
 ) -> io::Result<Option<Vec<Logged>>> {
     let Some(joint) = joint(history, start, log)? else { return Ok(Some(Vec::new())) };
     let (mut last, mut bytes) = (joint.height, 0);
-    while let Some(stored) = history.read_mending(last.next())? {
+    while let Some(stored) = history.read_repairing(last.next())? {
         (last, bytes) = (last.next(), bytes + size_of::<Logged>() + stored.block().bytes.len());
         if bytes > BYTES_MAX {
             return Ok(None);
@@ -48,7 +48,7 @@ pub(crate) fn continuation<D: Disk>(
     let mut taken = blocks.iter().rposition(is_proof).map_or(0, |last| last + 1);
     // A crash can part final blocks from their certificate. A sound log holds any that the replica
     // signed, but after a loss these may be their last copies.
-    if provenance == Provenance::WentBack {
+    if disk_state == DiskState::Stale {
         taken += blocks[taken..].iter().take_while(|it| it.certificate.is_none()).count();
     }
     blocks.truncate(taken);
@@ -66,8 +66,8 @@ fn joint<D: Disk>(
     let certified = log.iter().rposition(|it| it.certificate.is_some());
     let above = log[certified.unwrap_or(0)..].iter().rev().map(|it| (it.block.id, it.header));
     for (id, logged) in above.chain(certified.is_none().then_some((start.id(), Some(*start)))) {
-        let archived = history.read_mending(id.height)?.map(|it| it.header);
-        let parent = history.read_mending(id.height.next())?.map(|it| it.header.parent);
+        let archived = history.read_repairing(id.height)?.map(|it| it.header);
+        let parent = history.read_repairing(id.height.next())?.map(|it| it.header.parent);
         let named = logged.filter(|it| Some(it.hash()) == parent);
         if let Some(header) = archived.filter(|it| it.id() == id).or(named) {
             return Ok(Some(header));
@@ -81,10 +81,10 @@ pub(crate) fn last_archived<D: Disk>(history: &mut History<D>) -> io::Result<Blo
     let reader = history.reader();
     loop {
         let newest = reader.newest();
-        history.read_mending(newest)?;
+        history.read_repairing(newest)?;
         match reader.header(newest) {
             Err(Unavailable::Unreadable(why)) => return Err(io::Error::other(why)),
-            // Mending has taken that block.
+            // Repairing has taken that block.
             Err(_) if reader.newest() < newest => {}
             found => return Ok(found.map(|it| it.id()).unwrap_or_default()),
         }

@@ -23,14 +23,14 @@ use std::{cell::Cell, io};
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Recovered, Replica};
 use kestrel_store::{
-    Disk, FOREIGN_DATA, History, HistoryOptions, HistoryReader, Keeper, Life, Lineage, Log,
+    Disk, FOREIGN_DATA, History, HistoryOptions, HistoryOwner, HistoryReader, Life, Lineage, Log,
     LogContents, Logged, Nonce, Owner, Salt,
     history::Extent,
     left_out,
     snapshot::{self, SnapshotFile},
 };
 use kestrel_types::{
-    BlockId, Certificate, Finality, Header, Height, Promise, Provenance, Record, Term, Timeline,
+    BlockId, Certificate, DiskState, Finality, HardState, Header, Height, Record, Term, Timeline,
     Verifier,
 };
 
@@ -48,16 +48,16 @@ const ACCOUNTS_PER_BLOCK: u64 = 2048;
 const ANY_BLOCK: BlockId = BlockId { term: Term(u64::MAX), height: Height(u64::MAX) };
 
 /// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log
-/// certifies. `witness` is a directory off the data disk that does not outlive the machine's boot.
+/// certifies. `boot_marker` is a directory off the data disk that does not outlive the machine's boot.
 pub fn boot<D: Disk>(
     config: Config,
     options: Options,
     disk: D,
-    witness: D,
+    boot_marker: D,
     genesis: impl Fn() -> Result<Ledger, Fatal>,
     clock: Clock,
 ) -> Result<Node<D>, Fatal> {
-    try_boot(config, options, disk.clone(), witness, genesis, clock)
+    try_boot(config, options, disk.clone(), boot_marker, genesis, clock)
         .inspect_err(|error| make_room_after(error, &disk))
 }
 
@@ -65,7 +65,7 @@ fn try_boot<D: Disk>(
     mut config: Config,
     options: Options,
     disk: D,
-    witness: D,
+    boot_marker: D,
     genesis: impl Fn() -> Result<Ledger, Fatal>,
     clock: Clock,
 ) -> Result<Node<D>, Fatal> {
@@ -90,10 +90,10 @@ fn try_boot<D: Disk>(
     let newest = newest.or(founding.as_ref());
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
     // If the log has lost blocks, the history may hold their last copies, and a read error may yet pass.
-    let replaces_through = match scanned.provenance(&disk, &witness, &life)? {
-        Provenance::Witnessed => ANY_BLOCK,
-        Provenance::Unknown => scanned.contents().end().unwrap_or_default(),
-        Provenance::WentBack => BlockId::default(),
+    let replaces_through = match scanned.disk_state(&disk, &boot_marker, &life)? {
+        DiskState::Current => ANY_BLOCK,
+        DiskState::Unknown => scanned.contents().end().unwrap_or_default(),
+        DiskState::Stale => BlockId::default(),
     };
     let check = |log: &LogContents, timeline: &Timeline| {
         require_one_timeline(log, timeline, &store)?;
@@ -112,19 +112,19 @@ fn try_boot<D: Disk>(
         }
         result => result?,
     }
-    let keeper = keeper(&config, &options);
+    let history_owner = history_owner(&config, &options);
     // Retention comes after all that may refuse the disk, and before all that takes space on it.
     // It does not go by a snapshot from the future, which wrong clocks may have left.
     let as_of = newest.map(|it| Header { time: it.time.min(clock.wall), ..*it });
     let sparing = HistoryOptions { spares_blocks: options.build.is_some(), ..options.history };
-    let mut history = History::open_at(disk.clone(), sparing, keeper, as_of.as_ref())?;
+    let mut history = History::open_at(disk.clone(), sparing, history_owner, as_of.as_ref())?;
     waypoints::remove_passed(&disk, &history.reader())?;
     let (mut log, mut contents) =
-        Log::open_scanned(scanned, disk.clone(), witness, life, options.log)?;
+        Log::open_scanned(scanned, disk.clone(), boot_marker, life, options.log)?;
 
     history.replace_bad_sectors_through(replaces_through);
     let (verifier, reader) = (config.verifier.clone(), history.reader());
-    if log.provenance() == Provenance::Unknown
+    if log.disk_state() == DiskState::Unknown
         && has_signed_beyond(&contents, owner, &store, &mut history)?
     {
         log.went_back("it holds its own signature of a block beyond the end of its log")?;
@@ -176,7 +176,7 @@ fn try_boot<D: Disk>(
     }
     // A sound log holds all that the replica has signed, so what lies behind a hole in the history is as
     // good as torn off with it.
-    let may_give_up = log.provenance() != Provenance::WentBack || options.give_up_stranded;
+    let may_give_up = log.disk_state() != DiskState::Stale || options.give_up_stranded;
     if may_give_up && has_all_that_joins && last_archived(&mut history)? > end {
         history.set_aside_beyond(final_header, end)?;
     }
@@ -191,35 +191,36 @@ fn try_boot<D: Disk>(
     let terms = blocks.iter().map(|block| block.id.term);
     let certified = certificate.as_ref().map_or(start.term, |it| it.claim.block.term);
     let first_term = contents.timeline.first_term;
-    let (term, mut promise) = (terms.fold(certified.max(first_term), Ord::max), contents.promise);
+    let (term, mut hard_state) =
+        (terms.fold(certified.max(first_term), Ord::max), contents.hard_state);
     // A damaged log may end with a promise of another timeline.
-    if term > promise.term || promise.term.timeline() != first_term {
-        promise = Promise { term, voted_for: Some(config.id) };
-        log.append(Record::Promise(promise));
+    if term > hard_state.term || hard_state.term.timeline() != first_term {
+        hard_state = HardState { term, voted_for: Some(config.id) };
+        log.append(Record::HardState(hard_state));
     }
-    let provenance = if is_cut_off { Provenance::WentBack } else { log.provenance() };
+    let disk_state = if is_cut_off { DiskState::Stale } else { log.disk_state() };
     if !is_cut_off {
         store.set_aside()?;
     }
     // The boot marker must follow every write, also while the peers have yet to confirm it.
-    if log.provenance() == Provenance::Witnessed { log.trust() } else { log.sync() }?;
+    if log.disk_state() == DiskState::Current { log.trust() } else { log.sync() }?;
     if options.give_up_stranded {
         log.give_up_cut_off()?;
     }
-    if provenance != Provenance::WentBack {
+    if disk_state != DiskState::Stale {
         history.replace_bad_sectors_through(ANY_BLOCK);
     }
     if let Some(builds) = builds {
         builds.record(&disk, start.height, &mut execution);
     }
-    tracing::info!(?provenance, snapshot = %start.height, height = %final_header.height, "booted");
+    tracing::info!(?disk_state, snapshot = %start.height, height = %final_header.height, "booted");
 
     let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
     config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
     let LogContents { generations, timeline, .. } = contents;
     let recovered = Recovered {
-        provenance,
-        promise,
+        disk_state,
+        hard_state,
         generations,
         timeline,
         final_header,
@@ -255,12 +256,12 @@ fn follow<D: Disk>(
         log.append(Record::Restart(start.id()));
         Vec::new()
     };
-    let archived = continuation(history, start, &blocks, log.provenance(), verifier)?;
+    let archived = continuation(history, start, &blocks, log.disk_state(), verifier)?;
     let (is_whole, mut unlogged) = (archived.is_some(), archived.unwrap_or_default());
     if let Some(first) = unlogged.first() {
         blocks.retain(|it| it.block.id.height < first.block.id.height);
     }
-    if log.provenance() == Provenance::WentBack {
+    if log.disk_state() == DiskState::Stale {
         let end = unlogged.last().or(blocks.last()).map_or(start.id(), |last| last.block.id);
         unlogged
             .extend(contents.cut_off.iter().skip_while(|it| it.block.id != end).skip(1).cloned());
@@ -319,7 +320,7 @@ fn has_signed_beyond<D: Disk>(
     }
     let Extent { oldest, newest, .. } = history.reader().extent();
     for height in (oldest.0..=newest.0).rev().map(Height) {
-        let Some(block) = history.read_mending(height)? else { continue };
+        let Some(block) = history.read_repairing(height)? else { continue };
         // What a restore has inherited has the old cluster's terms.
         if block.header.id() <= end || block.header.cluster != cluster {
             break;
@@ -347,16 +348,16 @@ fn life(config: &Config, options: &Options, snapshot: Option<&Header>) -> Life {
     }
 }
 
-fn keeper(config: &Config, options: &Options) -> Keeper {
+fn history_owner(config: &Config, options: &Options) -> HistoryOwner {
     let key = blake3::derive_key("kestrel history salt v1", &config.entropy);
     let salt = Salt(key.as_chunks().0[0]);
-    Keeper { cluster: Some(options.cluster), replica: Some(config.id), salt }
+    HistoryOwner { cluster: Some(options.cluster), replica: Some(config.id), salt }
 }
 
 /// The state from which to replay the log.
 ///
 /// That is the newest snapshot, unless the history lacks blocks below it that the log can supply
-/// from an older state. That mends damage, and a crash in the middle of a catch-up, without peers.
+/// from an older state. That repairs damage, and a crash in the middle of a catch-up, without peers.
 fn load<D: Disk>(
     store: &mut SnapshotStore<D>,
     log: &mut LogContents,

@@ -185,7 +185,7 @@ fn present(state: Result<Ledger, Fatal>) -> Result<Option<Ledger>, Fatal> {
     }
 }
 
-/// Names the remedy for a read error in a file that only the check needs. No build mends such a file.
+/// Names the remedy for a read error in a file that only the check needs. No build repairs such a file.
 fn advise(name: &str, error: &io::Error) -> io::Error {
     let why = format!(
         "{error}. If that persists, delete {name}, in spite of the advice that follows. It serves only \

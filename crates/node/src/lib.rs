@@ -141,7 +141,7 @@ pub struct Options {
     pub cluster: ClusterId,
     /// Names this build of the program. That may be slow, and only a divergence calls for it.
     pub build: Option<fn() -> String>,
-    /// Names this boot of the machine. A witness from another counts for nothing.
+    /// Names this boot of the machine. A boot marker from another counts for nothing.
     pub boot_id: String,
     /// The ledger's threads.
     pub ledger: kestrel_ledger::Options,

@@ -27,7 +27,7 @@ impl LogWork {
     /// Whether it writes blocks, or declares that the replica has all that it needs of them.
     fn replaces_blocks(&self) -> bool {
         let is_hard_state = |record: &Record| {
-            matches!(record, Record::Promise(_) | Record::Generations(_) | Record::Timeline(_))
+            matches!(record, Record::HardState(_) | Record::Generations(_) | Record::Timeline(_))
         };
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),

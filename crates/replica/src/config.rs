@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Block, BlockId, Certificate, Claim, Generations, Header, Incarnation, Promise, Provenance,
+    Block, BlockId, Certificate, Claim, DiskState, Generations, HardState, Header, Incarnation,
     ReplicaId, RulesSet, Signature, Timeline, Verifier,
 };
 use serde::{Deserialize, Serialize};
@@ -33,9 +33,9 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct Recovered {
     /// Whether the disk can be believed.
-    pub provenance: Provenance,
+    pub disk_state: DiskState,
     /// The last promise. Its term is at least that of every block and of the certificate.
-    pub promise: Promise,
+    pub hard_state: HardState,
     /// The newest generation that it knew of each replica.
     pub generations: Generations,
     /// The branch of the cluster's history that it is on.
@@ -79,8 +79,8 @@ pub struct Tuning {
     pub parcel_interval: Duration,
     /// The least time between two blocks. It grows when execution has much to do.
     pub block_interval: Duration,
-    /// The time between pulses, and between the leader's heartbeats.
-    pub pulse_interval: Duration,
+    /// The time between heartbeats, and between the leader's heartbeats.
+    pub heartbeat_interval: Duration,
     /// How long an election may take, besides a round trip. A leader is suspected once its heartbeat
     /// is late by a fifth of this, or by up to all of it if its heartbeats have been uneven.
     pub election_timeout: Duration,
@@ -132,7 +132,7 @@ impl Default for Tuning {
             pipeline: Pipeline::Speculative,
             parcel_interval: Duration::from_millis(1),
             block_interval: Duration::from_millis(2),
-            pulse_interval: Duration::from_millis(30),
+            heartbeat_interval: Duration::from_millis(30),
             election_timeout: Duration::from_millis(150),
             place_leader: true,
             block_bytes_max: MIB,

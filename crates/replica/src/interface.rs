@@ -170,13 +170,13 @@ pub enum Event {
     Drain,
 }
 
-/// See [`Replica::patience`](crate::Replica::patience). A wake-up costs more than most events do.
+/// See [`Replica::wake_filter`](crate::Replica::patience). A wake-up costs more than most events do.
 #[derive(Clone, Copy, Debug)]
-pub struct Patience {
+pub struct WakeFilter {
     pub(crate) certified: Height,
 }
 
-impl Patience {
+impl WakeFilter {
     /// Whether no transfer is any later if this event waits.
     pub fn covers(self, event: &Event) -> bool {
         match event {
@@ -276,7 +276,7 @@ pub enum LogJob {
     Write(WriteId, Vec<Record>),
     /// Append a record with the next write. It is not worth a sync of its own.
     WriteLazily(Record),
-    /// Mark the disk as current and keep a witness from now on, then report [`Event::Synced`].
+    /// Mark the disk as current and keep a boot marker from now on, then report [`Event::Synced`].
     Trust(WriteId),
     /// Mark the disk as gone back, and delete its boot marker: the replica has run on another.
     Superseded,
@@ -389,8 +389,8 @@ pub enum Notice {
     CaughtUp { blocks_pulled: u64 },
     /// A snapshot replaced the state.
     SnapshotInstalled { at: BlockId },
-    /// The replica began a roll call.
-    RollCall,
+    /// The replica began a recovery round.
+    RecoveryRound,
     /// A peer knows that this replica has run on another disk since it last ran on this one.
     Superseded,
     /// A majority of the disks are empty or have gone back, so no recovery round may begin.
@@ -413,11 +413,11 @@ pub enum Notice {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrustedBy {
     /// Its boot marker showed that only the process restarted, and its peers confirmed that.
-    Witness,
+    BootMarker,
     /// It saw its barrier certified by the others.
     Barrier,
-    /// Every replica answered its roll call.
-    RollCall,
+    /// Every replica answered its recovery round.
+    RecoveryRound,
     /// The operator vouched for its disk.
     Operator,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_types::{
-    Block, BlockId, Certificate, Generations, Height, Incarnation, MemberId, Provenance, ReplicaId,
+    Block, BlockId, Certificate, DiskState, Generations, Height, Incarnation, MemberId, ReplicaId,
     RulesSet, Term, Ticket, Timeline, Vote,
 };
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,7 @@ pub struct Envelope {
     pub route: Route,
     /// What it says.
     pub message: Message,
-    /// With a vote or a ballot: the sender's generations, if the receiver may not know them yet. It must
+    /// With a vote or an election vote: the sender's generations, if the receiver may not know them yet. It must
     /// not count this together with the vote of a process that the sender knows to be replaced.
     pub generations: Option<Box<Generations>>,
 }
@@ -70,7 +70,7 @@ pub enum Message {
     /// This one.
     Welcome(Challenge),
     /// From all to all, on a timer.
-    Pulse(Box<Pulse>),
+    Heartbeat(Box<Heartbeat>),
     /// From a gateway to the leader.
     Forward(Forward),
     /// From a gateway that cannot reach the leader, to a peer that can and will forward it.
@@ -83,8 +83,8 @@ pub enum Message {
     Pull(Height),
     /// Answers [`Message::Pull`].
     FinalBlocks(FinalBlocks),
-    /// A step of a roll call.
-    RollCall(RollCall),
+    /// A step of a recovery round.
+    RecoveryRound(RecoveryRound),
     /// Between archive workers.
     Archive(Bytes),
     /// Between snapshot workers.
@@ -97,18 +97,21 @@ impl Message {
     /// Whether the message is small and timed: a peer whose signals are late is taken for dead, and
     /// an election is lost. Nothing rests on their order among the other messages.
     pub fn is_signal(&self) -> bool {
-        use RaftKind::{Ballot, Heartbeat, HeartbeatReply};
+        use RaftKind::{ElectionVote, LeaderPing, LeaderPingReply};
         match self {
             Self::Raft(RaftMessage { kind, .. }) => {
-                matches!(kind, Heartbeat | HeartbeatReply | Ballot(_))
+                matches!(kind, LeaderPing | LeaderPingReply | ElectionVote(_))
             }
-            other => matches!(other, Self::Pulse(_)),
+            other => matches!(other, Self::Heartbeat(_)),
         }
     }
 
     /// Whether it counts towards a majority.
     pub(crate) fn is_vote(&self) -> bool {
-        matches!(self, Self::Vote(_) | Self::Raft(RaftMessage { kind: RaftKind::Ballot(_), .. }))
+        matches!(
+            self,
+            Self::Vote(_) | Self::Raft(RaftMessage { kind: RaftKind::ElectionVote(_), .. })
+        )
     }
 
     /// The bytes of the blocks or batches that it brings for ordering.
@@ -116,7 +119,7 @@ impl Message {
         match self {
             Self::Forward(batches) | Self::Relay(batches) => batches.bytes.len() as u64,
             Self::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. })
-            | Self::RollCall(RollCall::Tail { blocks, .. }) => {
+            | Self::RecoveryRound(RecoveryRound::Tail { blocks, .. }) => {
                 blocks.iter().map(|block| block.bytes.len() as u64).sum()
             }
             _ => 0,
@@ -140,7 +143,8 @@ pub struct Challenge(pub u64);
 pub enum Standing {
     /// Its disk may be old. It runs no Raft, signs nothing and answers no member.
     #[default]
-    Suspect,
+    #[serde(rename = "suspect")]
+    Recovering,
     /// It is trusted, but has left Raft to pull what it missed.
     CatchingUp,
     /// It takes full part.
@@ -151,17 +155,17 @@ pub enum Standing {
 
 /// A replica's sign of life. It repeats whatever must not be lost for good.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct Heartbeat {
     /// The sender's timeline, for an empty disk to enter.
     pub timeline: Timeline,
     /// The sender's monotonic clock.
     pub sent: Duration,
     /// Its wall clock, and what it knows of the true time.
     pub time: TimeReport,
-    /// The `sent` of the receiver's latest pulse, plus the time that the sender has held it. `None`
+    /// The `sent` of the receiver's latest heartbeat, plus the time that the sender has held it. `None`
     /// says that the sender has not heard from the receiver lately.
     pub echo: Option<Duration>,
-    /// That `sent` alone. It shows what this pulse was sent after, however either clock runs.
+    /// That `sent` alone. It shows what this heartbeat was sent after, however either clock runs.
     pub answers: Option<Duration>,
     /// The last [`Message::Mark`] that has come from the receiver.
     pub mark: u64,
@@ -170,7 +174,7 @@ pub struct Pulse {
     /// The rules that it can run.
     pub supported_rules: RulesSet,
     /// What it knows of its disk. This matters only while it is recovering.
-    pub provenance: Provenance,
+    pub disk_state: DiskState,
     /// The newest generation of each replica that it has on disk.
     pub generations: Generations,
     /// Whether members should use it.
@@ -323,10 +327,10 @@ pub struct FinalBlocks {
     pub certificates: Vec<Certificate>,
 }
 
-/// The messages of a roll call. `call` counts the caller's attempts.
+/// The messages of a recovery round. `call` counts the caller's attempts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's text covers its fields")]
-pub enum RollCall {
+pub enum RecoveryRound {
     /// First round: what is your term?
     AskTerm { call: u64 },
     /// This.
@@ -368,16 +372,16 @@ pub enum RaftKind {
     /// The log has no such parent at `height`; `hint` is the last block that may match.
     Mismatch { height: Height, hint: BlockId },
     /// The leader is alive. It carries no commit index, which a follower's log might not reach.
-    Heartbeat,
+    LeaderPing,
     /// So is the follower.
-    HeartbeatReply,
+    LeaderPingReply,
     /// The sender's vote in this term. It goes to all, and asks them to vote likewise.
-    Ballot(Ballot),
+    ElectionVote(ElectionVote),
 }
 
 /// A vote in an election. The candidate need not have stood yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ballot {
+pub struct ElectionVote {
     /// Who is to lead.
     pub candidate: ReplicaId,
     /// It counts only if the candidate's log ends at exactly this block. A later log might hold the

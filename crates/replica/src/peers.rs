@@ -16,7 +16,7 @@ use kestrel_types::{
 use crate::{
     config::Tuning,
     interface::Command,
-    message::{Challenge, Endpoint, Envelope, Message, Pulse, ReplicaSet, Route, Standing},
+    message::{Challenge, Endpoint, Envelope, Heartbeat, Message, ReplicaSet, Route, Standing},
 };
 
 /// Round trips kept for each peer: two seconds' worth at the default heartbeat.
@@ -63,7 +63,7 @@ struct Peer {
     /// The other incarnation that was last challenged, since the last heartbeat.
     doubted: Option<Incarnation>,
     /// Its latest heartbeat, and when that arrived.
-    heard: Option<(Pulse, Duration)>,
+    heard: Option<(Heartbeat, Duration)>,
     round_trips: VecDeque<Duration>,
     /// The most by which a heartbeat has lately been late.
     noise: Duration,
@@ -119,8 +119,8 @@ impl Peers {
         tuning: &Tuning,
     ) -> Self {
         let peers = (0..replicas).map(|_| Peer::default()).collect();
-        let silence = tuning.election_timeout + 2 * tuning.pulse_interval;
-        let heartbeat_interval = tuning.pulse_interval;
+        let silence = tuning.election_timeout + 2 * tuning.heartbeat_interval;
+        let heartbeat_interval = tuning.heartbeat_interval;
         let margins = (tuning.election_timeout / 5, tuning.election_timeout);
         Self {
             me,
@@ -197,13 +197,13 @@ impl Peers {
     }
 
     /// Whether a peer's heartbeat is of its newest known generation.
-    pub(crate) fn is_newest(&self, id: ReplicaId, heartbeat: &Pulse) -> bool {
+    pub(crate) fn is_newest(&self, id: ReplicaId, heartbeat: &Heartbeat) -> bool {
         heartbeat.generations[id] >= self.generations[id]
     }
 
     /// A process that recovers has yet to take its generation. Any other must have the newest.
-    fn is_replaced(&self, id: ReplicaId, heartbeat: &Pulse) -> bool {
-        heartbeat.standing != Standing::Suspect && !self.is_newest(id, heartbeat)
+    fn is_replaced(&self, id: ReplicaId, heartbeat: &Heartbeat) -> bool {
+        heartbeat.standing != Standing::Recovering && !self.is_newest(id, heartbeat)
     }
 
     /// Whether a message counts, going by its sender's last heartbeat. A process may have become
@@ -243,7 +243,7 @@ impl Peers {
     pub(crate) fn send_heartbeats(
         &mut self,
         now: Duration,
-        heartbeat: impl Fn(Endpoint) -> Pulse,
+        heartbeat: impl Fn(Endpoint) -> Heartbeat,
         commands: &mut Vec<Command>,
     ) {
         for replica in self.others() {
@@ -255,7 +255,9 @@ impl Peers {
             let answers = heard.map(|(theirs, _)| theirs.sent);
             let to = Endpoint { replica, incarnation: peer.incarnation.unwrap_or(Incarnation(0)) };
             let message = match peer.incarnation {
-                Some(_) => Message::Pulse(Box::new(Pulse { echo, answers, ..heartbeat(to) })),
+                Some(_) => {
+                    Message::Heartbeat(Box::new(Heartbeat { echo, answers, ..heartbeat(to) }))
+                }
                 None => Message::Hello(peer.challenge),
             };
             let route = Route { from: self.me, to, timeline: self.timeline.first_term };
@@ -267,7 +269,7 @@ impl Peers {
     pub(crate) fn on_heartbeat(
         &mut self,
         from: ReplicaId,
-        heartbeat: Pulse,
+        heartbeat: Heartbeat,
         now: Duration,
     ) -> Option<News> {
         let peer = &mut self.peers[from.index()];
@@ -351,19 +353,19 @@ impl Peers {
     }
 
     /// The peer's last heartbeat, however old.
-    pub(crate) fn last_heartbeat(&self, id: ReplicaId) -> Option<&Pulse> {
+    pub(crate) fn last_heartbeat(&self, id: ReplicaId) -> Option<&Heartbeat> {
         self.peers[id.index()].heard.as_ref().map(|(heartbeat, _)| heartbeat)
     }
 
     /// The peer's last heartbeat, if each of the two has heard from the other lately, and no other
     /// process has taken the peer's place.
-    pub(crate) fn live_heartbeat(&self, id: ReplicaId, now: Duration) -> Option<&Pulse> {
+    pub(crate) fn live_heartbeat(&self, id: ReplicaId, now: Duration) -> Option<&Heartbeat> {
         let (heartbeat, at) = self.peers[id.index()].heard.as_ref()?;
         let is_live = now - *at < self.silence + self.stretch && heartbeat.echo.is_some();
         (is_live && !self.is_replaced(id, heartbeat)).then_some(heartbeat)
     }
 
-    pub(crate) fn live(&self, now: Duration) -> impl Iterator<Item = (ReplicaId, &Pulse)> {
+    pub(crate) fn live(&self, now: Duration) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
         self.others().filter_map(move |id| Some((id, self.live_heartbeat(id, now)?)))
     }
 
@@ -395,7 +397,7 @@ impl Peers {
 
     /// How many live peers are trusted.
     pub(crate) fn trusted(&self, now: Duration) -> usize {
-        self.live(now).filter(|(_, heartbeat)| heartbeat.standing != Standing::Suspect).count()
+        self.live(now).filter(|(_, heartbeat)| heartbeat.standing != Standing::Recovering).count()
     }
 
     /// The live peer that says it leads the highest term.

@@ -50,7 +50,7 @@ impl Recency {
 
 /// Asks the majority whose logs are shortest, so that a stale tail holds nobody up.
 fn survey(own_end: Option<Height>, cx: &Context<'_>) -> Option<Survey> {
-    let trusted = cx.peers.live(cx.now).filter(|(_, it)| it.standing != Standing::Suspect);
+    let trusted = cx.peers.live(cx.now).filter(|(_, it)| it.standing != Standing::Recovering);
     let theirs = trusted.filter_map(|(_, heartbeat)| Some((heartbeat.ordered, heartbeat.answers?)));
     let mut logs = Vec::from_iter(theirs.chain(own_end.map(|end| (end, cx.now))));
     logs.sort_unstable();

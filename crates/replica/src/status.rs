@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_types::{
-    BlockId, Header, Height, Incarnation, Provenance, ReplicaId, Support, Term, Timeline,
+    BlockId, DiskState, Header, Height, Incarnation, ReplicaId, Support, Term, Timeline,
 };
 use serde::Serialize;
 
@@ -23,7 +23,7 @@ pub struct Status {
     #[serde(skip)]
     pub incarnation: Incarnation,
     /// What it made of its disk before it was trusted.
-    pub provenance: Provenance,
+    pub disk_state: DiskState,
     /// The branch of the cluster's history that it is on.
     pub timeline: Timeline,
     /// Whether a client should use it: it is active and in touch with a majority.
@@ -75,7 +75,7 @@ pub struct Status {
     pub holds_batches: bool,
     /// What is ordered but not final.
     pub window_bytes: usize,
-    /// The replicas that its roll call would still need an answer from, while it is suspect.
+    /// The replicas that its recovery round would still need an answer from, while it is suspect.
     pub waiting_for: Vec<ReplicaId>,
     /// The rules that it and each live peer can run.
     pub support: Support,

@@ -111,7 +111,7 @@ impl Uplink {
             draining_since: None,
             measured: None,
             configured: tuning.link_bytes_per_second,
-            review_interval: tuning.pulse_interval,
+            review_interval: tuning.heartbeat_interval,
             busy_until: Duration::ZERO,
         }
     }

@@ -160,7 +160,7 @@ mod tests {
 
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_secs(120);
+    const TIMEOUT: Duration = Duration::from_secs(120);
     const FLOODER: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 66, 0, 1));
     const OTHER: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 66, 0, 2));
 
@@ -172,13 +172,13 @@ mod tests {
     }
 
     /// On loopback, the kernel completes a handshake at once unless it drops the SYN.
-    async fn dial(from: IpAddr, port: u16, patience: Duration) -> Option<TcpStream> {
+    async fn dial(from: IpAddr, port: u16, time_limit: Duration) -> Option<TcpStream> {
         let (socket, to) = match from {
             IpAddr::V4(_) => (TcpSocket::new_v4().unwrap(), Ipv4Addr::LOCALHOST.into()),
             IpAddr::V6(_) => (TcpSocket::new_v6().unwrap(), from),
         };
         socket.bind((from, 0).into()).unwrap();
-        timeout(patience, socket.connect((to, port).into())).await.ok().map(Result::unwrap)
+        timeout(time_limit, socket.connect((to, port).into())).await.ok().map(Result::unwrap)
     }
 
     #[tokio::test]
@@ -193,18 +193,18 @@ mod tests {
             };
             let port = backlog.socket.local_addr().unwrap().port();
             for from in [flooder].repeat(RUN_MAX - 1).into_iter().chain([OTHER]) {
-                dial(from, port, PATIENCE).await.unwrap();
+                dial(from, port, TIMEOUT).await.unwrap();
             }
             for _ in 0..RUN_MAX {
                 backlog.accept().await.unwrap();
             }
             // The pause ends only while the backlog is polled.
             assert!(dial(flooder, port, Duration::from_millis(100)).await.is_none());
-            let mut caller = dial(OTHER, port, PATIENCE).await.unwrap();
+            let mut caller = dial(OTHER, port, TIMEOUT).await.unwrap();
             caller.write_u8(7).await.unwrap();
             assert_eq!(backlog.accept().await.unwrap().0.read_u8().await.unwrap(), 7);
-            let resumed = async { tokio::join!(dial(flooder, port, PATIENCE), backlog.accept()) };
-            assert!(timeout(PATIENCE, resumed).await.unwrap().0.is_some());
+            let resumed = async { tokio::join!(dial(flooder, port, TIMEOUT), backlog.accept()) };
+            assert!(timeout(TIMEOUT, resumed).await.unwrap().0.is_some());
         }
     }
 
@@ -214,7 +214,7 @@ mod tests {
         let port = backlog.socket.local_addr().unwrap().port();
         for _ in 0..2 * RUN_MAX {
             let (accepted, _) =
-                tokio::join!(biased; backlog.accept(), dial(FLOODER, port, PATIENCE));
+                tokio::join!(biased; backlog.accept(), dial(FLOODER, port, TIMEOUT));
             assert!(accepted.is_ok() && backlog.paused.is_empty());
         }
     }
@@ -226,7 +226,7 @@ mod tests {
         let port = backlog.socket.local_addr().unwrap().port();
         for nth in 0..RUN_MAX {
             let flooder = Ipv4Addr::new(127, 67, (nth % 64) as u8, 1).into();
-            dial(if nth % 16 == 0 { OTHER } else { flooder }, port, PATIENCE).await.unwrap();
+            dial(if nth % 16 == 0 { OTHER } else { flooder }, port, TIMEOUT).await.unwrap();
         }
         for _ in 0..RUN_MAX {
             backlog.accept().await.unwrap();

@@ -11,7 +11,7 @@ use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::Event;
 use kestrel_store::{Disk, RealDisk};
 
-use crate::{Config, restored, switchboard::Switchboard};
+use crate::{Config, dispatcher::Dispatcher, restored};
 
 /// The file in a replica's own directory that holds the hash of the bootstrap key, in hex.
 pub const BOOTSTRAP_HASH_FILE: &str = "bootstrap.hash";
@@ -49,9 +49,9 @@ impl Bootstrap {
 }
 
 /// Deletes the hash once the replica knows that the cluster exists.
-pub(crate) async fn retire(board: Arc<Switchboard>) {
-    let Some(Bootstrap { hash_path, .. }) = &board.bootstrap else { return };
-    let exists = board.status.subscribe().wait_for(|status| status.bootstrapped).await.is_ok();
+pub(crate) async fn retire(dispatcher: Arc<Dispatcher>) {
+    let Some(Bootstrap { hash_path, .. }) = &dispatcher.bootstrap else { return };
+    let exists = dispatcher.status.subscribe().wait_for(|status| status.bootstrapped).await.is_ok();
     if exists
         && let Err(error) = fs::remove_file(hash_path)
         && error.kind() != io::ErrorKind::NotFound
@@ -63,13 +63,13 @@ pub(crate) async fn retire(board: Arc<Switchboard>) {
 
 /// Says how far the replica is, and bootstraps it if the request names its disk.
 pub(crate) fn answer(
-    board: &Switchboard,
+    dispatcher: &Dispatcher,
     request: &pb::BootstrapRequest,
 ) -> Result<pb::BootstrapResponse, Problem> {
-    let status = board.status.borrow().clone();
+    let status = dispatcher.status.borrow().clone();
     let mut response = pb::BootstrapResponse { serving: status.serving, ..Default::default() };
     if let Some(bootstrap) =
-        board.bootstrap.as_ref().filter(|it| !status.bootstrapped && !it.lacks_history)
+        dispatcher.bootstrap.as_ref().filter(|it| !status.bootstrapped && !it.lacks_history)
     {
         if blake3::hash(request.key.as_bytes()) != bootstrap.key_hash {
             let detail = "that is not this cluster's bootstrap key";
@@ -77,7 +77,7 @@ pub(crate) fn answer(
         }
         response.disk = String::from_utf8_lossy(&bootstrap.disk_id).into();
         if request.disk == response.disk {
-            board.tell_replica(Event::Bootstrap);
+            dispatcher.tell_replica(Event::Bootstrap);
         }
     }
     response.bootstrapped = status.bootstrapped;

@@ -52,7 +52,7 @@ impl Failure {
     }
 }
 
-/// A replica that had lost one thread would still send pulses, and so look well to its peers.
+/// A replica that had lost one thread would still send heartbeats, and so look well to its peers.
 pub(crate) fn exit_on_panic() {
     panic::set_hook(Box::new(|panic| {
         let (thread, backtrace) = (thread::current(), Backtrace::force_capture());

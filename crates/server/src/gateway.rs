@@ -23,11 +23,11 @@ use crate::{
     admission::Permit,
     arrival::{self, Lag},
     bootstrap,
-    gate::Gate,
+    dispatcher::Dispatcher,
+    lockout::MemberLockout,
     mailbox::Budget,
     metrics::Metrics,
     service::SnapshotFiles,
-    switchboard::Switchboard,
     usage::{Party, Resource, Usage},
 };
 
@@ -47,7 +47,7 @@ pub(crate) enum Ended {
 /// It checks only a member's limits: callers authenticate the member and bound the batch first.
 #[derive(Clone)]
 pub struct Gateway {
-    board: Arc<Switchboard>,
+    dispatcher: Arc<Dispatcher>,
     history: HistoryReader<RealDisk>,
     snapshot_files: Arc<SnapshotFiles>,
     keys: Arc<ClusterKeys>,
@@ -55,12 +55,12 @@ pub struct Gateway {
 
 impl Gateway {
     pub(crate) fn new(
-        board: Arc<Switchboard>,
+        dispatcher: Arc<Dispatcher>,
         history: HistoryReader<RealDisk>,
         snapshot_files: SnapshotFiles,
         keys: Arc<ClusterKeys>,
     ) -> Self {
-        Self { board, history, snapshot_files: Arc::new(snapshot_files), keys }
+        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), keys }
     }
 
     /// Submits a batch at once, whether or not the future is ever polled. Without a majority the
@@ -96,27 +96,27 @@ impl Gateway {
         done: impl FnOnce(Ended) + Send + 'static,
     ) {
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
-        self.board.calls.waiting.lock().insert(submission.call(), caller);
-        self.board.tell_replica(Event::Submit(submission));
+        self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
+        self.dispatcher.tell_replica(Event::Submit(submission));
     }
 
     pub(crate) fn next_call(&self) -> CallId {
-        CallId(self.board.calls.opened.fetch_add(1, Ordering::Relaxed))
+        CallId(self.dispatcher.calls.opened.fetch_add(1, Ordering::Relaxed))
     }
 
     pub(crate) fn admission(&self) -> MutexGuard<'_, AdmissionControl> {
-        self.board.admission.lock()
+        self.dispatcher.admission.lock()
     }
 
     /// Takes one of a member's quota.
     pub(crate) fn open(&self, member: MemberId, quota: Quota) -> Result<Permit, Problem> {
-        self.board.admission.open(member, quota).map_err(|it| self.refuse(member, it).into())
+        self.dispatcher.admission.open(member, quota).map_err(|it| self.refuse(member, it).into())
     }
 
     /// Records a refusal for the operator to see.
     pub(crate) fn refuse(&self, member: MemberId, refusal: Refusal) -> Refusal {
         if let Refusal::Load(wait) = refusal {
-            self.board.metrics.turned_away(Retry::Overloaded(wait));
+            self.dispatcher.metrics.turned_away(Retry::Overloaded(wait));
         }
         self.usage().refuse(Party::Member(member), refusal.reason());
         refusal
@@ -125,9 +125,9 @@ impl Gateway {
     /// Waits until the final state and the history are fresh enough, and says how far they reach.
     pub async fn read(&self, freshness: Freshness) -> Result<Height, Retry> {
         let (sender, receiver) = oneshot::channel();
-        let (call, charge) = (self.next_call(), self.board.calls.reads.charge(0).await);
-        self.board.calls.waiting.lock().insert(call, Caller::Reader(sender));
-        self.board.replica.tell(Event::Read(call, freshness), Some(charge));
+        let (call, charge) = (self.next_call(), self.dispatcher.calls.reads.charge(0).await);
+        self.dispatcher.calls.waiting.lock().insert(call, Caller::Reader(sender));
+        self.dispatcher.replica.tell(Event::Read(call, freshness), Some(charge));
         receiver.await.unwrap_or(Err(Retry::Draining))
     }
 
@@ -138,8 +138,8 @@ impl Gateway {
         look: impl FnOnce(&FinalState<'_>, Option<&Finality>) -> T + Send + 'static,
     ) -> Result<T, Retry> {
         let (sender, receiver) = oneshot::channel();
-        let charge = self.board.calls.inspections.charge(0).await;
-        self.board.execution.post(ExecutionWork::Inspect(Box::new(|state, finality| {
+        let charge = self.dispatcher.calls.inspections.charge(0).await;
+        self.dispatcher.execution.post(ExecutionWork::Inspect(Box::new(|state, finality| {
             drop((charge, sender.send(look(state, finality))));
         })));
         receiver.await.map_err(|_| Retry::Draining)
@@ -154,15 +154,15 @@ impl Gateway {
         &self,
         request: &pb::BootstrapRequest,
     ) -> Result<pb::BootstrapResponse, Problem> {
-        bootstrap::answer(&self.board, request)
+        bootstrap::answer(&self.dispatcher, request)
     }
 
     pub(crate) fn recover(&self, order: kestrel_types::RecoveryOrder) {
-        self.board.tell_replica(Event::Recover(Box::new(order)));
+        self.dispatcher.tell_replica(Event::Recover(Box::new(order)));
     }
 
-    pub(crate) fn gate(&self) -> &Gate {
-        &self.board.gate
+    pub(crate) fn lockout(&self) -> &MemberLockout {
+        &self.dispatcher.lockout
     }
 
     pub(crate) fn snapshot_files(&self) -> &SnapshotFiles {
@@ -172,52 +172,52 @@ impl Gateway {
     /// The replica's view of itself. The value is always recent, but it counts as changed only
     /// when `standing`, `leader`, `drained` or the set of replicas that serve has.
     pub fn status(&self) -> watch::Receiver<Arc<Status>> {
-        self.board.status.subscribe()
+        self.dispatcher.status.subscribe()
     }
 
     /// Any look at the state from now on includes all that was acknowledged before this moment.
     pub(crate) fn current_at(&self) -> Option<Instant> {
-        self.instant(self.board.status.borrow().current_at?)
+        self.instant(self.dispatcher.status.borrow().current_at?)
     }
 
     /// A moment of the replica's monotonic clock, unless it is too far off ever to come.
     pub(crate) fn instant(&self, monotonic: Duration) -> Option<Instant> {
-        self.board.epoch.instant(monotonic)
+        self.dispatcher.process_clock.instant(monotonic)
     }
 
     /// The time on the replica's monotonic clock.
     pub(crate) fn monotonic(&self) -> Duration {
-        self.board.epoch.monotonic()
+        self.dispatcher.process_clock.monotonic()
     }
 
     /// Where charges and refusals are recorded, for the operator to see.
     pub fn usage(&self) -> &Usage {
-        &self.board.metrics.usage
+        &self.dispatcher.metrics.usage
     }
 
     pub(crate) fn lag(&self) -> &Lag {
-        &self.board.metrics.lag
+        &self.dispatcher.metrics.lag
     }
 
     /// How many connections the client port has.
     pub fn connections(&self) -> u32 {
-        self.board.metrics.connections.get() as u32
+        self.dispatcher.metrics.connections.get() as u32
     }
 
     /// The replica's view of itself, a few milliseconds old at most.
     pub fn current_status(&self) -> Arc<Status> {
-        self.board.status.borrow().clone()
+        self.dispatcher.status.borrow().clone()
     }
 
     /// How far the history can be read, renewed as soon as that moves.
     pub fn archived(&self) -> watch::Receiver<Height> {
-        self.board.archived.subscribe()
+        self.dispatcher.archived.subscribe()
     }
 
     /// Of the blocks that have become final since the start, none above this height has revoked a key or
     /// changed a member's limits.
     pub(crate) fn access_changed_at(&self) -> Height {
-        Height(self.board.access_changed_at.load(Ordering::SeqCst))
+        Height(self.dispatcher.access_changed_at.load(Ordering::SeqCst))
     }
 
     /// The cluster's id and its replicas' public keys.

@@ -50,11 +50,11 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 }
 
 /// The default place is in a directory that anyone can write to, where another user might have
-/// made it first in order to forge a witness.
-pub(crate) fn open_witness_dir(path: &Path) -> Result<RealDisk, Failure> {
+/// made it first in order to forge a boot marker.
+pub(crate) fn open_boot_marker_dir(path: &Path) -> Result<RealDisk, Failure> {
     let unusable = |problem: String| {
-        let mend = format!("remove {}, or name another directory", path.display());
-        ConfigError::new("witness_dir", problem, mend)
+        let remedy = format!("remove {}, or name another directory", path.display());
+        ConfigError::new("witness_dir", problem, remedy)
     };
     let disk = RealDisk::new(path).map_err(|error| unusable(error.to_string()))?;
     let directory = fs::symlink_metadata(path)?;

@@ -34,7 +34,7 @@ use tokio::{io::Interest, net::TcpStream, sync::Semaphore};
 
 use crate::{
     backlog::Backlog,
-    budget::{CpuBudget, Occupant, Slot, Slots},
+    budget::{ConnectionHandle, CpuBudget, Slot, Slots},
     service::Revocation,
     tcp,
     usage::{Party, Resource, Usage},
@@ -44,7 +44,7 @@ use crate::{
 const HANDSHAKE_BURST: Duration = Duration::from_millis(250);
 /// New connections that may queue for the CPU budget at once. A handshake that has begun waits behind
 /// no more of them, which is some milliseconds.
-const GATE_PLACES: usize = 64;
+const HANDSHAKE_QUEUE_PLACES: usize = 64;
 /// Several for each member that we design for.
 const KNOWN_ADDRESSES_MAX: usize = 1 << 16;
 /// Three round trips across the world.
@@ -201,12 +201,13 @@ impl Listener {
     /// Calls `serve` for each connection once it has sent something, in a task of its own.
     pub(crate) async fn run<F: Future<Output = ()> + Send>(
         self,
-        serve: impl Fn(TcpStream, Arc<Occupant>) -> F + Send + Sync + 'static,
+        serve: impl Fn(TcpStream, Arc<ConnectionHandle>) -> F + Send + Sync + 'static,
     ) {
         let Self { socket, limits, strangers, cpu, accepting, usage, known, tokens } = self;
         let mut backlog = Backlog::new(socket);
         let for_tokens = Queue::new(limits.with_tokens());
-        let gate = Arc::new(Gate { cpu, strangers, usage, tokens, for_tokens });
+        let handshake_queue =
+            Arc::new(HandshakeQueue { cpu, strangers, usage, tokens, for_tokens });
         let [for_known, for_others] = [(); 2].map(|()| Arc::new(Queue::new(limits.silent / 2)));
         let serve = Arc::new(serve);
         // An evicted connection keeps its file until its task has run, and accepting can be faster.
@@ -227,16 +228,17 @@ impl Listener {
                 Some(party) => (for_known.clone(), party),
                 None => (for_others.clone(), Party::Address(address)),
             };
-            let occupant = Occupant::counted_as(party, address);
-            let (slot, gate, serve) = (queue.waiting.take(&occupant), gate.clone(), serve.clone());
+            let handle = ConnectionHandle::counted_as(party, address);
+            let (slot, handshake_queue, serve) =
+                (queue.waiting.take(&handle), handshake_queue.clone(), serve.clone());
             tokio::spawn(async move {
-                gate.usage.charge(Party::Address(address), Resource::Connections, 1);
-                let passed = gate.pass(&stream, &occupant, &queue, slot, is_known).await;
+                handshake_queue.usage.charge(Party::Address(address), Resource::Connections, 1);
+                let passed = handshake_queue.pass(&stream, &handle, &queue, slot, is_known).await;
                 drop(file);
                 match passed {
                     // Boxed only now, so that a silent connection does not pay for its size.
-                    Ok(()) => Box::pin(serve(stream, Occupant::new(address))).await,
-                    Err(reason) => gate.usage.refuse(Party::Address(address), reason),
+                    Ok(()) => Box::pin(serve(stream, ConnectionHandle::new(address))).await,
+                    Err(reason) => handshake_queue.usage.refuse(Party::Address(address), reason),
                 }
             });
         }
@@ -256,13 +258,13 @@ impl Queue {
     fn new(files: usize) -> Self {
         Self {
             waiting: Slots::new(files - files.div_ceil(8), files.div_ceil(SILENT_SHARES)),
-            places: Semaphore::new((files / 16).clamp(1, GATE_PLACES)),
+            places: Semaphore::new((files / 16).clamp(1, HANDSHAKE_QUEUE_PLACES)),
         }
     }
 }
 
 /// Lets the head of each queue begin its handshake.
-struct Gate {
+struct HandshakeQueue {
     cpu: Arc<CpuBudget>,
     strangers: Slots,
     usage: Usage,
@@ -270,29 +272,31 @@ struct Gate {
     for_tokens: Queue,
 }
 
-impl Gate {
+impl HandshakeQueue {
     /// Fails if the connection is evicted or hangs up first. So a handshake costs whoever asks for
     /// it at least a socket for as long as the queue lasts.
     async fn pass(
         &self,
         stream: &TcpStream,
-        occupant: &Occupant,
+        handle: &ConnectionHandle,
         queue: &Queue,
         mut slot: Slot,
         is_known: bool,
     ) -> Result<(), &'static str> {
         let reach_head = async {
-            occupant.is_silent.store(true, Relaxed);
+            handle.is_silent.store(true, Relaxed);
             stream.peek(&mut [0]).await.ok().filter(|&bytes| bytes == 1).ok_or(HUNG_UP)?;
-            occupant.is_silent.store(false, Relaxed);
+            handle.is_silent.store(false, Relaxed);
             if queue.waiting.len() > UNCHECKED_QUEUE_MAX && is_overfull(stream) {
                 return Err(OVERFULL);
             }
             let mut queue = queue;
             if !is_known
                 && let Some(party) = self.tokens.party_of(stream)
-                && let Some(better) =
-                    self.for_tokens.waiting.try_take(&Occupant::counted_as(party, occupant.address))
+                && let Some(better) = self
+                    .for_tokens
+                    .waiting
+                    .try_take(&ConnectionHandle::counted_as(party, handle.address))
             {
                 (queue, slot) = (&self.for_tokens, better);
             }
@@ -300,7 +304,7 @@ impl Gate {
         };
         let _place = tokio::select! {
             biased;
-            place = occupant.unless_evicted(reach_head) => place??,
+            place = handle.unless_evicted(reach_head) => place??,
             () = until_overfull(stream) => return Err(OVERFULL),
         };
         // The head of the queue is the oldest, and would be evicted before its turn came.
@@ -341,7 +345,7 @@ mod tests {
 
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_secs(120);
+    const TIMEOUT: Duration = Duration::from_secs(120);
 
     fn host(nth: u32) -> IpAddr {
         Ipv4Addr::from_bits(Ipv4Addr::new(127, 66, 0, 1).to_bits() + nth).into()
@@ -393,14 +397,14 @@ mod tests {
         }
         let _odd_ones = Vec::from_iter(members.into_iter().skip(1).step_by(2));
         let mut after = flood().await;
-        let evicted = timeout(PATIENCE, after[0].read_u8()).await;
+        let evicted = timeout(TIMEOUT, after[0].read_u8()).await;
         assert!(evicted.expect("accepting goes on while no handshake can begin").is_err());
         // It lets the runtime see the others hang up.
         sleep(Duration::from_millis(10)).await;
         drop(busy);
         let mut names = Vec::new();
         while names.len() < 8 {
-            let name = timeout(PATIENCE, served.recv()).await.expect("no member was evicted");
+            let name = timeout(TIMEOUT, served.recv()).await.expect("no member was evicted");
             names.extend(name.filter(|name| *name != u8::MAX));
         }
         assert!(names.iter().all(|name| name % 2 == 1), "{names:?}");
@@ -428,9 +432,9 @@ mod tests {
             streams.push(say(host(nth), port, &token(id).protocol_name()).await);
         }
         let [member, stranger] = streams.get_disjoint_mut([200, 201]).unwrap();
-        _ = timeout(PATIENCE, stranger.read_u8()).await.expect("the queue overflows");
+        _ = timeout(TIMEOUT, stranger.read_u8()).await.expect("the queue overflows");
         drop(busy);
-        let answer = timeout(PATIENCE, member.read_u8()).await.expect("it is served or evicted");
+        let answer = timeout(TIMEOUT, member.read_u8()).await.expect("it is served or evicted");
         assert!(answer.is_ok(), "the flood has evicted the member");
     }
 
@@ -454,9 +458,9 @@ mod tests {
             streams.push(speak(host(nth), port, 0).await);
         }
         let [member, stranger] = streams.get_disjoint_mut([200, 201]).unwrap();
-        _ = timeout(PATIENCE, stranger.read_u8()).await.expect("the queue overflows");
+        _ = timeout(TIMEOUT, stranger.read_u8()).await.expect("the queue overflows");
         drop(busy);
-        let answer = timeout(PATIENCE, member.read_u8()).await.expect("it is served or evicted");
+        let answer = timeout(TIMEOUT, member.read_u8()).await.expect("it is served or evicted");
         assert!(answer.is_ok(), "S6: the flood has evicted the member");
     }
 
@@ -477,7 +481,7 @@ mod tests {
         honest.write_all(&[0; 4000]).await.unwrap();
         let mut hostile = speak(host(2), port, 2).await;
         hostile.write_all(&[0; 40_000]).await.unwrap();
-        assert!(timeout(PATIENCE, hostile.read_u8()).await.expect("it stays open").is_err());
+        assert!(timeout(TIMEOUT, hostile.read_u8()).await.expect("it stays open").is_err());
         drop(busy);
         let mut names = [served.recv().await, served.recv().await];
         names.sort_unstable();
@@ -494,10 +498,10 @@ mod tests {
         let (cpu, strangers) = (listener.cpu.clone(), listener.strangers.clone());
         let (busy, (sender, mut evictions)) =
             (cpu.exclusive_turn().await, mpsc::unbounded_channel());
-        tokio::spawn(listener.run(move |stream, occupant| {
-            let (sender, slot) = (sender.clone(), strangers.take(&occupant));
+        tokio::spawn(listener.run(move |stream, handle| {
+            let (sender, slot) = (sender.clone(), strangers.take(&handle));
             async move {
-                _ = occupant.unless_evicted(std::future::pending::<()>()).await;
+                _ = handle.unless_evicted(std::future::pending::<()>()).await;
                 _ = sender.send(std::time::Instant::now());
                 drop((stream, slot));
             }
@@ -507,7 +511,7 @@ mod tests {
         sleep(Duration::from_millis(100)).await;
         let released = std::time::Instant::now();
         drop(busy);
-        let evicted = timeout(PATIENCE, evictions.recv()).await.unwrap().unwrap();
+        let evicted = timeout(TIMEOUT, evictions.recv()).await.unwrap().unwrap();
         assert!(evicted - released >= FAIR_CHANCE, "evicted after {:?}", evicted - released);
     }
 

@@ -226,7 +226,9 @@ fn describe(notice: Notice) -> (&'static str, String) {
         Notice::SnapshotInstalled { at } => {
             ("snapshot_installed", format!("installed a snapshot at height {}", at.height))
         }
-        Notice::RollCall => ("roll_call", "calling the roll: every replica must answer".into()),
+        Notice::RecoveryRound => {
+            ("roll_call", "calling the roll: every replica must answer".into())
+        }
         Notice::Superseded => {
             ("superseded", "its disk is out of date: this replica has run on another since".into())
         }
@@ -241,11 +243,11 @@ fn describe(notice: Notice) -> (&'static str, String) {
         }
         Notice::Trusted(by) => {
             let why = match by {
-                TrustedBy::Witness => {
+                TrustedBy::BootMarker => {
                     "its witness shows that only the process restarted, and its peers agree"
                 }
                 TrustedBy::Barrier => "the others certified its barrier",
-                TrustedBy::RollCall => "every replica answered its roll call",
+                TrustedBy::RecoveryRound => "every replica answered its roll call",
                 TrustedBy::Operator => "the operator vouched for its disk",
             };
             ("trusted", format!("trusted: {why}"))

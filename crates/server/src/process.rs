@@ -28,17 +28,16 @@ use crate::{
     api,
     bootstrap::{self, Bootstrap},
     budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under, keep_sockets_bounded},
-    failure,
-    gate::Gate,
-    host,
+    dispatcher::{Dispatcher, ProcessClock},
+    failure, host,
     identity::Identity,
     inbox::Inbox,
     listener::{Limits, Listener},
+    lockout::MemberLockout,
     peers::Peers,
     port::{self, ClientPort, Runtimes},
     restored,
     service::{Service, SnapshotFiles},
-    switchboard::{Epoch, Switchboard},
     threads,
     tls::Tls,
 };
@@ -62,17 +61,23 @@ const ADMIN_CONNECTIONS: Limits = Limits { silent: 128, strangers: 256, stranger
 /// process instead of returning: see [`Failure::exit`].
 pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure> {
     failure::exit_on_panic();
-    let epoch = Epoch(Instant::now());
+    let process_clock = ProcessClock(Instant::now());
     let files_max = host::raise_file_limit();
     host::reserve_files(files_max);
     let (identity, tls) = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
     tls.check_clock()?;
     let disk = RealDisk::new(&config.data_dir)?;
-    let witness = host::open_witness_dir(&config.witness_dir())?;
+    let boot_marker = host::open_boot_marker_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
-    std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(witness.path())?]);
-    let (node, snapshot_files) =
-        boot(config, node_options(config), identity.key.clone(), &disk, witness, epoch)?;
+    std::mem::forget([DirectoryLock::take(disk.path())?, DirectoryLock::take(boot_marker.path())?]);
+    let (node, snapshot_files) = boot(
+        config,
+        node_options(config),
+        identity.key.clone(),
+        &disk,
+        boot_marker,
+        process_clock,
+    )?;
     let bootstrap = Bootstrap::open(config, &disk)?;
 
     // Before anybody can see the replica, since until then a signal kills it without draining.
@@ -84,41 +89,42 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let for_clients = host::listen("listen.clients", config.listen.clients)?;
     let for_admin = host::listen("listen.admin", config.listen.admin)?;
 
-    let status = node.replica.status(epoch.clock());
+    let status = node.replica.status(process_clock.clock());
     tracing::info!(
         replica = config.id.0,
         height = status.final_header.height.0,
-        disk = ?status.provenance,
-        boot_ms = epoch.0.elapsed().as_millis() as u64,
+        disk = ?status.disk_state,
+        boot_ms = process_clock.0.elapsed().as_millis() as u64,
         clients = %config.listen.clients,
         admin = %config.listen.admin,
         "started"
     );
     let credentials = (identity.clone(), tls.clone());
-    let (board, gateway) = connect(config, &node, snapshot_files, bootstrap, credentials, epoch)?;
-    let admin = Arc::new(Admin::new(config, board.clone(), gateway.clone(), tls.clone()));
+    let (dispatcher, gateway) =
+        connect(config, &node, snapshot_files, bootstrap, credentials, process_clock)?;
+    let admin = Arc::new(Admin::new(config, dispatcher.clone(), gateway.clone(), tls.clone()));
 
     // No peer may hear from it before it can say whether it is closed, or requires certificates.
     admin.file_report(None);
-    threads::start(node, &board);
+    threads::start(node, &dispatcher);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
     let reading = pool("reads", (cores() / 4).clamp(1, 4), HISTORY_THREADS_MAX)?;
     // Handshakes are slow and open to anyone, so no transfer waits behind them.
-    let chore_threads = (cores() / 2).clamp(1, 2);
-    let chores = pool("chores", chore_threads, HISTORY_THREADS_MAX)?;
+    let handshake_threads = (cores() / 2).clamp(1, 2);
+    let handshakes = pool("chores", handshake_threads, HISTORY_THREADS_MAX)?;
     // Nor does a health check, which would have the operator restart a replica that is only under attack.
     let watching = pool("admin", 1, 1)?;
-    let public_cores = PUBLIC_PORT_SHARE * chore_threads as f64;
+    let public_cores = PUBLIC_PORT_SHARE * handshake_threads as f64;
     let listener =
         |socket, limits, cores| Listener::new(socket, limits, cores, gateway.usage().clone());
     let for_peers = listener(for_peers, Limits::public(files_max), public_cores);
     let for_clients = listener(for_clients, Limits::for_members(files_max), public_cores);
     let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_CORES);
 
-    chores.spawn(bootstrap::retire(board.clone()));
+    handshakes.spawn(bootstrap::retire(dispatcher.clone()));
     let at_peer_port = for_peers.strangers.clone();
-    let keep_links = board.peers.clone().run(for_peers, chores.handle().clone());
-    threads::spawn("peers", &board, move |_| links.block_on(keep_links));
+    let keep_links = dispatcher.peers.clone().run(for_peers, handshakes.handle().clone());
+    threads::spawn("peers", &dispatcher, move |_| links.block_on(keep_links));
     settling.block_on(async {
         let capacity = port::capacity(files_max, config.client_threads());
         let budgets =
@@ -139,16 +145,16 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
                 settling: settling.handle().clone(),
                 reading: reading.handle().clone(),
             },
-            connections: board.metrics.connections.clone(),
+            connections: dispatcher.metrics.connections.clone(),
             known: for_clients.known.clone(),
         };
-        chores.spawn(port.serve(for_clients));
+        handshakes.spawn(port.serve(for_clients));
         watching.spawn(admin.clone().keep_reporting());
         watching.spawn(admin.serve(for_admin, routes));
         asked_to_stop.await;
-        drain(&board).await;
+        drain(&dispatcher).await;
     });
-    [settling, reading, chores, watching]
+    [settling, reading, handshakes, watching]
         .into_iter()
         .for_each(runtime::Runtime::shutdown_background);
     Ok(())
@@ -169,11 +175,11 @@ pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::H
     let saved = kestrel_node::salvage(&disk, &options, config.id, salt, &config.keys(), genesis)?;
     if give_up {
         // Only a boot can tell what the log reaches.
-        let witness = host::open_witness_dir(&config.witness_dir())?;
-        let _lock = DirectoryLock::take(witness.path())?;
+        let boot_marker = host::open_boot_marker_dir(&config.witness_dir())?;
+        let _lock = DirectoryLock::take(boot_marker.path())?;
         let (options, key) =
             (Options { give_up_stranded: true, ..options }, config.read_signing_key()?);
-        boot(config, options, key, &disk, witness, Epoch(Instant::now()))?;
+        boot(config, options, key, &disk, boot_marker, ProcessClock(Instant::now()))?;
     }
     Ok(saved)
 }
@@ -181,14 +187,20 @@ pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::H
 /// Bootstraps the only replica of a new cluster with no ports, and returns its API once it serves. That is
 /// how the API is fuzzed.
 pub async fn embed(config: &Config) -> Result<Router, Failure> {
-    let (epoch, data) = (Epoch(Instant::now()), RealDisk::new(&config.data_dir)?);
-    let witness = host::open_witness_dir(&config.witness_dir())?;
-    let (node, files) =
-        boot(config, node_options(config), config.read_signing_key()?, &data, witness, epoch)?;
+    let (process_clock, data) = (ProcessClock(Instant::now()), RealDisk::new(&config.data_dir)?);
+    let boot_marker = host::open_boot_marker_dir(&config.witness_dir())?;
+    let (node, files) = boot(
+        config,
+        node_options(config),
+        config.read_signing_key()?,
+        &data,
+        boot_marker,
+        process_clock,
+    )?;
     let credentials = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
-    let (board, gateway) = connect(config, &node, files, None, credentials, epoch)?;
-    threads::start(node, &board);
-    board.tell_replica(Event::Bootstrap);
+    let (dispatcher, gateway) = connect(config, &node, files, None, credentials, process_clock)?;
+    threads::start(node, &dispatcher);
+    dispatcher.tell_replica(Event::Bootstrap);
     _ = gateway.status().wait_for(|status| status.serving).await;
     let no_handshakes = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
     let budgets = Budgets::new(port::capacity(0, 1), Slots::new(0, 0), no_handshakes);
@@ -201,19 +213,33 @@ fn connect(
     files: SnapshotFiles,
     bootstrap: Option<Bootstrap>,
     (identity, tls): (Arc<Identity>, Arc<Tls>),
-    epoch: Epoch,
-) -> io::Result<(Arc<Switchboard>, Gateway)> {
+    process_clock: ProcessClock,
+) -> io::Result<(Arc<Dispatcher>, Gateway)> {
     let (inbox, status) =
-        (Arc::new(Inbox::default()), Arc::new(node.replica.status(epoch.clock())));
-    let gate = Arc::new(Gate::load(&config.home)?);
-    let peers =
-        Peers::new(identity, &config.peers, config.link_mbit(), tls, gate.clone(), inbox.clone());
+        (Arc::new(Inbox::default()), Arc::new(node.replica.status(process_clock.clock())));
+    let lockout = Arc::new(MemberLockout::load(&config.home)?);
+    let peers = Peers::new(
+        identity,
+        &config.peers,
+        config.link_mbit(),
+        tls,
+        lockout.clone(),
+        inbox.clone(),
+    );
     let control = AdmissionControl::new(status.clone(), &config.tuning());
     let admission = SharedAdmission::new(control, &node.execution.final_state());
     let peers = Arc::new(peers);
-    let board = Arc::new(Switchboard::new(epoch, inbox, peers, status, admission, bootstrap, gate));
+    let dispatcher = Arc::new(Dispatcher::new(
+        process_clock,
+        inbox,
+        peers,
+        status,
+        admission,
+        bootstrap,
+        lockout,
+    ));
     let (history, keys) = (node.history.clone(), Arc::new(config.keys()));
-    Ok((board.clone(), Gateway::new(board, history, files, keys)))
+    Ok((dispatcher.clone(), Gateway::new(dispatcher, history, files, keys)))
 }
 
 fn cores() -> usize {
@@ -237,8 +263,8 @@ fn boot(
     options: Options,
     signing_key: SigningKey,
     data: &RealDisk,
-    witness: RealDisk,
-    epoch: Epoch,
+    boot_marker: RealDisk,
+    process_clock: ProcessClock,
 ) -> Result<(Node<RealDisk>, SnapshotFiles), Failure> {
     let (home, name) = config.genesis_file()?;
     let cluster = config.cluster;
@@ -255,7 +281,14 @@ fn boot(
     };
     let ledger_options = options.ledger_at_boot;
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, ledger_options)?.0);
-    let node = kestrel_node::boot(replica, options, data.clone(), witness, genesis, epoch.clock())?;
+    let node = kestrel_node::boot(
+        replica,
+        options,
+        data.clone(),
+        boot_marker,
+        genesis,
+        process_clock.clock(),
+    )?;
     let files = SnapshotFiles { saved: node.snapshot_reader.clone(), genesis: (home, name) };
     Ok((node, files))
 }
@@ -279,7 +312,7 @@ fn node_options(config: &Config) -> Options {
     }
     // On a thinner link than this, a window of chunks would be given up and asked for again before it had come.
     let mut snapshots = SnapshotOptions::default();
-    snapshots.patience *= 100u32.div_ceil(config.link_mbit().max(1));
+    snapshots.timeout *= 100u32.div_ceil(config.link_mbit().max(1));
     let interval = storage.snapshot_interval_blocks;
     Options {
         cluster: config.cluster,
@@ -314,13 +347,13 @@ fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
-async fn drain(board: &Switchboard) {
+async fn drain(dispatcher: &Dispatcher) {
     tracing::info!("draining");
-    board.tell_replica(Event::Drain);
-    let mut status = board.status.subscribe();
+    dispatcher.tell_replica(Event::Drain);
+    let mut status = dispatcher.status.subscribe();
     let drained = timeout(DRAIN_MAX, status.wait_for(|status| status.drained)).await.is_ok();
     if !drained {
-        board.calls.dismiss_all();
+        dispatcher.calls.dismiss_all();
         sleep(DISMISSAL).await;
     }
     sleep(LINGER).await;

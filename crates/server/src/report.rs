@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use kestrel_replica::{Standing, Status};
 use kestrel_store::history::CopyProgress;
 use kestrel_types::{
-    Height, KeyId, MemberId, Provenance, ReplicaId, RulesSet, RulesVersion, Term, Timestamp,
+    DiskState, Height, KeyId, MemberId, ReplicaId, RulesSet, RulesVersion, Term, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,8 @@ pub struct Report {
     /// What it is able to do.
     pub standing: Standing,
     /// What it made of its disk when it started.
-    pub provenance: Provenance,
+    #[serde(rename = "provenance")]
+    pub disk_state: DiskState,
     /// The name of the branch of the cluster's history that it is on.
     #[serde(default)]
     pub timeline: Term,
@@ -98,7 +99,7 @@ pub struct Report {
     /// How that is going.
     #[serde(default)]
     pub history_copy: CopyProgress,
-    /// The replicas that its roll call still needs, while it is suspect.
+    /// The replicas that its recovery round still needs, while it is suspect.
     pub waiting_for: Vec<ReplicaId>,
     /// The peers that it cannot dial.
     pub links_down: Vec<LinkDown>,

@@ -23,7 +23,7 @@ pub fn restored_history_dir(home: &Path, cluster: ClusterId) -> PathBuf {
     home.join(format!("restored-history-{:.12}", cluster.0))
 }
 
-/// Whether the cluster was founded on a backup. Booting says what is wrong with a genesis that cannot be read.
+/// Whether the cluster was created on a backup. Booting says what is wrong with a genesis that cannot be read.
 pub(crate) fn is_restored(config: &Config) -> bool {
     config.genesis_file().is_ok_and(|(home, name)| {
         matches!(SnapshotFile::open(&home, &name), Ok(Some(genesis)) if genesis.height().0 > 0)

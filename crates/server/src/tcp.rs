@@ -55,9 +55,9 @@ pub(crate) fn limit_unsent(listener: &std::net::TcpListener) {
 
 /// Has the kernel give up on bytes that stay unacknowledged for this long, even after the socket is closed.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-pub(crate) fn limit_unacknowledged(stream: &TcpStream, patience: Option<Duration>) {
+pub(crate) fn limit_unacknowledged(stream: &TcpStream, time_limit: Option<Duration>) {
     #[cfg(target_os = "linux")]
-    let _ = SockRef::from(stream).set_tcp_user_timeout(patience);
+    let _ = SockRef::from(stream).set_tcp_user_timeout(time_limit);
 }
 
 /// The memory that the kernel holds for a socket, in bytes.

@@ -12,7 +12,7 @@ use kestrel_types::{
 
 use crate::{
     Mark,
-    dice::{ms, us},
+    rng::{ms, us},
     violation::{Checked, Promise, ensure},
     workload::{self, LASTING_KEY, MEMBERS},
     world::{Happening, World},
@@ -124,18 +124,18 @@ impl World {
         if !self.clients.restless {
             return;
         }
-        let pause = self.dice.spread(us(200), self.scenario.client_pause_max);
-        self.agenda.after(pause, Happening::StirClients);
-        let real = self.dice.index(self.real_clients.count());
-        if self.dice.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
+        let pause = self.rng.spread(us(200), self.scenario.client_pause_max);
+        self.event_queue.after(pause, Happening::StirClients);
+        let real = self.rng.index(self.real_clients.count());
+        if self.rng.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
             self.begin_real_batch(real);
         }
-        let client = self.dice.index(self.clients.all.len());
+        let client = self.rng.index(self.clients.all.len());
         let Client { home, errands, .. } = &self.clients.all[client];
         if errands.len() < ERRANDS_MAX {
             let home = Some(*home).filter(|home| self.clients.gateways.contains(home));
-            let replica = home.unwrap_or_else(|| self.dice.pick(&self.clients.gateways));
-            if self.dice.chance(0.1) {
+            let replica = home.unwrap_or_else(|| self.rng.pick(&self.clients.gateways));
+            if self.rng.chance(0.1) {
                 self.begin_read(client, replica, Freshness::Linearizable);
             } else {
                 self.begin_batch(client, replica);
@@ -159,7 +159,7 @@ impl World {
     /// Has each client send a batch and make a linearizable read.
     pub(crate) fn demand_service(&mut self) {
         for client in 0..self.clients.all.len() {
-            let replica = self.dice.pick(&self.clients.gateways);
+            let replica = self.rng.pick(&self.clients.gateways);
             self.begin_batch(client, replica);
             self.begin_read(client, replica, Freshness::Linearizable);
         }
@@ -188,19 +188,19 @@ impl World {
 
     fn draw_requests(&mut self, client: usize) -> Vec<Request> {
         let Client { id, made, .. } = &mut self.clients.all[client];
-        let dice = &mut self.dice;
-        let size = dice.within(1..=self.scenario.batch_requests_max);
+        let rng = &mut self.rng;
+        let size = rng.within(1..=self.scenario.batch_requests_max);
         let request = |_| {
             let mut operation =
-                workload::operation(id.member, self.scenario.has_tight_limits(), dice);
-            if self.scenario.plants_frames && dice.chance(0.5) {
+                workload::operation(id.member, self.scenario.has_tight_limits(), rng);
+            if self.scenario.plants_frames && rng.chance(0.5) {
                 workload::plant_frame(&mut operation);
             }
-            if !made.is_empty() && dice.chance(0.08) {
-                let old = made[dice.index(made.len())].clone();
-                return if dice.chance(0.7) { old } else { Request { operation, ..old } };
+            if !made.is_empty() && rng.chance(0.08) {
+                let old = made[rng.index(made.len())].clone();
+                return if rng.chance(0.7) { old } else { Request { operation, ..old } };
             }
-            let gap = u64::from(dice.chance(0.02));
+            let gap = u64::from(rng.chance(0.02));
             let seq = Seq(made.last().map_or(0, |last| last.seq.0 + 1) + gap);
             made.push(Request { seq, operation: operation.clone() });
             Request { seq, operation }
@@ -230,15 +230,15 @@ impl World {
     }
 
     fn attempt(&mut self, client: usize, errand: ErrandId, replica: ReplicaId) {
-        let patience = self.dice.spread(self.scenario.client_patience_min, ms(1500));
-        self.agenda.after(patience, Happening::Retry { client, errand, tried: replica });
+        let timeout = self.rng.spread(self.scenario.client_timeout_min, ms(1500));
+        self.event_queue.after(timeout, Happening::Retry { client, errand, tried: replica });
         let Some(process) = &self.machines[replica.index()].process else { return };
         self.clients.last_call += 1;
         let (call, sender) = (CallId(self.clients.last_call), &self.clients.all[client]);
         let (event, asked) = match &sender.errands[&errand] {
             Errand::Settle(requests) => {
-                let passing = self.dice.chance(0.03);
-                let key = if passing { workload::passing_key(&mut self.dice) } else { LASTING_KEY };
+                let passing = self.rng.chance(0.03);
+                let key = if passing { workload::passing_key(&mut self.rng) } else { LASTING_KEY };
                 let batch = Batch { client: sender.id, key, requests: requests.clone() };
                 let now = self.now();
                 let Some(Ok(submission)) = self.port(replica).admit(now, call, &batch) else {
@@ -336,10 +336,10 @@ impl World {
             errands.remove(&errand);
         }
         let freshness = [Freshness::Linearizable, Freshness::AtLeast(*token)];
-        if self.clients.restless && self.dice.chance(self.scenario.read_back) {
-            let leader = self.nemesis.leader().filter(|_| self.dice.chance(0.5));
-            let replica = leader.unwrap_or_else(|| self.dice.pick(&self.clients.gateways));
-            let freshness = self.dice.pick(&freshness);
+        if self.clients.restless && self.rng.chance(self.scenario.read_back) {
+            let leader = self.nemesis.leader().filter(|_| self.rng.chance(0.5));
+            let replica = leader.unwrap_or_else(|| self.rng.pick(&self.clients.gateways));
+            let freshness = self.rng.pick(&freshness);
             self.begin_read(client, replica, freshness);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{agenda::Moment, dice::us};
+use crate::{event_queue::Moment, rng::us};
 
 /// The CPU time that each piece of work takes. By default everything is free.
 #[derive(Clone, Copy, Debug, Default)]

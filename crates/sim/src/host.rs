@@ -10,11 +10,11 @@ use kestrel_types::{Executed, Incarnation, ReplicaId};
 
 use crate::{
     Mark,
-    agenda::{Moment, NEVER},
-    dice::{ms, us},
+    event_queue::{Moment, NEVER},
     machine::{Death, Loss, Machine},
     nemesis::Fault,
-    process::{Lane, Process, Transfer},
+    process::{Process, Transfer, WorkerThread},
+    rng::{ms, us},
     trace::Summary,
     violation::{Checked, Promise},
     world::{Happening, World},
@@ -30,10 +30,10 @@ impl World {
             return Ok(());
         }
         // The operator may rebuild a replica that miscomputed, or just start a sound release.
-        if machine.taint.wrong_headers && self.dice.chance(0.3) {
+        if machine.taint.wrong_headers && self.rng.chance(0.3) {
             machine.replace_disk(SimDisk::new(), Loss::Emptied);
         }
-        let incarnation = Incarnation(self.dice.any());
+        let incarnation = Incarnation(self.rng.any());
         // Half start at zero, as real processes do: only there can a time in the past underflow.
         machine.monotonic_start = us((incarnation.0 % (2 * DAY_US)).saturating_sub(DAY_US));
         let (clock, machine) = (self.clock(replica, self.now()), &self.machines[replica.index()]);
@@ -41,7 +41,7 @@ impl World {
         let config = Config {
             id: replica,
             incarnation,
-            entropy: self.dice.bytes(),
+            entropy: self.rng.bytes(),
             signer: Box::new(move |claim| {
                 sign.send(*claim).expect("the process outlives its signer");
                 keys.sign(claim, replica)
@@ -51,20 +51,20 @@ impl World {
             tuning: self.scenario.tuning.clone(),
         };
         let options = self.scenario.options(replica, machine.boot);
-        let (disk, witness) = (machine.disk.clone(), machine.witness.clone());
+        let (disk, boot_marker) = (machine.disk.clone(), machine.boot_marker.clone());
         let genesis = || Ok(self.genesis_ledger());
         let history = self.history_on_disk(replica);
-        let booted = kestrel_node::boot(config, options, disk, witness, genesis, clock);
+        let booted = kestrel_node::boot(config, options, disk, boot_marker, genesis, clock);
         self.check_retention_at_start(replica, history)?;
         let node = match booted {
             Ok(node) => node,
             Err(fatal) => return self.fail(replica, None, &fatal),
         };
         self.check_rules(replica, node.execution.final_state().header())?;
-        let latencies = self.scenario.latencies_max.map(|limit| self.dice.up_to(limit));
-        let provenance = node.replica.status(clock).provenance;
+        let latencies = self.scenario.latencies_max.map(|limit| self.rng.up_to(limit));
+        let disk_state = node.replica.status(clock).disk_state;
         let process = Process::new(node, signed, latencies, (self.now(), clock));
-        let found = (provenance, process.final_height, process.node.history.gaps());
+        let found = (disk_state, process.final_height, process.node.history.gaps());
         self.trace.note(self.now(), format_args!("r{replica} START {found:?}"));
         if self.machines[replica.index()].forget_wrong_headers(process.final_height) {
             self.marks.hit(Mark::BackFromDivergence);
@@ -77,7 +77,7 @@ impl World {
         }
         self.wake_all(replica);
         for (from, to) in self.links().filter(|(from, to)| [*from, *to].contains(&replica)) {
-            self.agenda.after(self.dice.up_to(ms(100)), Happening::Reconnect { from, to });
+            self.event_queue.after(self.rng.up_to(ms(100)), Happening::Reconnect { from, to });
         }
         Ok(())
     }
@@ -92,33 +92,33 @@ impl World {
             Some(Transfer::Installing) => self.marks.hit(Mark::CrashInSnapshotInstall),
             None => {}
         }
-        machine.mend_disks();
+        machine.repair_disks();
         machine.lives += 1;
         if death == Death::Machine {
             machine.reboot();
-            machine.disk.lose_power(self.dice.any());
-            // A witness that was put on a real disk by mistake survives, in part.
-            machine.witness.lose_power(self.dice.any());
-            if self.dice.chance(0.8) {
-                machine.witness = SimDisk::new();
+            machine.disk.lose_power(self.rng.any());
+            // A boot marker that was put on a real disk by mistake survives, in part.
+            machine.boot_marker.lose_power(self.rng.any());
+            if self.rng.chance(0.8) {
+                machine.boot_marker = SimDisk::new();
             }
         }
         let life = machine.lives;
         self.close_port(replica, death);
-        self.agenda.after(outage, Happening::Start { replica, life });
-        if self.dice.chance(self.scenario.ambush) {
-            self.agenda.after(outage / 2, Happening::Strike(replica, Fault::CrashInJob));
+        self.event_queue.after(outage, Happening::Start { replica, life });
+        if self.rng.chance(self.scenario.ambush) {
+            self.event_queue.after(outage / 2, Happening::Strike(replica, Fault::CrashInJob));
         }
     }
 
     /// A worker, or a start, has failed. That needs a reason.
-    fn fail(&mut self, replica: ReplicaId, lane: Option<Lane>, fatal: &Fatal) -> Checked {
-        self.trace.note(self.now(), format_args!("r{replica} FATAL in {lane:?}: {fatal}"));
+    fn fail(&mut self, replica: ReplicaId, thread: Option<WorkerThread>, fatal: &Fatal) -> Checked {
+        self.trace.note(self.now(), format_args!("r{replica} FATAL in {thread:?}: {fatal}"));
         let machine = &mut self.machines[replica.index()];
         let miscomputes = machine.process.as_ref().is_some_and(|process| process.miscomputes);
         let death = match (fatal, machine.failing) {
             (Fatal::Disk(_), Some((fault, death))) => {
-                self.marks.hit(match (fault, lane) {
+                self.marks.hit(match (fault, thread) {
                     (Fault::CrashInJob, Some(_)) => Mark::CrashInJob,
                     (Fault::CrashInJob, None) => Mark::CrashInBoot,
                     _ => Mark::StoppedByDisk,
@@ -132,7 +132,7 @@ impl World {
             // It was believed on its former host, since it was never trusted on the one in between.
             (Fatal::Replaced, _) if machine.is_on_former_host() => Death::Process,
             (Fatal::Upgrade(needed), _) => {
-                self.on_upgrade_needed(replica, lane, *needed)?;
+                self.on_upgrade_needed(replica, thread, *needed)?;
                 Death::Process
             }
             _ => {
@@ -142,37 +142,38 @@ impl World {
         // The other threads take a moment to notice, and act on what this one had reported.
         let machine = &mut self.machines[replica.index()];
         let life = machine.lives;
-        if let Some((process, lane)) = machine.process.as_mut().zip(lane) {
-            process.pace(lane).failed = true;
+        if let Some((process, thread)) = machine.process.as_mut().zip(thread) {
+            process.pace(thread).failed = true;
         }
-        self.agenda.after(self.dice.spread(us(10), ms(5)), Happening::Die { replica, life, death });
+        self.event_queue
+            .after(self.rng.spread(us(10), ms(5)), Happening::Die { replica, life, death });
         Ok(())
     }
 
-    pub(crate) fn run_lane(&mut self, replica: ReplicaId, lane: Lane) -> Checked {
+    pub(crate) fn run_thread(&mut self, replica: ReplicaId, thread: WorkerThread) -> Checked {
         let (now, started) = (self.now(), self.process(replica).started);
-        let pace = self.process(replica).pace(lane);
+        let pace = self.process(replica).pace(thread);
         if pace.due.take_if(|due| *due == now).is_none() || pace.failed {
             return Ok(());
         }
         let until = pace.stalled_until;
         if now < until {
-            self.wake_at(replica, lane, until);
+            self.wake_at(replica, thread, until);
             return Ok(());
         }
         let (clock, mut out) = (self.clock(replica, started), Vec::new());
-        let baseline = (lane == Lane::Archive).then(|| self.history_baseline(replica));
-        let Machine { process, disk, failing_lane, .. } = &mut self.machines[replica.index()];
+        let baseline = (thread == WorkerThread::Archive).then(|| self.history_baseline(replica));
+        let Machine { process, disk, failing_thread, .. } = &mut self.machines[replica.index()];
         let process = process.as_mut().expect("it is running");
-        let (term, syncs_fail) = (process.term, *failing_lane == Some(lane));
+        let (term, syncs_fail) = (process.term, *failing_thread == Some(thread));
         if syncs_fail {
             disk.fail_syncs();
         }
-        let again = process.run(lane, clock, &mut self.dice, &mut out);
+        let again = process.run(thread, clock, &mut self.rng, &mut out);
         if syncs_fail {
             disk.heal();
         }
-        self.trace.absorb(u64::from(replica.0) << 32 | (lane as u64) << 24 | out.len() as u64);
+        self.trace.absorb(u64::from(replica.0) << 32 | (thread as u64) << 24 | out.len() as u64);
         self.check_signatures(replica, term, &out)?;
         self.check_sightings(replica)?;
         baseline.map_or(Ok(()), |baseline| self.check_retention(replica, baseline))?;
@@ -180,15 +181,15 @@ impl World {
             self.observe(replica, &work)?;
             self.route(replica, work)?;
         }
-        if lane == Lane::Replica {
+        if thread == WorkerThread::Replica {
             self.tend_port(replica);
         }
         match again {
-            Ok(again) => self.wake_at(replica, lane, again.max(now + us(1))),
-            Err(fatal) => return self.fail(replica, Some(lane), &fatal),
+            Ok(again) => self.wake_at(replica, thread, again.max(now + us(1))),
+            Err(fatal) => return self.fail(replica, Some(thread), &fatal),
         }
-        if self.process(replica).queued(lane) > 0 {
-            self.wake(replica, lane);
+        if self.process(replica).queued(thread) > 0 {
+            self.wake(replica, thread);
         }
         Ok(())
     }
@@ -224,28 +225,28 @@ impl World {
     /// Puts work in the queue of the lane that it is for.
     pub(crate) fn enqueue(&mut self, replica: ReplicaId, work: Work) {
         self.trace.note(self.now(), format_args!("r{replica} {}", Summary(&work)));
-        let lane = self.process(replica).queues.push(work);
-        if self.process(replica).queued(lane) == 1 {
-            self.wake(replica, lane);
+        let thread = self.process(replica).queues.push(work);
+        if self.process(replica).queued(thread) == 1 {
+            self.wake(replica, thread);
         }
     }
 
     pub(crate) fn wake_all(&mut self, replica: ReplicaId) {
-        Lane::ALL.into_iter().for_each(|lane| self.wake(replica, lane));
+        WorkerThread::ALL.into_iter().for_each(|thread| self.wake(replica, thread));
     }
 
-    fn wake(&mut self, replica: ReplicaId, lane: Lane) {
-        let (now, pace) = (self.now(), *self.process(replica).pace(lane));
-        let moment = now + pace.delay(now, &mut self.dice);
-        self.wake_at(replica, lane, moment);
+    fn wake(&mut self, replica: ReplicaId, thread: WorkerThread) {
+        let (now, pace) = (self.now(), *self.process(replica).pace(thread));
+        let moment = now + pace.delay(now, &mut self.rng);
+        self.wake_at(replica, thread, moment);
     }
 
-    fn wake_at(&mut self, replica: ReplicaId, lane: Lane, moment: Moment) {
+    fn wake_at(&mut self, replica: ReplicaId, thread: WorkerThread, moment: Moment) {
         let life = self.machines[replica.index()].lives;
-        let pace = self.process(replica).pace(lane);
+        let pace = self.process(replica).pace(thread);
         if moment < pace.due.unwrap_or(NEVER) {
             pace.due = Some(moment);
-            self.agenda.at(moment, Happening::Run { replica, life, lane });
+            self.event_queue.at(moment, Happening::Run { replica, life, thread });
         }
     }
 }

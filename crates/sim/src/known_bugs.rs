@@ -5,8 +5,8 @@ use rayon::prelude::*;
 
 use crate::{
     Mark,
-    dice::{Dice, ms},
     nemesis::{Fault, Mischief},
+    rng::{Rng, ms},
     trace::Trace,
     world::{Happening, World},
 };
@@ -19,12 +19,12 @@ use crate::{
 fn no_client_starves_under_tiny_bounds() {
     const SCENARIOS: [u64; 3] = [6_017_924, 6_029_662, 6_069_132];
     const RUNS: u64 = 300;
-    let runs = Vec::from_iter((0..RUNS).flat_map(|dice| SCENARIOS.map(|seed| (seed, dice))));
-    let starved = runs.par_iter().with_max_len(1).find_map_any(|&(seed, dice)| {
+    let runs = Vec::from_iter((0..RUNS).flat_map(|rng| SCENARIOS.map(|seed| (seed, rng))));
+    let starved = runs.par_iter().with_max_len(1).find_map_any(|&(seed, rng)| {
         let mut world = World::new(seed, Trace::new(false));
-        world.dice = Dice::new(dice);
+        world.rng = Rng::new(rng);
         let violation = world.run().err()?;
-        violation.evidence.contains("errands open").then_some((seed, dice, violation))
+        violation.evidence.contains("errands open").then_some((seed, rng, violation))
     });
     assert_eq!(starved, None, "H11: a client starves");
 }
@@ -34,11 +34,11 @@ fn no_client_starves_under_tiny_bounds() {
 #[test]
 #[should_panic(expected = "H11: a backlog outlasts the deadline")]
 fn a_backlog_behind_tiny_gateways_and_a_narrow_window_drains_in_time() {
-    let late = (0..12u64).into_par_iter().find_map_any(|dice| {
+    let late = (0..12u64).into_par_iter().find_map_any(|rng| {
         let mut world = World::new(35_015_605, Trace::new(false));
-        world.dice = Dice::new(dice);
+        world.rng = Rng::new(rng);
         let violation = world.run().err()?;
-        violation.evidence.contains("errands open").then_some((dice, violation))
+        violation.evidence.contains("errands open").then_some((rng, violation))
     });
     assert_eq!(late, None, "H11: a backlog outlasts the deadline");
 }
@@ -47,10 +47,10 @@ fn a_backlog_behind_tiny_gateways_and_a_narrow_window_drains_in_time() {
 /// once let in half a minute's worth of one member's retries.
 #[test]
 fn gateways_let_in_no_more_than_a_narrow_window_soon_orders() {
-    let failures = (0..200u64).into_par_iter().filter_map(|dice| {
+    let failures = (0..200u64).into_par_iter().filter_map(|rng| {
         let mut world = World::new(94, Trace::new(false));
-        world.dice = Dice::new(dice);
-        world.run().err().map(|violation| (dice, violation))
+        world.rng = Rng::new(rng);
+        world.run().err().map(|violation| (rng, violation))
     });
     assert_eq!(failures.collect::<Vec<_>>(), []);
 }
@@ -59,13 +59,13 @@ fn gateways_let_in_no_more_than_a_narrow_window_soon_orders() {
 /// snapshot is fetched. A replica that is wiped under load must still find the blocks that follow it.
 #[test]
 fn the_blocks_after_a_snapshot_outlast_its_fetch() {
-    let installed = (0..12u64).into_par_iter().map(|dice| {
+    let installed = (0..12u64).into_par_iter().map(|rng| {
         let mut world = World::new(8_800_772, Trace::new(false));
-        world.dice = Dice::new(dice);
+        world.rng = Rng::new(rng);
         // The wipe is the only fault, and the load goes on for long after it.
         world.scenario.swarm = vec![Mischief::Strike(Fault::BackUp)];
         world.scenario.storm = ms(60_000);
-        world.agenda.at(ms(4000), Happening::Strike(ReplicaId(0), Fault::Wipe));
+        world.event_queue.at(ms(4000), Happening::Strike(ReplicaId(0), Fault::Wipe));
         assert_eq!(world.run(), Ok(()));
         world.marks.counts().find(|(mark, _)| *mark == Mark::SnapshotInstalled).map_or(0, |it| it.1)
     });

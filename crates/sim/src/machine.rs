@@ -7,10 +7,10 @@ use kestrel_store::{Disk, SimDisk};
 use kestrel_types::{Header, Height, ReplicaId};
 
 use crate::{
-    dice::Dice,
     nemesis::Fault,
     oracle::{Custody, Word},
-    process::{Lane, Process},
+    process::{Process, WorkerThread},
+    rng::Rng,
     wall_clock::WallClock,
 };
 
@@ -56,7 +56,7 @@ pub(crate) struct FormerHost {
 pub(crate) struct Machine {
     pub(crate) process: Option<Process>,
     pub(crate) disk: SimDisk,
-    pub(crate) witness: SimDisk,
+    pub(crate) boot_marker: SimDisk,
     /// Copies of the disk and of the boot marker.
     pub(crate) backup: Option<(SimDisk, SimDisk, Taint)>,
     pub(crate) former_host: Option<FormerHost>,
@@ -71,7 +71,7 @@ pub(crate) struct Machine {
     /// The fault that its disks have been set up for, and what dies of it.
     pub(crate) failing: Option<(Fault, Death)>,
     /// The one worker whose syncs fail.
-    pub(crate) failing_lane: Option<Lane>,
+    pub(crate) failing_thread: Option<WorkerThread>,
     /// Nobody starts it again.
     pub(crate) abandoned: bool,
     /// What its replica has told the others, in all its lives.
@@ -118,7 +118,7 @@ impl Machine {
         self.former_host.iter_mut().for_each(|host| host.superseded = true);
         match self.loss {
             // The disk still lacks what was synced on the other host, and a peer may yet say so.
-            Some(Loss::LeftBehind { .. }) if by == TrustedBy::Witness => self.loss,
+            Some(Loss::LeftBehind { .. }) if by == TrustedBy::BootMarker => self.loss,
             _ => self.loss.take(),
         }
     }
@@ -162,7 +162,7 @@ impl Machine {
     fn leave_for(&mut self, disk: SimDisk, marker: SimDisk) {
         self.former_host = Some(FormerHost {
             disk: mem::replace(&mut self.disk, disk),
-            marker: mem::replace(&mut self.witness, marker),
+            marker: mem::replace(&mut self.boot_marker, marker),
             boot: self.boot,
             taint: self.taint,
             superseded: false,
@@ -178,21 +178,21 @@ impl Machine {
         self.lost_lately = false;
     }
 
-    pub(crate) fn mend_disks(&mut self) {
+    pub(crate) fn repair_disks(&mut self) {
         self.disk.heal();
-        self.witness.heal();
-        (self.failing, self.failing_lane) = (None, None);
+        self.boot_marker.heal();
+        (self.failing, self.failing_thread) = (None, None);
     }
 
     pub(crate) fn back_up(&mut self) {
-        self.backup = Some((self.disk.copy(), self.witness.copy(), self.taint));
+        self.backup = Some((self.disk.copy(), self.boot_marker.copy(), self.taint));
     }
 
     /// An image of the whole machine brings back a boot marker that was kept on a real disk.
     pub(crate) fn restore(&mut self, whole_image: bool) {
         if let Some((disk, marker, taint)) = self.backup.take() {
             if whole_image {
-                self.witness = marker;
+                self.boot_marker = marker;
             }
             self.replace_disk(disk, Loss::Restored);
             self.taint = taint;
@@ -205,14 +205,14 @@ impl Machine {
     }
 
     /// Returns the name of the damaged file.
-    pub(crate) fn damage(&mut self, fault: Fault, dice: &mut Dice) -> Option<String> {
+    pub(crate) fn damage(&mut self, fault: Fault, rng: &mut Rng) -> Option<String> {
         if let Some(process) = &mut self.process {
             process.before_damage.push(self.disk.durable());
         }
         let file = if fault == Fault::FlipBit {
-            self.disk.flip_any_bit(dice.any())?
+            self.disk.flip_any_bit(rng.any())?
         } else {
-            let file = dice.shuffled(self.disk.list().ok()?).pop()?;
+            let file = rng.shuffled(self.disk.list().ok()?).pop()?;
             self.disk.remove(&file).ok()?;
             file
         };

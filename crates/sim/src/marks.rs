@@ -59,11 +59,11 @@ marks! {
     Disputed,
     /// Every replica lost power at once.
     Blackout,
-    /// A replica came back by its witness.
+    /// A replica came back by its boot marker.
     TrustedByWitness,
     /// A replica came back through the log.
     TrustedByBarrier,
-    /// A replica came back by roll call, after the cluster's first start.
+    /// A replica came back by recovery round, after the cluster's first start.
     TrustedByRollCall,
     /// A replica came back on the operator's word.
     TrustedByOperator,

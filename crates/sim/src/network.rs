@@ -5,8 +5,8 @@ use std::time::Duration;
 use kestrel_types::{REPLICAS_MAX, ReplicaId};
 
 use crate::{
-    agenda::{Moment, NEVER},
-    dice::{Dice, ms, us},
+    event_queue::{Moment, NEVER},
+    rng::{Rng, ms, us},
 };
 
 /// What the network does to messages that no cut stops.
@@ -26,13 +26,13 @@ impl Weather {
     const FAIR: Self =
         Self { jitter: us(200), in_order: true, loss: 0.0, duplication: 0.0, straggling: 0.0 };
 
-    pub(crate) fn draw(dice: &mut Dice) -> Self {
+    pub(crate) fn draw(rng: &mut Rng) -> Self {
         Self {
-            jitter: dice.pick(&[us(100), ms(2), ms(10), ms(30)]),
-            in_order: dice.chance(0.5),
-            loss: dice.pick(&[0.0, 0.0, 0.001, 0.02, 0.1]),
-            duplication: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
-            straggling: dice.pick(&[0.0, 0.0, 0.002, 0.02]),
+            jitter: rng.pick(&[us(100), ms(2), ms(10), ms(30)]),
+            in_order: rng.chance(0.5),
+            loss: rng.pick(&[0.0, 0.0, 0.001, 0.02, 0.1]),
+            duplication: rng.pick(&[0.0, 0.0, 0.01, 0.1]),
+            straggling: rng.pick(&[0.0, 0.0, 0.002, 0.02]),
         }
     }
 }
@@ -51,10 +51,10 @@ struct Link {
 pub(crate) struct Network([[Link; REPLICAS_MAX]; REPLICAS_MAX]);
 
 impl Network {
-    pub(crate) fn new(delay_max: Duration, weather: Weather, dice: &mut Dice) -> Self {
+    pub(crate) fn new(delay_max: Duration, weather: Weather, rng: &mut Rng) -> Self {
         let never = Moment::ZERO;
         let mut link = |_| Link {
-            delay: delay_max / 4 + dice.up_to(delay_max * 3 / 4),
+            delay: delay_max / 4 + rng.up_to(delay_max * 3 / 4),
             weather,
             cut_until: never,
             clogged_until: never,
@@ -72,22 +72,22 @@ impl Network {
         &mut self,
         (from, to): (ReplicaId, ReplicaId),
         now: Moment,
-        dice: &mut Dice,
+        rng: &mut Rng,
     ) -> [Option<Moment>; 2] {
         let link = self.link(from, to);
         let weather = link.weather;
-        if now < link.cut_until || dice.chance(weather.loss) {
+        if now < link.cut_until || rng.chance(weather.loss) {
             return [None; 2];
         }
-        let mut arrival = now.max(link.clogged_until) + link.delay + dice.up_to(weather.jitter);
-        if dice.chance(weather.straggling) {
-            arrival += dice.spread(ms(20), ms(3000));
+        let mut arrival = now.max(link.clogged_until) + link.delay + rng.up_to(weather.jitter);
+        if rng.chance(weather.straggling) {
+            arrival += rng.spread(ms(20), ms(3000));
         } else if weather.in_order {
             arrival = arrival.max(link.last_arrival);
             link.last_arrival = arrival;
         }
-        let again = dice.chance(weather.duplication);
-        [Some(arrival), again.then(|| arrival + dice.spread(us(100), ms(2000)))]
+        let again = rng.chance(weather.duplication);
+        [Some(arrival), again.then(|| arrival + rng.spread(us(100), ms(2000)))]
     }
 
     /// When a segment of a TCP connection arrives, unless a cut holds it up. A loss costs a round trip.
@@ -95,11 +95,11 @@ impl Network {
         &mut self,
         (from, to): (ReplicaId, ReplicaId),
         now: Moment,
-        dice: &mut Dice,
+        rng: &mut Rng,
     ) -> Moment {
         let (round_trip, link) = (self.round_trip(from, to), self.link(from, to));
-        let repair = round_trip * u32::from(dice.chance(link.weather.loss));
-        now.max(link.clogged_until) + link.delay + dice.up_to(link.weather.jitter) + repair
+        let repair = round_trip * u32::from(rng.chance(link.weather.loss));
+        now.max(link.clogged_until) + link.delay + rng.up_to(link.weather.jitter) + repair
     }
 
     pub(crate) fn round_trip(&self, one: ReplicaId, other: ReplicaId) -> Duration {

@@ -12,15 +12,15 @@ use kestrel_store::SimDisk;
 use kestrel_types::{Claim, Digest, Height, Term};
 
 use crate::{
-    agenda::{Moment, NEVER},
     clients::Call,
-    dice::Dice,
+    event_queue::{Moment, NEVER},
     oracle::{KnowsTime, Sighting},
+    rng::Rng,
 };
 
 /// What would be a thread in the server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub(crate) enum WorkerThread {
     Replica,
     Log,
     Execution,
@@ -29,7 +29,7 @@ pub(crate) enum Lane {
     Resolver,
 }
 
-impl Lane {
+impl WorkerThread {
     pub(crate) const WORKERS: [Self; 5] =
         [Self::Log, Self::Execution, Self::Archive, Self::Snapshot, Self::Resolver];
     pub(crate) const ALL: [Self; 6] =
@@ -41,7 +41,7 @@ impl Lane {
 pub(crate) struct Pace {
     /// It gets to a job within this time.
     latency: Duration,
-    /// Its next run that is on the agenda. Any other is stale.
+    /// Its next run that is on the event queue. Any other is stale.
     pub(crate) due: Option<Moment>,
     /// It returned an error, and must not run again.
     pub(crate) failed: bool,
@@ -51,15 +51,15 @@ pub(crate) struct Pace {
 }
 
 impl Pace {
-    pub(crate) fn delay(&self, now: Moment, dice: &mut Dice) -> Duration {
-        if now < self.slow_until { self.slow_latency } else { dice.up_to(self.latency) }
+    pub(crate) fn delay(&self, now: Moment, rng: &mut Rng) -> Duration {
+        if now < self.slow_until { self.slow_latency } else { rng.up_to(self.latency) }
     }
 
     /// How many jobs it takes in one run. The rest stand for those that came while it was busy.
-    fn appetite(&self, now: Moment, dice: &mut Dice) -> usize {
+    fn appetite(&self, now: Moment, rng: &mut Rng) -> usize {
         let resuming = now == self.stalled_until;
-        if resuming || now < self.slow_until || dice.chance(0.2) {
-            1 + dice.index(4)
+        if resuming || now < self.slow_until || rng.chance(0.2) {
+            1 + rng.index(4)
         } else {
             usize::MAX
         }
@@ -78,18 +78,18 @@ pub(crate) struct Queues {
 
 impl Queues {
     /// Returns the lane that the work is for.
-    pub(crate) fn push(&mut self, work: Work) -> Lane {
-        fn push<T>(queue: &mut Vec<T>, job: T, lane: Lane) -> Lane {
+    pub(crate) fn push(&mut self, work: Work) -> WorkerThread {
+        fn push<T>(queue: &mut Vec<T>, job: T, thread: WorkerThread) -> WorkerThread {
             queue.push(job);
-            lane
+            thread
         }
         match work {
-            Work::Replica(event) => push(&mut self.replica, event, Lane::Replica),
-            Work::Log(work) => push(&mut self.log, work, Lane::Log),
-            Work::Execution(work) => push(&mut self.execution, work, Lane::Execution),
-            Work::Archive(work) => push(&mut self.archive, work, Lane::Archive),
-            Work::Snapshot(work) => push(&mut self.snapshots, work, Lane::Snapshot),
-            Work::Resolve(work) => push(&mut self.resolver, work, Lane::Resolver),
+            Work::Replica(event) => push(&mut self.replica, event, WorkerThread::Replica),
+            Work::Log(work) => push(&mut self.log, work, WorkerThread::Log),
+            Work::Execution(work) => push(&mut self.execution, work, WorkerThread::Execution),
+            Work::Archive(work) => push(&mut self.archive, work, WorkerThread::Archive),
+            Work::Snapshot(work) => push(&mut self.snapshots, work, WorkerThread::Snapshot),
+            Work::Resolve(work) => push(&mut self.resolver, work, WorkerThread::Resolver),
             Work::Send(_) | Work::Reply(_) | Work::Notice(_) => unreachable!("no lane takes these"),
         }
     }
@@ -105,7 +105,7 @@ pub(crate) enum Transfer {
 pub(crate) struct Process {
     pub(crate) node: Node<SimDisk>,
     pub(crate) queues: Queues,
-    pub(crate) paces: [Pace; Lane::ALL.len()],
+    pub(crate) paces: [Pace; WorkerThread::ALL.len()],
     pub(crate) started: Moment,
     /// What its monotonic clock said then.
     monotonic_start: Duration,
@@ -137,7 +137,7 @@ impl Process {
     pub(crate) fn new(
         node: Node<SimDisk>,
         signed: Receiver<Claim>,
-        latencies: [Duration; Lane::ALL.len()],
+        latencies: [Duration; WorkerThread::ALL.len()],
         (started, clock): (Moment, Clock),
     ) -> Self {
         let status = node.replica.status(clock);
@@ -164,20 +164,20 @@ impl Process {
         }
     }
 
-    pub(crate) fn pace(&mut self, lane: Lane) -> &mut Pace {
-        &mut self.paces[lane as usize]
+    pub(crate) fn pace(&mut self, thread: WorkerThread) -> &mut Pace {
+        &mut self.paces[thread as usize]
     }
 
-    pub(crate) fn stall(&mut self, lane: Lane, until: Moment) {
-        self.pace(lane).stalled_until = until;
+    pub(crate) fn stall(&mut self, thread: WorkerThread, until: Moment) {
+        self.pace(thread).stalled_until = until;
     }
 
-    pub(crate) fn is_stalled(&self, lane: Lane, now: Moment) -> bool {
-        now < self.paces[lane as usize].stalled_until
+    pub(crate) fn is_stalled(&self, thread: WorkerThread, now: Moment) -> bool {
+        now < self.paces[thread as usize].stalled_until
     }
 
-    pub(crate) fn slow(&mut self, lane: Lane, until: Moment, latency: Duration) {
-        let pace = self.pace(lane);
+    pub(crate) fn slow(&mut self, thread: WorkerThread, until: Moment, latency: Duration) {
+        let pace = self.pace(thread);
         (pace.slow_until, pace.slow_latency) = (until, latency);
     }
 
@@ -195,24 +195,24 @@ impl Process {
     /// Runs a lane once. Returns when it wants to run again even without work.
     pub(crate) fn run(
         &mut self,
-        lane: Lane,
+        thread: WorkerThread,
         clock: Clock,
-        dice: &mut Dice,
+        rng: &mut Rng,
         out: &mut Vec<Work>,
     ) -> Result<Moment, Fatal> {
-        let appetite = self.paces[lane as usize].appetite(self.moment_of(clock.monotonic), dice);
+        let appetite = self.paces[thread as usize].appetite(self.moment_of(clock.monotonic), rng);
         let (node, queues, turn) = (&mut self.node, &mut self.queues, (clock.monotonic, appetite));
-        let again = match lane {
-            Lane::Replica => {
+        let again = match thread {
+            WorkerThread::Replica => {
                 queues.replica.drain(..).for_each(|event| node.replica.handle(clock, event));
                 out.extend(node.replica.poll(clock).into_iter().map(Work::from));
                 Some(node.replica.deadline())
             }
-            Lane::Log => feed(&mut node.log, &mut queues.log, turn, out)?,
-            Lane::Execution => feed(&mut node.execution, &mut queues.execution, turn, out)?,
-            Lane::Archive => feed(&mut node.archive, &mut queues.archive, turn, out)?,
-            Lane::Snapshot => feed(&mut node.snapshots, &mut queues.snapshots, turn, out)?,
-            Lane::Resolver => feed(&mut node.resolver, &mut queues.resolver, turn, out)?,
+            WorkerThread::Log => feed(&mut node.log, &mut queues.log, turn, out)?,
+            WorkerThread::Execution => feed(&mut node.execution, &mut queues.execution, turn, out)?,
+            WorkerThread::Archive => feed(&mut node.archive, &mut queues.archive, turn, out)?,
+            WorkerThread::Snapshot => feed(&mut node.snapshots, &mut queues.snapshots, turn, out)?,
+            WorkerThread::Resolver => feed(&mut node.resolver, &mut queues.resolver, turn, out)?,
         };
         Ok(again.map_or(NEVER, |time| self.moment_of(time)))
     }
@@ -222,14 +222,14 @@ impl Process {
         self.started + monotonic.saturating_sub(self.monotonic_start).min(NEVER)
     }
 
-    pub(crate) fn queued(&self, lane: Lane) -> usize {
-        match lane {
-            Lane::Replica => self.queues.replica.len(),
-            Lane::Log => self.queues.log.len(),
-            Lane::Execution => self.queues.execution.len(),
-            Lane::Archive => self.queues.archive.len(),
-            Lane::Snapshot => self.queues.snapshots.len(),
-            Lane::Resolver => self.queues.resolver.len(),
+    pub(crate) fn queued(&self, thread: WorkerThread) -> usize {
+        match thread {
+            WorkerThread::Replica => self.queues.replica.len(),
+            WorkerThread::Log => self.queues.log.len(),
+            WorkerThread::Execution => self.queues.execution.len(),
+            WorkerThread::Archive => self.queues.archive.len(),
+            WorkerThread::Snapshot => self.queues.snapshots.len(),
+            WorkerThread::Resolver => self.queues.resolver.len(),
         }
     }
 }

@@ -13,13 +13,13 @@ use kestrel_types::{Answer, Batch, ClientId, ReplicaId, Request, codec};
 
 use crate::{
     Mark,
-    agenda::Moment,
     clients::{Call, ErrandId},
     cpu::{Costs, Cpu},
-    dice::ms,
+    event_queue::Moment,
     machine::Death,
     members::{Members, Port, Step, Submitted},
-    process::Lane,
+    process::WorkerThread,
+    rng::ms,
     violation::{Checked, Promise, ensure},
     world::{Happening, World},
 };
@@ -110,10 +110,10 @@ impl World {
     pub(crate) fn start_real_clients(&mut self) {
         let has_deadline = self.scenario.has_tight_limits() || self.scenario.history_expires();
         for id in self.clients.ids().into_iter().take(REAL_CLIENTS_MAX) {
-            let delays = self.replicas().map(|_| self.dice.up_to(self.scenario.delay_max));
-            let (delays, spread) = (delays.collect(), self.dice.fraction());
+            let delays = self.replicas().map(|_| self.rng.up_to(self.scenario.delay_max));
+            let (delays, spread) = (delays.collect(), self.rng.fraction());
             let deadline = has_deadline.then_some(DEADLINE);
-            self.real_clients.members.join(id, delays, (spread, deadline), &mut self.agenda);
+            self.real_clients.members.join(id, delays, (spread, deadline), &mut self.event_queue);
             self.real_clients.ids.push(id);
         }
     }
@@ -121,7 +121,7 @@ impl World {
     pub(crate) fn submit_through_real_client(&mut self, client: usize, request: Request) {
         let errand = self.clients.next_errand();
         let RealClients { members, open, .. } = &mut self.real_clients;
-        members.submit(client, (request.clone(), errand.0), &mut self.agenda);
+        members.submit(client, (request.clone(), errand.0), &mut self.event_queue);
         open.insert(errand, Open { client, request, answers: Vec::new() });
     }
 
@@ -137,7 +137,8 @@ impl World {
     fn take_step(&mut self, step: Step) {
         if let Some(gateway) = step.gateway() {
             let process = self.machines[gateway.index()].process.as_ref();
-            let is_paused = process.is_some_and(|it| it.is_stalled(Lane::Replica, self.now()));
+            let is_paused =
+                process.is_some_and(|it| it.is_stalled(WorkerThread::Replica, self.now()));
             let held = &mut self.real_clients.ports[gateway.index()].held;
             if is_paused || !held.is_empty() {
                 return held.push(step);
@@ -145,7 +146,7 @@ impl World {
         }
         let RealClients { members, cpus, .. } = &mut self.real_clients;
         let failovers = members.failovers();
-        members.step(step, cpus, &mut self.agenda);
+        members.step(step, cpus, &mut self.event_queue);
         if members.failovers() > failovers {
             self.marks.hit(Mark::ClientFailedOver);
         }
@@ -168,7 +169,7 @@ impl World {
 
     /// Gives the port a reply that the oracle has passed.
     pub(crate) fn reply_to_port(&mut self, gateway: ReplicaId, reply: Reply) {
-        self.real_clients.members.port(gateway).reply(reply, &mut self.agenda);
+        self.real_clients.members.port(gateway).reply(reply, &mut self.event_queue);
     }
 
     /// The replica has started or has run, so its port runs too.
@@ -176,24 +177,27 @@ impl World {
         let now = self.now();
         if self.real_clients.ports[replica.index()].status_due <= now {
             self.real_clients.ports[replica.index()].status_due = now + STATUS_INTERVAL;
-            // A port's clock is the agenda's.
+            // A port's clock is the event queue's.
             let status = Status { at: now, ..self.status(replica).expect("it is running") };
             self.real_clients.members.port(replica).publish(
                 status,
                 &self.scenario.tuning,
-                &mut self.agenda,
+                &mut self.event_queue,
             );
         }
         // Such a pause makes a client's time-out grow to 30 s. In all other runs it must do without resets.
-        if self.pause_beyond_patience().is_some() {
-            self.real_clients.members.port(replica).reset_half_open(&mut self.agenda);
+        if self.pause_beyond_timeout().is_some() {
+            self.real_clients.members.port(replica).reset_half_open(&mut self.event_queue);
         }
         self.release_held(replica);
     }
 
     /// A machine that loses power tells its clients nothing while it is down.
     pub(crate) fn close_port(&mut self, replica: ReplicaId, death: Death) {
-        self.real_clients.members.port(replica).close(death == Death::Process, &mut self.agenda);
+        self.real_clients
+            .members
+            .port(replica)
+            .close(death == Death::Process, &mut self.event_queue);
         self.real_clients.ports[replica.index()].status_due = Moment::ZERO;
         self.release_held(replica);
     }
@@ -219,7 +223,7 @@ impl World {
             Err(Error::Unknown(_)) if open.may_never_end() => None,
             Err(Error::Unknown(_)) => {
                 self.marks.hit(Mark::ClientDeadline);
-                self.real_clients.members.submit(client, (request, tag), &mut self.agenda);
+                self.real_clients.members.submit(client, (request, tag), &mut self.event_queue);
                 return Ok(());
             }
             Err(error) => return Promise::NeverLost.broken(format!("{request:?} ends in {error}")),

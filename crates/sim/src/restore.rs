@@ -4,15 +4,15 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_ledger::Ledger;
-use kestrel_store::{History, HistoryOptions, Keeper, Salt, SimDisk};
+use kestrel_store::{History, HistoryOptions, HistoryOwner, Salt, SimDisk};
 use kestrel_types::{
     Batch, Block, BlockId, Certificate, Claim, ClientId, Executed, FinalBlock, Header, Height,
     Incarnation, Parcel, ReplicaId, Request, Seq, Term, Ticket, Timestamp, Verifier, codec, quorum,
 };
 
 use crate::{
-    dice::{Dice, ms},
     keys::Keys,
+    rng::{Rng, ms},
     scenario::CLUSTER,
     workload::{self, LASTING_KEY},
     world::{EPOCH, World},
@@ -34,22 +34,22 @@ pub(crate) struct Past {
 }
 
 impl Past {
-    pub(crate) fn draw(mut ledger: Ledger, clients: &[ClientId], dice: &mut Dice) -> Self {
-        let (kept, lost) = (dice.within(1..=12), dice.within(0..=LOST_BLOCKS_MAX));
+    pub(crate) fn draw(mut ledger: Ledger, clients: &[ClientId], rng: &mut Rng) -> Self {
+        let (kept, lost) = (rng.within(1..=12), rng.within(0..=LOST_BLOCKS_MAX));
         let (mut blocks, mut requests) = (Vec::new(), vec![Vec::new(); clients.len()]);
         for height in 1..=kept + lost {
             let batches = clients.iter().zip(&mut requests).map(|(&client, made)| {
-                let (first, more) = (made.len(), dice.within(0..=BATCH_REQUESTS_MAX) as usize);
+                let (first, more) = (made.len(), rng.within(0..=BATCH_REQUESTS_MAX) as usize);
                 made.extend((first..first + more).map(|seq| Request {
                     seq: Seq(seq as u64),
-                    operation: workload::operation(client.member, false, dice),
+                    operation: workload::operation(client.member, false, rng),
                 }));
                 Batch { client, key: LASTING_KEY, requests: made[first..].to_vec() }
             });
             let time = EPOCH - BLOCK_INTERVAL * (kept + lost - height) as u32;
             blocks.push(block(Height(height), time, batches));
         }
-        let floor = if dice.chance(0.5) { 0 } else { dice.within(1..=kept) };
+        let floor = if rng.chance(0.5) { 0 } else { rng.within(1..=kept) };
         Self { kept: ledger.execute(&blocks[..kept as usize]), floor: Height(floor), requests }
     }
 
@@ -63,8 +63,9 @@ impl Past {
             FinalBlock { executed: executed.clone(), certificate }
         });
         let mut blocks = endorsed.chain([FinalBlock::founding(founding)]);
-        let keeper = Keeper { cluster: Some(CLUSTER), replica: None, salt: Salt(*b"restored") };
-        let opened = History::open_at(disk.clone(), HistoryOptions::default(), keeper, None);
+        let owner =
+            HistoryOwner { cluster: Some(CLUSTER), replica: None, salt: Salt(*b"restored") };
+        let opened = History::open_at(disk.clone(), HistoryOptions::default(), owner, None);
         let written = opened.and_then(|mut it| {
             it.give_up_through(self.floor)?;
             blocks.try_for_each(|block| it.append(&block))?;

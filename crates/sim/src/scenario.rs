@@ -12,11 +12,11 @@ use kestrel_types::{
 };
 
 use crate::{
-    agenda::Moment,
-    dice::{Dice, ms, us},
+    event_queue::Moment,
     nemesis::Mischief,
     network::Weather,
-    process::Lane,
+    process::WorkerThread,
+    rng::{Rng, ms, us},
     workload::{self, GENESIS_ACCOUNTS, GENESIS_BALANCE, LASTING_KEY, MEMBERS},
 };
 
@@ -35,7 +35,7 @@ pub(crate) struct Scenario {
     /// How many replicas, from the first on, have the retention of `options`. The others have none.
     trimmed: usize,
     limits: Limits,
-    /// Whether the cluster was founded from a backup, and so begins at some height and term.
+    /// Whether the cluster was created from a backup, and so begins at some height and term.
     pub(crate) restored: bool,
     pub(crate) real_signatures: bool,
     /// Whether messages are encoded and decoded on their way.
@@ -45,11 +45,11 @@ pub(crate) struct Scenario {
     pub(crate) delay_max: Duration,
     pub(crate) weather: Weather,
     /// The longest that each lane of any process takes to get to a job, when it is well.
-    pub(crate) latencies_max: [Duration; Lane::ALL.len()],
+    pub(crate) latencies_max: [Duration; WorkerThread::ALL.len()],
 
     pub(crate) clients: usize,
     pub(crate) client_pause_max: Duration,
-    pub(crate) client_patience_min: Duration,
+    pub(crate) client_timeout_min: Duration,
     pub(crate) batch_requests_max: u64,
     /// Whether members put frames of the store into their requests.
     pub(crate) plants_frames: bool,
@@ -70,48 +70,49 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub(crate) fn draw(dice: &mut Dice) -> Self {
-        let replicas = dice.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7, 7, 7, 7]);
-        let replica_latency = dice.pick(&[us(0), us(50), ms(2)]);
-        let mut worker_latency = || dice.pick(&[us(200), ms(2), ms(2), ms(20)]);
-        let [log, execution, archive, snapshot, resolver] = Lane::WORKERS.map(|_| worker_latency());
-        let tuning = if dice.chance(0.3) { Tuning::default() } else { draw_tuning(dice) };
-        let swarm = Mischief::draw_swarm(dice, &tuning);
+    pub(crate) fn draw(rng: &mut Rng) -> Self {
+        let replicas = rng.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7, 7, 7, 7]);
+        let replica_latency = rng.pick(&[us(0), us(50), ms(2)]);
+        let mut worker_latency = || rng.pick(&[us(200), ms(2), ms(2), ms(20)]);
+        let [log, execution, archive, snapshot, resolver] =
+            WorkerThread::WORKERS.map(|_| worker_latency());
+        let tuning = if rng.chance(0.3) { Tuning::default() } else { draw_tuning(rng) };
+        let swarm = Mischief::draw_swarm(rng, &tuning);
         Self {
             replicas,
             tuning,
-            options: draw_options(dice),
+            options: draw_options(rng),
             trimmed: replicas,
-            limits: if dice.chance(0.1) { tight_limits() } else { Limits::default() },
-            restored: dice.chance(0.1),
-            real_signatures: replicas <= 3 && dice.chance(0.02),
-            through_codec: dice.chance(0.2),
-            delay_max: dice.pick(&[us(400), ms(5), ms(20), ms(40), ms(80)]),
-            weather: Weather::draw(dice),
+            limits: if rng.chance(0.1) { tight_limits() } else { Limits::default() },
+            restored: rng.chance(0.1),
+            real_signatures: replicas <= 3 && rng.chance(0.02),
+            through_codec: rng.chance(0.2),
+            delay_max: rng.pick(&[us(400), ms(5), ms(20), ms(40), ms(80)]),
+            weather: Weather::draw(rng),
             latencies_max: [replica_latency, log, execution, archive, snapshot, resolver],
-            clients: dice.within(1..=6) as usize,
-            client_pause_max: dice.pick(&[ms(100), ms(200), ms(400)]),
-            client_patience_min: dice.pick(&[ms(50), ms(300), ms(700)]),
-            batch_requests_max: dice.pick(&[1, 3, 8]),
+            clients: rng.within(1..=6) as usize,
+            client_pause_max: rng.pick(&[ms(100), ms(200), ms(400)]),
+            client_timeout_min: rng.pick(&[ms(50), ms(300), ms(700)]),
+            batch_requests_max: rng.pick(&[1, 3, 8]),
             plants_frames: false,
-            read_back: dice.pick(&[0.05, 0.2, 0.6]),
-            storm: ms(dice.within(2000..=9000)),
+            read_back: rng.pick(&[0.05, 0.2, 0.6]),
+            storm: ms(rng.within(2000..=9000)),
             swarm,
-            mischief_pause_max: dice.pick(&[ms(300), ms(1300), ms(2600)]),
-            outage_max: dice.pick(&[ms(200), ms(1300), ms(5200)]),
-            ambush: dice.pick(&[0.0, 0.0, 0.1, 0.4]),
-            haunted: dice.chance(0.3),
-            wrong_clocks_max: if dice.chance(0.2) { replicas } else { replicas / 2 },
+            mischief_pause_max: rng.pick(&[ms(300), ms(1300), ms(2600)]),
+            outage_max: rng.pick(&[ms(200), ms(1300), ms(5200)]),
+            ambush: rng.pick(&[0.0, 0.0, 0.1, 0.4]),
+            haunted: rng.chance(0.3),
+            wrong_clocks_max: if rng.chance(0.2) { replicas } else { replicas / 2 },
         }
     }
 
     /// In a third of the seeds, leaves the retention to one replica or to a few. It has dice of its
     /// own, so that it changes nothing else about a seed.
     pub(crate) fn draw_uneven_retention(&mut self, seed: u64) {
-        let mut dice = Dice::new(seed ^ u64::from_be_bytes(*b"retained"));
-        let few = dice.within(1..=self.replicas as u64) as usize;
+        let mut rng = Rng::new(seed ^ u64::from_be_bytes(*b"retained"));
+        let few = rng.within(1..=self.replicas as u64) as usize;
         self.trimmed =
-            dice.pick(&[1, few, self.replicas, self.replicas, self.replicas, self.replicas]);
+            rng.pick(&[1, few, self.replicas, self.replicas, self.replicas, self.replicas]);
     }
 
     pub(crate) fn resize(&mut self, replicas: usize) {
@@ -139,7 +140,9 @@ impl Scenario {
 
     /// The longest round trip between two replicas that nothing holds up.
     pub(crate) fn round_trip_max(&self) -> Duration {
-        2 * (self.delay_max + self.weather.jitter + self.latencies_max[Lane::Replica as usize])
+        2 * (self.delay_max
+            + self.weather.jitter
+            + self.latencies_max[WorkerThread::Replica as usize])
     }
 
     pub(crate) fn retention(&self, replica: ReplicaId) -> Retention {
@@ -195,23 +198,23 @@ impl Scenario {
     }
 }
 
-fn draw_tuning(dice: &mut Dice) -> Tuning {
+fn draw_tuning(rng: &mut Rng) -> Tuning {
     let usual = Tuning::default();
-    let baseline = dice.pick(&[Pipeline::Ordered, Pipeline::Serial]);
-    let pipeline = if dice.chance(0.08) { baseline } else { Pipeline::Speculative };
+    let baseline = rng.pick(&[Pipeline::Ordered, Pipeline::Serial]);
+    let pipeline = if rng.chance(0.08) { baseline } else { Pipeline::Speculative };
     Tuning {
         pipeline,
-        parcel_interval: dice.pick(&[us(100), ms(1), ms(1), ms(10)]),
-        block_interval: dice.pick(&[us(500), ms(2), ms(2), ms(20)]),
-        place_leader: dice.chance(0.7),
-        block_bytes_max: dice.pick(&[64, 512, usual.block_bytes_max]),
-        window_bytes_max: dice.pick(&[1024, usual.window_bytes_max, usual.window_bytes_max]),
-        window_blocks_max: dice.pick(&[4, 64, usual.window_blocks_max]),
-        retained_blocks_max: dice.pick(&[1, 8, 32, usual.retained_blocks_max]),
-        retained_bytes_max: dice.pick(&[2048, usual.retained_bytes_max]),
-        snapshot_gap_blocks: dice.pick(&[0, 0, 4, 16, 64, usual.snapshot_gap_blocks]),
-        gateway_bytes_max: dice.pick(&[2048, usual.gateway_bytes_max, usual.gateway_bytes_max]),
-        gateway_transfers_max: dice.pick(&[
+        parcel_interval: rng.pick(&[us(100), ms(1), ms(1), ms(10)]),
+        block_interval: rng.pick(&[us(500), ms(2), ms(2), ms(20)]),
+        place_leader: rng.chance(0.7),
+        block_bytes_max: rng.pick(&[64, 512, usual.block_bytes_max]),
+        window_bytes_max: rng.pick(&[1024, usual.window_bytes_max, usual.window_bytes_max]),
+        window_blocks_max: rng.pick(&[4, 64, usual.window_blocks_max]),
+        retained_blocks_max: rng.pick(&[1, 8, 32, usual.retained_blocks_max]),
+        retained_bytes_max: rng.pick(&[2048, usual.retained_bytes_max]),
+        snapshot_gap_blocks: rng.pick(&[0, 0, 4, 16, 64, usual.snapshot_gap_blocks]),
+        gateway_bytes_max: rng.pick(&[2048, usual.gateway_bytes_max, usual.gateway_bytes_max]),
+        gateway_transfers_max: rng.pick(&[
             16,
             usual.gateway_transfers_max,
             usual.gateway_transfers_max,
@@ -220,28 +223,28 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     }
 }
 
-fn draw_options(dice: &mut Dice) -> Options {
-    let retention = match dice.within(0..=9) {
-        0 => Retention { bytes_max: Some(dice.within(4_000..=40_000)), age_max: None },
-        1 => Retention { bytes_max: None, age_max: Some(ms(dice.within(500..=3000))) },
+fn draw_options(rng: &mut Rng) -> Options {
+    let retention = match rng.within(0..=9) {
+        0 => Retention { bytes_max: Some(rng.within(4_000..=40_000)), age_max: None },
+        1 => Retention { bytes_max: None, age_max: Some(ms(rng.within(500..=3000))) },
         _ => Retention::default(),
     };
     Options {
         cluster: CLUSTER,
         ledger: kestrel_ledger::Options { threads: 1 },
-        log: LogOptions { segment_bytes: dice.pick(&[512, 4096, 32 << 10]) },
-        schedule: Schedule::every_blocks(dice.pick(&[5, 20, 20, 60, 1 << 16])),
+        log: LogOptions { segment_bytes: rng.pick(&[512, 4096, 32 << 10]) },
+        schedule: Schedule::every_blocks(rng.pick(&[5, 20, 20, 60, 1 << 16])),
         snapshots: SnapshotOptions {
-            bytes_per_second: dice.pick(&[4 << 10, 64 << 10, 16 << 20]),
-            slice_bytes: dice.pick(&[64, 256 << 10]),
-            window_bytes: dice.pick(&[1, 4 << 20, 4 << 20]),
+            bytes_per_second: rng.pick(&[4 << 10, 64 << 10, 16 << 20]),
+            slice_bytes: rng.pick(&[64, 256 << 10]),
+            window_bytes: rng.pick(&[1, 4 << 20, 4 << 20]),
             ..SnapshotOptions::default()
         },
         history: HistoryOptions {
-            segment_blocks_max: dice.pick(&[8, 50, 1000]),
+            segment_blocks_max: rng.pick(&[8, 50, 1000]),
             skip_fanout: 2,
-            cache_bytes_max: dice.pick(&[0, 1 << 20]),
-            message_bytes_max: dice.pick(&[1024, 8192, 1 << 20]),
+            cache_bytes_max: rng.pick(&[0, 1 << 20]),
+            message_bytes_max: rng.pick(&[1024, 8192, 1 << 20]),
             retention,
             ..HistoryOptions::default()
         },

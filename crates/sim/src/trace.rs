@@ -6,7 +6,7 @@ use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{ArchiveJob, Event, ExecutionJob, LogJob, Message, RaftKind, SnapshotJob};
 use kestrel_types::{Block, BlockId, REPLICAS_MAX, Record, ReplicaId};
 
-use crate::agenda::Moment;
+use crate::event_queue::Moment;
 
 pub(crate) struct Trace {
     hash: u64,
@@ -66,11 +66,14 @@ fn record(record: &Record) -> String {
 
 fn message(message: &Message) -> String {
     match message {
-        Message::Pulse(pulse) => {
-            let vote = pulse.vote.map(|vote| name(vote.claim.block));
-            let certified = pulse.certificate.as_ref().map(|one| name(one.claim.block));
-            let (standing, leads, height) =
-                (pulse.standing, pulse.leads.as_ref().map(|it| it.term), pulse.final_height);
+        Message::Heartbeat(heartbeat) => {
+            let vote = heartbeat.vote.map(|vote| name(vote.claim.block));
+            let certified = heartbeat.certificate.as_ref().map(|one| name(one.claim.block));
+            let (standing, leads, height) = (
+                heartbeat.standing,
+                heartbeat.leads.as_ref().map(|it| it.term),
+                heartbeat.final_height,
+            );
             format!("Pulse {standing:?} leads {leads:?} final {height} {vote:?} {certified:?}")
         }
         Message::Forward(it) => format!("Forward {} from {}", it.batches.len(), it.first.number),

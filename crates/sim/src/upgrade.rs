@@ -13,9 +13,9 @@ use kestrel_types::{
 
 use crate::{
     Mark,
-    dice::{Dice, ms},
     nemesis::Fault,
-    process::Lane,
+    process::WorkerThread,
+    rng::{Rng, ms},
     violation::{Checked, ensure},
     world::{Happening, World},
 };
@@ -26,7 +26,7 @@ const NEW: RulesVersion = RulesVersion::TRIAL;
 /// Which release each machine has, and what the operator has done about that.
 pub(crate) struct Upgrade {
     /// Its own, so that a seed without an upgrade runs as if there were no such thing.
-    dice: Dice,
+    rng: Rng,
     is_planned: bool,
     /// The newest rules of the release that is installed on each machine.
     installed: Vec<RulesVersion>,
@@ -41,14 +41,14 @@ pub(crate) struct Upgrade {
 
 impl Upgrade {
     pub(crate) fn draw(seed: u64, replicas: usize) -> Self {
-        let mut dice = Dice::new(!seed);
-        let is_planned = dice.chance(0.25);
-        let done_already = if is_planned { dice.pick(&[0.0, 0.6, 0.9]) } else { 0.0 };
-        let release = |_| if dice.chance(done_already) { NEW } else { OLD };
+        let mut rng = Rng::new(!seed);
+        let is_planned = rng.chance(0.25);
+        let done_already = if is_planned { rng.pick(&[0.0, 0.6, 0.9]) } else { 0.0 };
+        let release = |_| if rng.chance(done_already) { NEW } else { OLD };
         let installed = (0..replicas).map(release).collect();
         let (running, ever_ran) = (vec![OLD; replicas], vec![OLD; replicas]);
         Self {
-            dice,
+            rng,
             is_planned,
             installed,
             running,
@@ -73,14 +73,14 @@ impl Upgrade {
 impl World {
     /// The operator takes one step, and plans the next.
     pub(crate) fn advance_upgrade(&mut self) {
-        let Upgrade { dice, installed, .. } = &mut self.upgrade;
-        self.agenda.after(dice.spread(ms(50), ms(1000)), Happening::Upgrade);
+        let Upgrade { rng, installed, .. } = &mut self.upgrade;
+        self.event_queue.after(rng.spread(ms(50), ms(1000)), Happening::Upgrade);
         let ids = (0..installed.len() as u8).map(ReplicaId);
-        let old = dice.shuffled(ids.clone().filter(|id| installed[id.index()] == OLD));
-        let any = ReplicaId(dice.index(ids.len()) as u8);
+        let old = rng.shuffled(ids.clone().filter(|id| installed[id.index()] == OLD));
+        let any = ReplicaId(rng.index(ids.len()) as u8);
         let is_active =
             self.chain.header(self.chain.height()).is_some_and(|it| it.next_rules > OLD);
-        match dice.within(0..=9) {
+        match rng.within(0..=9) {
             // On an empty disk the old release may meet the new rules in a peer's snapshot.
             0..4 if is_active => {
                 self.install(any, OLD);
@@ -102,19 +102,19 @@ impl World {
         if std::mem::replace(&mut self.upgrade.installed[replica.index()], release) > release {
             self.marks.hit(Mark::ReleaseRolledBack);
         }
-        let restart = self.upgrade.dice.pick(&[Fault::Kill, Fault::Drain]);
+        let restart = self.upgrade.rng.pick(&[Fault::Kill, Fault::Drain]);
         self.strike(replica, restart);
     }
 
     /// Now and then makes a forwarded batch unreadable.
     pub(crate) fn garble(&mut self, envelope: &mut Envelope) {
-        let Upgrade { dice, is_planned, .. } = &mut self.upgrade;
+        let Upgrade { rng, is_planned, .. } = &mut self.upgrade;
         if let Message::Forward(message) = &mut envelope.message
             && *is_planned
             && !self.nemesis.is_retired()
-            && dice.chance(0.03)
+            && rng.chance(0.03)
         {
-            let victim = dice.index(message.batches.len());
+            let victim = rng.index(message.batches.len());
             let start = message.batches[..victim].iter().flatten().map(|it| it.size as usize).sum();
             let Some(batch) = &mut message.batches[victim] else { return };
             // No number is encoded with so many bytes, whatever follows them.
@@ -130,21 +130,21 @@ impl World {
     pub(crate) fn on_upgrade_needed(
         &mut self,
         replica: ReplicaId,
-        lane: Option<Lane>,
+        thread: Option<WorkerThread>,
         needed: UpgradeNeeded,
     ) -> Checked {
         self.upgrade.stops.push((replica, needed.height.previous()));
-        let Upgrade { dice, installed, running, activation_was_sent, .. } = &mut self.upgrade;
+        let Upgrade { rng, installed, running, activation_was_sent, .. } = &mut self.upgrade;
         let has_reason = *activation_was_sent && running[replica.index()] == OLD;
         ensure!(has_reason, KeepsRunning, "replica {replica} asked for an upgrade needlessly");
-        if self.nemesis.is_retired() || dice.chance(0.3) {
+        if self.nemesis.is_retired() || rng.chance(0.3) {
             installed[replica.index()] = NEW;
-        } else if dice.chance(0.5) {
-            self.agenda.after(ms(10), Happening::Strike(replica, Fault::Wipe));
+        } else if rng.chance(0.5) {
+            self.event_queue.after(ms(10), Happening::Strike(replica, Fault::Wipe));
         }
-        self.marks.hit(match lane {
+        self.marks.hit(match thread {
             None => Mark::NewerRulesAtBoot,
-            Some(Lane::Snapshot) => Mark::NewerRulesInSnapshot,
+            Some(WorkerThread::Snapshot) => Mark::NewerRulesInSnapshot,
             Some(_) => Mark::NewerRulesInBlock,
         });
         Ok(())

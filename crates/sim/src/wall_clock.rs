@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_types::Timestamp;
 
-use crate::dice::{Dice, ms};
+use crate::rng::{Rng, ms};
 
 /// A clock is right within this of the true time, by docs/guarantees.md.
 const ERROR_MAX: Duration = ms(100);
@@ -26,18 +26,18 @@ impl WallClock {
     }
 
     /// Sets it to a time that counts as right, and often only just.
-    pub(crate) fn set_right(&mut self, dice: &mut Dice) {
-        let error = if dice.chance(0.3) { ERROR_MAX } else { dice.up_to(ERROR_MAX) };
-        self.set_off_by(error, dice);
+    pub(crate) fn set_right(&mut self, rng: &mut Rng) {
+        let error = if rng.chance(0.3) { ERROR_MAX } else { rng.up_to(ERROR_MAX) };
+        self.set_off_by(error, rng);
     }
 
     /// Sets it ahead or back by up to two hours.
-    pub(crate) fn set_wrong(&mut self, dice: &mut Dice) {
-        self.set_off_by(dice.spread(ms(1), ms(7_200_000)), dice);
+    pub(crate) fn set_wrong(&mut self, rng: &mut Rng) {
+        self.set_off_by(rng.spread(ms(1), ms(7_200_000)), rng);
     }
 
-    fn set_off_by(&mut self, error: Duration, dice: &mut Dice) {
-        self.error_us = error.as_micros() as i64 * dice.pick(&[-1, 1]);
+    fn set_off_by(&mut self, error: Duration, rng: &mut Rng) {
+        self.error_us = error.as_micros() as i64 * rng.pick(&[-1, 1]);
         self.was_ever_wrong |= error > ERROR_MAX;
     }
 }

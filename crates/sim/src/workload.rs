@@ -6,7 +6,7 @@ use kestrel_types::{
     LimitsChange, MemberId, MemberKey, Operation, Timestamp, Transfer,
 };
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// The members at genesis are 1 to this, and the operator.
 pub(crate) const MEMBERS: u64 = 3;
@@ -31,12 +31,12 @@ pub(crate) fn key(member: MemberId, key: KeyId) -> MemberKey {
 }
 
 /// A key that the operator may have added, and may have revoked since.
-pub(crate) fn passing_key(dice: &mut Dice) -> KeyId {
-    KeyId(dice.within(2..=3) as u32)
+pub(crate) fn passing_key(rng: &mut Rng) -> KeyId {
+    KeyId(rng.within(2..=3) as u32)
 }
 
-fn account(dice: &mut Dice) -> AccountId {
-    AccountId(dice.within(1..=ACCOUNTS_MAX))
+fn account(rng: &mut Rng) -> AccountId {
+    AccountId(rng.within(1..=ACCOUNTS_MAX))
 }
 
 /// Bytes that hope to fool a checksum. In the middle of `length` zeros lies a multiple of the polynomial of
@@ -75,33 +75,33 @@ pub(crate) fn plant_frame(operation: &mut Operation) {
     }
 }
 
-fn reference(dice: &mut Dice) -> String {
-    match dice.any() {
+fn reference(rng: &mut Rng) -> String {
+    match rng.any() {
         number if number % 4 == 0 => number.to_string(),
         _ => String::from_utf8(hostile_bytes(64)).expect("they are ASCII"),
     }
 }
 
-fn transfer(member: MemberId, dice: &mut Dice) -> Transfer {
-    let own = AccountId(member.0 + MEMBERS * dice.within(0..=ACCOUNTS_MAX / MEMBERS - 1));
+fn transfer(member: MemberId, rng: &mut Rng) -> Transfer {
+    let own = AccountId(member.0 + MEMBERS * rng.within(0..=ACCOUNTS_MAX / MEMBERS - 1));
     Transfer {
-        from: if dice.chance(0.03) { account(dice) } else { own },
-        to: account(dice),
-        amount: Amount(dice.within(0..=60)),
-        reference: dice.chance(0.1).then(|| reference(dice).into()),
+        from: if rng.chance(0.03) { account(rng) } else { own },
+        to: account(rng),
+        amount: Amount(rng.within(0..=60)),
+        reference: rng.chance(0.1).then(|| reference(rng).into()),
     }
 }
 
 /// The accounts depend on the id alone, so that most confirmations match their hold.
-fn held_transfer(member: MemberId, id: HoldId, dice: &mut Dice) -> Transfer {
-    Transfer::new(AccountId(member.0), AccountId(id.0 + MEMBERS), Amount(dice.within(1..=30)))
+fn held_transfer(member: MemberId, id: HoldId, rng: &mut Rng) -> Transfer {
+    Transfer::new(AccountId(member.0), AccountId(id.0 + MEMBERS), Amount(rng.within(1..=30)))
 }
 
-fn admin(dice: &mut Dice) -> Admin {
-    let (account, member) = (account(dice), MemberId(dice.within(1..=MEMBERS + 1)));
-    let (amount, currency) = (Amount(dice.within(0..=200)), Currency::EUR);
-    let id = passing_key(dice);
-    match dice.within(0..=9) {
+fn admin(rng: &mut Rng) -> Admin {
+    let (account, member) = (account(rng), MemberId(rng.within(1..=MEMBERS + 1)));
+    let (amount, currency) = (Amount(rng.within(0..=200)), Currency::EUR);
+    let id = passing_key(rng);
+    match rng.within(0..=9) {
         0 => Admin::AddMember { member, name: "late joiner".into() },
         // No client is the late joiner's, so its key can be anything.
         1 if member.0 > MEMBERS => {
@@ -111,28 +111,28 @@ fn admin(dice: &mut Dice) -> Admin {
         1 => Admin::AddKey { member, key: id, hash: key(member, id).hash() },
         2 => Admin::RevokeKey { member, key: id },
         3 => Admin::OpenAccount { account, owner: owner(account), currency },
-        4 => Admin::SetFrozen { account, frozen: dice.chance(0.2) },
+        4 => Admin::SetFrozen { account, frozen: rng.chance(0.2) },
         5 => Admin::CloseAccount { account },
         6 => Admin::SetOverdraft { account, limit: amount },
-        7 => Admin::SetDebitCap { member, currency, cap: dice.chance(0.5).then_some(amount) },
+        7 => Admin::SetDebitCap { member, currency, cap: rng.chance(0.5).then_some(amount) },
         _ => Admin::Issue { account, amount },
     }
 }
 
 /// Changes a member's limits, or frees what it has used of them.
-fn limits_command(dice: &mut Dice) -> Admin {
-    let member = MemberId(dice.within(1..=MEMBERS));
-    match dice.within(0..=9) {
+fn limits_command(rng: &mut Rng) -> Admin {
+    let member = MemberId(rng.within(1..=MEMBERS));
+    match rng.within(0..=9) {
         0 => {
-            let first = dice.within(0..=5);
-            Admin::RetireClients { member, first, last: first + dice.within(0..=1) }
+            let first = rng.within(0..=5);
+            Admin::RetireClients { member, first, last: first + rng.within(0..=1) }
         }
         1 | 2 => Admin::ReleaseHolds { member, lasting_until: Timestamp(0) },
         _ => {
             let change = LimitsChange {
-                ranges_max: Some(dice.within(2..=6) as u32),
-                holds_max: Some(dice.within(0..=3) as u32),
-                suspended: Some(dice.chance(0.2)),
+                ranges_max: Some(rng.within(2..=6) as u32),
+                holds_max: Some(rng.within(0..=3) as u32),
+                suspended: Some(rng.chance(0.2)),
                 ..LimitsChange::default()
             };
             Admin::SetLimits { member, change }
@@ -141,26 +141,22 @@ fn limits_command(dice: &mut Dice) -> Admin {
 }
 
 /// Something that this member might ask for.
-pub(crate) fn operation(member: MemberId, has_tight_limits: bool, dice: &mut Dice) -> Operation {
-    if member == MemberId::OPERATOR && has_tight_limits && dice.chance(0.2) {
-        return Operation::Admin(Box::new(limits_command(dice)));
+pub(crate) fn operation(member: MemberId, has_tight_limits: bool, rng: &mut Rng) -> Operation {
+    if member == MemberId::OPERATOR && has_tight_limits && rng.chance(0.2) {
+        return Operation::Admin(Box::new(limits_command(rng)));
     }
-    if member == MemberId::OPERATOR || dice.chance(0.005) {
-        return Operation::Admin(Box::new(admin(dice)));
+    if member == MemberId::OPERATOR || rng.chance(0.005) {
+        return Operation::Admin(Box::new(admin(rng)));
     }
-    let id = HoldId(dice.within(1..=3));
-    match dice.within(0..=19) {
-        0 | 1 => {
-            Operation::Linked((0..dice.within(0..=3)).map(|_| transfer(member, dice)).collect())
-        }
+    let id = HoldId(rng.within(1..=3));
+    match rng.within(0..=19) {
+        0 | 1 => Operation::Linked((0..rng.within(0..=3)).map(|_| transfer(member, rng)).collect()),
         2 | 3 => {
-            let (transfer, lifetime_ms) = (held_transfer(member, id, dice), dice.within(0..=1500));
+            let (transfer, lifetime_ms) = (held_transfer(member, id, rng), rng.within(0..=1500));
             Operation::Hold(Box::new(Hold { id, transfer, lifetime_ms }))
         }
-        4 => {
-            Operation::Confirm(Box::new(Confirm { id, transfer: held_transfer(member, id, dice) }))
-        }
+        4 => Operation::Confirm(Box::new(Confirm { id, transfer: held_transfer(member, id, rng) })),
         5 => Operation::Release(id),
-        _ => Operation::Transfer(transfer(member, dice)),
+        _ => Operation::Transfer(transfer(member, rng)),
     }
 }

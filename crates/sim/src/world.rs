@@ -8,9 +8,8 @@ use kestrel_types::{Height, MemberId, Place, ReplicaId, Verifier, codec};
 
 use crate::{
     Marks,
-    agenda::{Agenda, Moment},
     clients::{Clients, ErrandId, OPERATORS_CLIENT},
-    dice::{Dice, ms},
+    event_queue::{EventQueue, Moment},
     hardship::{Blow, Hardship, Rescue, SizeLimit},
     keys::Keys,
     links::{LinkStep, Links},
@@ -20,9 +19,10 @@ use crate::{
     network::Network,
     oracle::{Answers, Chain, Lifetimes},
     phases::Phase,
-    process::{Lane, Process},
+    process::{Process, WorkerThread},
     real_clients::RealClients,
     restore::Past,
+    rng::{Rng, ms},
     scenario::{CLUSTER, Scenario},
     trace::Trace,
     upgrade::Upgrade,
@@ -33,12 +33,12 @@ use crate::{
 const STEPS_MAX: u64 = 20_000_000;
 pub(crate) const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 
-/// An entry of the agenda. Those that name a `life` are void once that process has died.
+/// An entry of the event queue. Those that name a `life` are void once that process has died.
 pub(crate) enum Happening {
     Deliver(Box<Envelope>),
     Reconnect { from: ReplicaId, to: ReplicaId },
     Links(LinkStep),
-    Run { replica: ReplicaId, life: u32, lane: Lane },
+    Run { replica: ReplicaId, life: u32, thread: WorkerThread },
     Start { replica: ReplicaId, life: u32 },
     Die { replica: ReplicaId, life: u32, death: Death },
     StirClients,
@@ -55,8 +55,8 @@ pub(crate) enum Happening {
 
 pub(crate) struct World {
     pub(crate) scenario: Scenario,
-    pub(crate) dice: Dice,
-    pub(crate) agenda: Agenda<Happening>,
+    pub(crate) rng: Rng,
+    pub(crate) event_queue: EventQueue<Happening>,
     pub(crate) phase: Phase,
     pub(crate) keys: Arc<Keys>,
     pub(crate) network: Network,
@@ -96,8 +96,8 @@ impl World {
     }
 
     pub(crate) fn with(hardship: Option<Hardship>, seed: u64, trace: Trace) -> Self {
-        let mut dice = Dice::new(seed);
-        let mut scenario = Scenario::draw(&mut dice);
+        let mut rng = Rng::new(seed);
+        let mut scenario = Scenario::draw(&mut rng);
         hardship.inspect(|it| it.shape(&mut scenario, seed));
         scenario.draw_uneven_retention(seed);
         let replicas = scenario.replicas;
@@ -111,20 +111,20 @@ impl World {
             false => Keys::StandIn { replicas },
         };
         let clients = Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect());
-        let draw_past = || Past::draw(scenario.first_ledger(), &clients.ids(), &mut dice);
+        let draw_past = || Past::draw(scenario.first_ledger(), &clients.ids(), &mut rng);
         let past = scenario.restored.then(draw_past);
         let chain = Chain::new(scenario.first_ledger(), keys.replicas());
-        let new_machine = |dice: &mut Dice| {
+        let new_machine = |rng: &mut Rng| {
             let mut machine = Machine::default();
-            machine.wall.set_right(dice);
+            machine.wall.set_right(rng);
             machine
         };
         Self {
-            agenda: Agenda::new(),
+            event_queue: EventQueue::new(),
             phase: Phase::Storm,
-            network: Network::new(scenario.delay_max, scenario.weather, &mut dice),
+            network: Network::new(scenario.delay_max, scenario.weather, &mut rng),
             transports: Links::draw(seed, replicas),
-            machines: (0..replicas).map(|_| new_machine(&mut dice)).collect(),
+            machines: (0..replicas).map(|_| new_machine(&mut rng)).collect(),
             clients,
             real_clients: RealClients::new(replicas),
             nemesis: Nemesis::default(),
@@ -145,7 +145,7 @@ impl World {
             marks: Marks::default(),
             steps: 0,
             scenario,
-            dice,
+            rng,
             trace,
         }
     }
@@ -155,19 +155,20 @@ impl World {
         self.restore();
         self.start_real_clients();
         for replica in self.replicas() {
-            self.agenda.after(self.dice.up_to(ms(50)), Happening::Start { replica, life: 0 });
+            self.event_queue.after(self.rng.up_to(ms(50)), Happening::Start { replica, life: 0 });
         }
-        self.agenda.after(ms(0), Happening::Review);
+        self.event_queue.after(ms(0), Happening::Review);
         if self.transports.is_some() {
-            self.agenda.after(ms(0), Happening::Links(LinkStep::Review));
+            self.event_queue.after(ms(0), Happening::Links(LinkStep::Review));
         }
-        self.agenda.after(ms(300), Happening::StirClients);
-        self.agenda.after(self.dice.up_to(ms(2000)), Happening::Mischief);
+        self.event_queue.after(ms(300), Happening::StirClients);
+        self.event_queue.after(self.rng.up_to(ms(2000)), Happening::Mischief);
         self.plan_hardship();
         if self.upgrade.is_planned() {
-            self.agenda.after(ms(1000), Happening::Upgrade);
+            self.event_queue.after(ms(1000), Happening::Upgrade);
         }
-        while let Some(happening) = self.agenda.advance().filter(|_| self.phase != Phase::Over) {
+        while let Some(happening) = self.event_queue.advance().filter(|_| self.phase != Phase::Over)
+        {
             self.steps += 1;
             ensure!(self.steps < STEPS_MAX, KeepsRunning, "something spins");
             self.trace.absorb(self.now().as_micros() as u64);
@@ -186,8 +187,8 @@ impl World {
                 }
             }
             Happening::Links(step) => self.step_links(step)?,
-            Happening::Run { replica, life, lane } if self.is_life(replica, life) => {
-                self.run_lane(replica, lane)?;
+            Happening::Run { replica, life, thread } if self.is_life(replica, life) => {
+                self.run_thread(replica, thread)?;
             }
             Happening::Start { replica, life } if self.is_life(replica, life) => {
                 self.start(replica)?;
@@ -221,12 +222,12 @@ impl World {
             return self.send_by_transport(&envelope);
         }
         let link = (envelope.route.from.replica, envelope.route.to.replica);
-        let [first, again] = self.network.arrivals(link, self.agenda.now(), &mut self.dice);
+        let [first, again] = self.network.arrivals(link, self.event_queue.now(), &mut self.rng);
         if let Some(arrival) = again {
-            self.agenda.at(arrival, Happening::Deliver(Box::new(envelope.clone())));
+            self.event_queue.at(arrival, Happening::Deliver(Box::new(envelope.clone())));
         }
         if let Some(arrival) = first {
-            self.agenda.at(arrival, Happening::Deliver(Box::new(envelope)));
+            self.event_queue.at(arrival, Happening::Deliver(Box::new(envelope)));
         }
     }
 
@@ -251,7 +252,7 @@ impl World {
     }
 
     pub(crate) fn now(&self) -> Moment {
-        self.agenda.now()
+        self.event_queue.now()
     }
 
     /// What a right wall clock says.

@@ -199,7 +199,7 @@ pub struct ClusterId(pub Digest);
 impl ClusterId {
     const RESTORED_SUFFIX: &[u8] = b"restored";
 
-    /// The id of a cluster that is founded on another's backup. Each of its headers then shows that,
+    /// The id of a cluster that is created on another's backup. Each of its headers then shows that,
     /// also once its first blocks are past retention, or are part of a further backup.
     pub fn restored(mut random: [u8; 32]) -> Self {
         random[32 - Self::RESTORED_SUFFIX.len()..].copy_from_slice(Self::RESTORED_SUFFIX);

@@ -9,7 +9,7 @@ use crate::{Block, BlockId, Certificate, Header, REPLICAS_MAX, ReplicaId, Term, 
 
 /// Raft's hard state: what a replica has promised in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Promise {
+pub struct HardState {
     /// It heeds no leader of an earlier term.
     pub term: Term,
     /// Whom it voted for in that term. Naming itself spends the vote.
@@ -52,7 +52,7 @@ impl IndexMut<ReplicaId> for Generations {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// Replaces the last promise.
-    Promise(Promise),
+    HardState(HardState),
     /// Appends a block, after dropping any at its height or above, with their headers.
     Block(Block),
     /// The header that executing a block of the log gave.
@@ -69,13 +69,15 @@ pub enum Record {
 
 /// What a starting replica can tell about the disk that it finds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Provenance {
+pub enum DiskState {
     /// The boot marker shows that it holds everything that was synced on this host.
-    Witnessed,
+    #[serde(rename = "Witnessed")]
+    Current,
     /// There is no boot marker, as after a reboot. The disk may be current or old.
     #[default]
     Unknown,
     /// It is empty, has lost records that were synced, or was left behind when the replica ran on
     /// another. Nobody can vouch for it.
-    WentBack,
+    #[serde(rename = "WentBack")]
+    Stale,
 }

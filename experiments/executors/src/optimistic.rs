@@ -12,7 +12,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hashbrown::HashMap;
-use kestrel_ledger::rivals::{Cell, Lanes, Rival, Run, Solution, Verdict};
+use kestrel_ledger::rivals::{Cell, Parallelism, Rival, Run, Solution, Verdict};
 
 use crate::plan::{Plan, Shard, decide, shard_of};
 
@@ -33,8 +33,8 @@ impl Optimistic {
 }
 
 impl Rival for Optimistic {
-    fn solve(&self, run: &Run<'_>, lanes: Lanes) -> Solution {
-        let plan = Plan::new(run, lanes);
+    fn solve(&self, run: &Run<'_>, parallelism: Parallelism) -> Solution {
+        let plan = Plan::new(run, parallelism);
         let execute_all = |read: &(dyn Fn(Cell, usize) -> i128 + Sync)| -> Vec<Verdict> {
             let parts = plan.by_part(|part| {
                 let execute = |nth| decide(part.request(nth), |cell| Some(read(cell, nth)));

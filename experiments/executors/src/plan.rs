@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use hashbrown::HashMap;
-use kestrel_ledger::rivals::{Cell, Lanes, Run, Solution, Verdict};
+use kestrel_ledger::rivals::{Cell, Parallelism, Run, Solution, Verdict};
 use kestrel_types::Refusal;
 
 /// The fewest requests that are worth handing to another thread.
@@ -29,29 +29,29 @@ pub(crate) struct Part {
 
 pub(crate) struct Plan {
     pub(crate) parts: Vec<Part>,
-    pub(crate) lanes: Lanes,
+    pub(crate) parallelism: Parallelism,
     /// The length of all parts but the last.
     pub(crate) piece: usize,
 }
 
 impl Plan {
-    pub(crate) fn new(run: &Run<'_>, lanes: Lanes) -> Self {
-        let piece = lanes.piece(run.requests(), GRAIN);
+    pub(crate) fn new(run: &Run<'_>, parallelism: Parallelism) -> Self {
+        let piece = parallelism.piece(run.requests(), GRAIN);
         let shards = run.requests().div_ceil(piece);
-        let parts = in_parallel(lanes, shards, |nth| {
+        let parts = in_parallel(parallelism, shards, |nth| {
             Part::new(run, nth * piece..run.requests().min((nth + 1) * piece), shards)
         });
-        Self { parts, lanes, piece }
+        Self { parts, parallelism, piece }
     }
 
     /// Works out something for each shard, from its steps in the order of their requests.
     pub(crate) fn by_shard<T: Send>(&self, work: impl Fn(Shard<'_>) -> T + Sync) -> Vec<T> {
-        in_parallel(self.lanes, self.parts.len(), |nth| work(Shard { plan: self, nth }))
+        in_parallel(self.parallelism, self.parts.len(), |nth| work(Shard { plan: self, nth }))
     }
 
     /// Works out something for each part.
     pub(crate) fn by_part<T: Send>(&self, work: impl Fn(&Part) -> T + Sync) -> Vec<T> {
-        in_parallel(self.lanes, self.parts.len(), |nth| work(&self.parts[nth]))
+        in_parallel(self.parallelism, self.parts.len(), |nth| work(&self.parts[nth]))
     }
 
     pub(crate) fn request(&self, request: usize) -> (&[Step], Verdict) {
@@ -142,8 +142,12 @@ pub(crate) fn decide(
     otherwise
 }
 
-fn in_parallel<T: Send>(lanes: Lanes, count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+fn in_parallel<T: Send>(
+    parallelism: Parallelism,
+    count: usize,
+    work: impl Fn(usize) -> T + Sync,
+) -> Vec<T> {
     let mut results: Vec<_> = (0..count).map(|_| None).collect();
-    lanes.each(results.iter_mut().enumerate(), |(nth, result)| *result = Some(work(nth)));
+    parallelism.each(results.iter_mut().enumerate(), |(nth, result)| *result = Some(work(nth)));
     results.into_iter().flatten().collect()
 }

@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hashbrown::HashMap;
-use kestrel_ledger::rivals::{Cell, Lanes, Rival, Run, Solution};
+use kestrel_ledger::rivals::{Cell, Parallelism, Rival, Run, Solution};
 
 use crate::plan::{Plan, decide};
 
@@ -25,8 +25,8 @@ impl Scheduler {
 }
 
 impl Rival for Scheduler {
-    fn solve(&self, run: &Run<'_>, lanes: Lanes) -> Solution {
-        let plan = Plan::new(run, lanes);
+    fn solve(&self, run: &Run<'_>, parallelism: Parallelism) -> Solution {
+        let plan = Plan::new(run, parallelism);
         let tight = plan.by_shard(|shard| {
             let mut debits = HashMap::<Cell, i128>::with_capacity(shard.len() / 4);
             for step in shard.steps().filter(|step| step.change < 0) {

@@ -1,4 +1,4 @@
-//! `kestrel restore`: founds a new cluster on the state at the end of a backup.
+//! `kestrel restore`: creates a new cluster on the state at the end of a backup.
 //!
 //! The new cluster has its own id, authority and signing keys, so no replica of the old one can
 //! join it or vote in it. Members' keys and used numbers are part of the state and carry over, and
@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_cli::Backup;
 use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
-use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
+use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, Effect, FinalBlock,
     Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
@@ -168,8 +168,8 @@ fn refound(
     cluster: ClusterId,
     keys: &[SigningKey],
 ) -> Result<(Ledger, MemberKey)> {
-    let keeper = Keeper { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
-    let mut history = History::open_at(disk.clone(), HistoryOptions::default(), keeper, None)?;
+    let owner = HistoryOwner { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
+    let mut history = History::open_at(disk.clone(), HistoryOptions::default(), owner, None)?;
     history.give_up_through(backup.manifest.first.previous())?;
     // This machine's clock may be behind, and so may the blocks' times. Their `holds_from` is not.
     let mut made_by = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// After this long, it says why the cluster is not up yet.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
@@ -103,7 +103,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
 /// Returns the leader.
 async fn wait_until_serving(configs: &[Config]) -> Result<ReplicaId> {
     let ports = Vec::from_iter(configs.iter().map(Port::of));
-    let mut explain_at = Instant::now() + PATIENCE;
+    let mut explain_at = Instant::now() + TIMEOUT;
     loop {
         sleep(Duration::from_millis(100)).await;
         let ports = ports.clone();
@@ -121,7 +121,7 @@ async fn wait_until_serving(configs: &[Config]) -> Result<ReplicaId> {
         if Instant::now() >= explain_at {
             let Diagnosis { summary, advice, .. } = Diagnosis::of(&overview.reports);
             eprintln!("Still waiting. {summary}\n{}", advice.join("\n"));
-            explain_at += PATIENCE;
+            explain_at += TIMEOUT;
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::layout::Layout;
 
 /// Long enough to see the cluster do without it.
 const RESTART_DELAY: Duration = Duration::from_secs(8);
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Supervisor {
@@ -66,7 +66,7 @@ impl Supervisor {
     pub(super) async fn stop(mut self) {
         self.replicas.iter_mut().for_each(|replica| drop(replica.process.stdin.take()));
         for Replica { process, .. } in &mut self.replicas {
-            if timeout(STOP_PATIENCE, process.wait()).await.is_err() {
+            if timeout(STOP_TIMEOUT, process.wait()).await.is_err() {
                 _ = process.kill().await;
             }
         }

@@ -10,7 +10,7 @@ use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb::SetClosedRequest;
 use kestrel_client::set_replica_closed;
-use kestrel_server::{gate_order, mark_closed};
+use kestrel_server::{lockout_order, mark_closed};
 use kestrel_types::{Identity, KeyId, MemberId, ReplicaId};
 use serde_json::json;
 use tokio::time::timeout;
@@ -50,7 +50,7 @@ impl Replicas {
             // The copies here are what a replacement machine is given.
             mark_closed(&layout.replica(id), only_key)?;
             let challenge = self.call_gate(id, SetClosedRequest::default()).await?;
-            let order = gate_order(self.profile.cluster, challenge, only_key);
+            let order = lockout_order(self.profile.cluster, challenge, only_key);
             let signature = self.keys[id.index()].sign(&order).to_bytes().into();
             self.call_gate(id, SetClosedRequest { only_key: only_key.map(|key| key.0), signature })
                 .await

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, future::join_all, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use kestrel_api::{ProblemCode, pb};
-use kestrel_lab::cluster::{Cluster, PATIENCE, eventually};
+use kestrel_lab::cluster::{Cluster, TIMEOUT, eventually};
 use kestrel_types::{Identity, KeyId, MemberId, MemberKey, ReplicaId};
 use prost::Message;
 use serde_json::json;
@@ -127,7 +127,7 @@ async fn a_message_is_charged_as_soon_as_its_length_is_known() {
             Status::from_header_map(&trailers.unwrap_or(head.headers)).unwrap()
         });
     }
-    let refusal = timeout(PATIENCE, streams.join_next()).await.unwrap().unwrap().unwrap();
+    let refusal = timeout(TIMEOUT, streams.join_next()).await.unwrap().unwrap().unwrap();
     assert_eq!(code(&refusal), ProblemCode::Overloaded);
     assert_eq!(Caller::new(&cluster, 0, 2).pay(1, 20, 10, 1).await["verdict"], "settled");
 }
@@ -153,7 +153,7 @@ async fn a_connection_whose_key_is_revoked_stops_spending_its_members_budget() {
 
     let revoke = json!({ "revoke_key": { "member": "1", "key": 9 } });
     operator.operate(2, json!({ "admin": revoke })).await;
-    assert!(timeout(PATIENCE, stolen).await.expect("it is hung up on").unwrap().is_err());
+    assert!(timeout(TIMEOUT, stolen).await.expect("it is hung up on").unwrap().is_err());
     assert!(timeout(Duration::from_millis(500), own).await.is_err());
 }
 
@@ -170,7 +170,7 @@ async fn a_revoked_key_closes_a_connection_that_another_member_pays_for() {
 
     let revoke = json!({ "revoke_key": { "member": "1", "key": stolen.identity.key.0 } });
     operator.operate(1, json!({ "admin": revoke })).await;
-    assert!(timeout(PATIENCE, stalled).await.expect("it is hung up on").unwrap().is_err());
+    assert!(timeout(TIMEOUT, stalled).await.expect("it is hung up on").unwrap().is_err());
 }
 
 #[tokio::test]
@@ -179,7 +179,7 @@ async fn a_connection_that_shows_no_key_is_closed_however_lively_it_is() {
     let stranger = Caller::new(&cluster, 0, 1).with_authorization(None);
     let body = Body::new(http_body_util::Full::new(Bytes::from_static(&[0; 5])));
     let watching = stranger.start("POST", "/grpc.health.v1.Health/Watch", body).await.unwrap();
-    let ended = timeout(PATIENCE, http_body_util::BodyExt::collect(watching.into_body())).await;
+    let ended = timeout(TIMEOUT, http_body_util::BodyExt::collect(watching.into_body())).await;
     assert!(ended.expect("it is hung up on").is_err());
 }
 

@@ -9,7 +9,7 @@ use kestrel_api::{
     pb::{self, ledger_client::LedgerClient},
 };
 use kestrel_client::Profile;
-use kestrel_lab::cluster::{Cluster, PATIENCE};
+use kestrel_lab::cluster::{Cluster, TIMEOUT};
 use kestrel_types::{MemberId, ReplicaId};
 use serde_json::{Value, json};
 use tokio::{
@@ -131,7 +131,7 @@ impl Caller {
 
     /// Sends again after a 503, as the API asks: a busy machine can cause an election.
     async fn persist(&self, method: &str, path: &str, body: Vec<u8>) -> Reply {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             let reply = self.send(method, path, body.clone()).await;
             if reply.status != 503 || Instant::now() > deadline {
@@ -201,12 +201,12 @@ pub(crate) fn code(status: &Status) -> ProblemCode {
 
 /// A stream's next message.
 pub(crate) async fn next<T>(stream: &mut Streaming<T>) -> Result<Option<T>, Status> {
-    timeout(PATIENCE, stream.message()).await.expect("the stream fell silent")
+    timeout(TIMEOUT, stream.message()).await.expect("the stream fell silent")
 }
 
 /// What a stream still delivers, and the failure that it ends with.
 pub(crate) async fn until_failure<T>(mut stream: Streaming<T>) -> (Vec<T>, Status) {
-    let (mut messages, deadline) = (Vec::new(), Instant::now() + PATIENCE);
+    let (mut messages, deadline) = (Vec::new(), Instant::now() + TIMEOUT);
     while Instant::now() < deadline {
         match next(&mut stream).await {
             Ok(message) => messages.push(message.expect("the stream ended well")),

@@ -136,7 +136,7 @@ async fn a_feed_resumes_on_any_replica_with_no_gap_and_no_repeat() {
         }
     };
     let both = async { tokio::join!(paying, reading) };
-    tokio::time::timeout(kestrel_lab::cluster::PATIENCE, both).await.unwrap();
+    tokio::time::timeout(kestrel_lab::cluster::TIMEOUT, both).await.unwrap();
     assert_eq!(amounts, (1..=PAYMENTS).collect::<Vec<_>>());
 }
 
@@ -294,5 +294,5 @@ async fn feeds_whose_readers_pause_hold_up_no_other_read_of_their_member() {
             payee.get("/v1/accounts/20/statement").await.ok();
         }
     };
-    tokio::time::timeout(kestrel_lab::cluster::PATIENCE, reads).await.expect("a read hangs");
+    tokio::time::timeout(kestrel_lab::cluster::TIMEOUT, reads).await.expect("a read hangs");
 }

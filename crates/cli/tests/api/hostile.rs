@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use kestrel_api::{ProblemCode, REQUEST_BYTES_MAX, STREAM_BATCHES_MAX, pb};
-use kestrel_lab::cluster::{PATIENCE, eventually};
+use kestrel_lab::cluster::{TIMEOUT, eventually};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tokio::{task::JoinSet, time::timeout};
 use tonic::{Code, Status, body::Body, codegen::Bytes};
@@ -161,7 +161,7 @@ async fn strangers_who_stall_their_calls_push_out_only_each_other() {
         let stranger = Caller::new(&cluster, 0, 1).with_authorization(None);
         floods.push(stall_calls(&stranger).await);
     }
-    let oldest = timeout(PATIENCE, floods.remove(0).join_all()).await;
+    let oldest = timeout(TIMEOUT, floods.remove(0).join_all()).await;
     assert!(oldest.expect("the oldest stranger is hung up on").iter().all(Option::is_none));
 
     sender.send(pb::SubmitRequest { batches: vec![batch(1, 10, 20, 1)], ping: 0 }).await.unwrap();
@@ -177,7 +177,7 @@ async fn a_member_that_stalls_its_calls_uses_up_only_its_own_quota() {
     for _ in 0..10 {
         floods.push(stall_calls(&Caller::new(&cluster, 0, 1)).await);
     }
-    let refused = timeout(PATIENCE, floods[9].join_next()).await.unwrap();
+    let refused = timeout(TIMEOUT, floods[9].join_next()).await.unwrap();
     assert_eq!(refused.unwrap().unwrap(), Some(Code::ResourceExhausted));
     assert_eq!(Caller::new(&cluster, 0, 1).get("/v1/accounts/10").await.status, 429);
     assert_eq!(Caller::new(&cluster, 0, 2).balance(20).await, 1000);

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use kestrel_client::{Client, Error, Freshness, Options};
-use kestrel_lab::cluster::PATIENCE;
+use kestrel_lab::cluster::TIMEOUT;
 use kestrel_types::*;
 use tokio::sync::mpsc;
 
@@ -50,7 +50,7 @@ async fn a_burst_beyond_every_window_settles_once_even_after_the_client_is_dropp
     const BURST: u64 = 200_000;
     let cluster = launch(1).await;
     let options = Options {
-        deadline: PATIENCE,
+        deadline: TIMEOUT,
         in_flight_max: BURST as usize,
         queued_max: BURST as usize,
         ..Options::default()
@@ -79,7 +79,7 @@ async fn a_burst_beyond_every_window_settles_once_even_after_the_client_is_dropp
 async fn a_wrong_or_revoked_key_is_said_to_be_so() {
     let cluster = launch(3).await;
     let key = cluster.key(BANK).unwrap();
-    let options = Options { deadline: PATIENCE, ..Options::default() };
+    let options = Options { deadline: TIMEOUT, ..Options::default() };
     let forged = MemberKey { secret: [0; 32], ..key.clone() };
     let stranger = Client::new(cluster.profile(), forged, options).unwrap();
     let bank = cluster.client(BANK).unwrap();

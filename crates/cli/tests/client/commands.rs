@@ -10,10 +10,10 @@ use serde_json::Value;
 use crate::{BANK, FUNDS, PAYER, launch, spec};
 
 pub(crate) fn command(cluster: &Cluster, words: &str) -> Command {
-    let patience = (!words.contains("--deadline-ms")).then_some("--deadline-ms=120000");
+    let time_limit = (!words.contains("--deadline-ms")).then_some("--deadline-ms=120000");
     let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
     command
-        .args(words.split(' ').chain(["--json"]).chain(patience))
+        .args(words.split(' ').chain(["--json"]).chain(time_limit))
         .env("KESTREL_PROFILE", cluster.dir().join("cluster.toml"))
         .env("XDG_STATE_HOME", cluster.dir())
         .env_remove("KESTREL_KEY_FILE");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use kestrel_client::{Client, Error, Freshness, Options};
-use kestrel_lab::cluster::{Cluster, PATIENCE, Spec, eventually};
+use kestrel_lab::cluster::{Cluster, Spec, TIMEOUT, eventually};
 use kestrel_types::{AccountId, MemberId, Outcome, Place, ReplicaId, Seq};
 use kestrel_wan::Delays;
 
@@ -19,13 +19,13 @@ async fn uses(client: &Client, id: ReplicaId) {
     assert!(reached.await.is_some(), "{:?}: {}", client.stats(), client.troubles());
 }
 
-/// Strikes the nearest replica with requests in flight, and later mends it.
-async fn survives(strike: impl Fn(&Cluster), mend: impl Fn(&Cluster)) {
+/// Strikes the nearest replica with requests in flight, and later repairs it.
+async fn survives(strike: impl Fn(&Cluster), repair: impl Fn(&Cluster)) {
     let spec = Spec { network: Delays::reference().into(), ..spec(3) };
     let cluster = Cluster::launch(spec).await.unwrap();
     let bank = cluster.client(BANK).unwrap();
     let payee =
-        cluster.client_at(1, MemberId(2), Options { deadline: PATIENCE, ..Options::default() });
+        cluster.client_at(1, MemberId(2), Options { deadline: TIMEOUT, ..Options::default() });
     let payee = payee.unwrap();
     uses(&bank, NEAREST).await;
     uses(&payee, NEAREST).await;
@@ -56,7 +56,7 @@ async fn survives(strike: impl Fn(&Cluster), mend: impl Fn(&Cluster)) {
     }
     assert_eq!(fed, places);
 
-    mend(&cluster);
+    repair(&cluster);
     uses(&bank, NEAREST).await;
     assert_eq!(bank.submit(7, Seq(100), pay(100)).await, Ok(decisions[99]));
 }

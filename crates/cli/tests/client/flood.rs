@@ -4,7 +4,7 @@ use std::{fs, net::Ipv4Addr, process::Command};
 
 use anyhow::Result;
 use kestrel_client::{Client, Options};
-use kestrel_lab::cluster::{Cluster, PATIENCE, eventually, kestrel_binary};
+use kestrel_lab::cluster::{Cluster, TIMEOUT, eventually, kestrel_binary};
 use kestrel_types::{Admin, Identity, KeyId, MemberId, MemberKey, Operation, ReplicaId, Seq};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -41,12 +41,12 @@ async fn is_answered_in_a_flood(cluster: &Cluster, hello: &[u8]) -> Result<bool>
         let socket = TcpSocket::new_v4()?;
         socket.bind((Ipv4Addr::from_bits(0x7f42_0001 + nth), 0).into())?;
         let mut stream =
-            timeout(PATIENCE, socket.connect(cluster.addresses(ONLY).clients)).await??;
+            timeout(TIMEOUT, socket.connect(cluster.addresses(ONLY).clients)).await??;
         stream.write_all(if nth == FLOOD { hello } else { &hello[..1] }).await?;
         streams.push(stream);
     }
     cluster.resume(ONLY);
-    let answer = timeout(PATIENCE, streams[FLOOD as usize].read_u8()).await?;
+    let answer = timeout(TIMEOUT, streams[FLOOD as usize].read_u8()).await?;
     Ok(answer.is_ok_and(|byte| byte == HANDSHAKE_RECORD))
 }
 

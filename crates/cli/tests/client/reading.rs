@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use kestrel_client::Options;
-use kestrel_lab::cluster::PATIENCE;
+use kestrel_lab::cluster::TIMEOUT;
 use kestrel_types::*;
 
 use crate::{BANK, commands::kestrel, launch, pay};
@@ -59,7 +59,7 @@ async fn a_quiet_feed_advances_under_a_deadline_of_less_than_a_second() {
     let elsewhere = cluster.client(BANK).unwrap().submit(7, Seq(1), pay(0)).await.unwrap().place;
     let options = Options { deadline: Duration::from_millis(900), ..Options::default() };
     let mut feed = cluster.client_at(0, MemberId(2), options).unwrap().feed(elsewhere);
-    let give_up_at = Instant::now() + PATIENCE;
+    let give_up_at = Instant::now() + TIMEOUT;
     while feed.cursor() <= elsewhere.into() {
         let page = feed.next().await;
         assert!(page.is_ok() || Instant::now() < give_up_at, "{page:?}");

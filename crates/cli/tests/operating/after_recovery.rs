@@ -93,7 +93,7 @@ async fn administer(cluster: &Cluster, seq: u64, admin: Admin) -> Result<Decisio
     Ok(operator.submit(1, Seq(seq), Operation::Admin(admin.into())).await?)
 }
 
-/// "Mend the cause, and use a new number", and then "a request that was answered above it must be
+/// "Repair the cause, and use a new number", and then "a request that was answered above it must be
 /// sent again under the same number".
 #[tokio::test(flavor = "multi_thread")]
 async fn a_refused_payment_that_was_replaced_is_not_paid_twice_after_a_recovery() -> Result<()> {

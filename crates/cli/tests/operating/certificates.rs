@@ -40,17 +40,17 @@ async fn once_certificates_are_required_a_key_works_only_with_its_members_own() 
     kestrel_json(&cluster.dir(), "certificate member 0 1 2")?;
     kestrel_json(&other.dir(), "certificate member 1")?;
     let (own, foreign) = (certificate(&cluster, 1)?, certificate(&other, 1)?);
-    pay(&cluster, Some(&own), PATIENCE).await?;
+    pay(&cluster, Some(&own), TIMEOUT).await?;
 
     let id = ReplicaId(0);
     cluster.set(id, "tls.require_member_certificates=true");
     restart_in_turn(&cluster, [id]).await?;
-    pay(&cluster, Some(&own), PATIENCE).await?;
+    pay(&cluster, Some(&own), TIMEOUT).await?;
     assert!(is_refused(&cluster, None, "CertificateRequired").await);
     assert!(is_refused(&cluster, Some(&foreign), "UnknownCA").await);
     let of_replica = |file| fs::read_to_string(cluster.replica_dir(id).join(file));
     for wrong in [certificate(&cluster, 2)?, of_replica("tls.pem")? + &of_replica("tls.key")?] {
-        let error = pay(&cluster, Some(&wrong), PATIENCE).await.unwrap_err();
+        let error = pay(&cluster, Some(&wrong), TIMEOUT).await.unwrap_err();
         assert!(error.to_string().contains("not that of member 1"), "{error}");
     }
 
@@ -77,7 +77,7 @@ fn init_can_require_certificates_and_then_writes_one_for_each_member() -> Result
 #[tokio::test]
 async fn a_restored_cluster_requires_certificates_if_the_old_ones_settings_do() -> Result<()> {
     let old = launch(3).await?;
-    pay(&old, None, PATIENCE).await?;
+    pay(&old, None, TIMEOUT).await?;
     kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml --deadline-ms 120000")?;
     let restore = |words: &str| -> Result<String> {
         let output = kestrel(&old.dir(), &format!("restore backup --replicas 1 {words}"))?;
@@ -98,7 +98,7 @@ async fn a_restored_cluster_requires_certificates_if_the_old_ones_settings_do() 
     assert!(is_refused(&new, None, "CertificateRequired").await);
     new.ready().await?;
     new.open().await?;
-    pay(&new, Some(&certificate(&new, 1)?), PATIENCE).await?;
+    pay(&new, Some(&certificate(&new, 1)?), TIMEOUT).await?;
     Ok(())
 }
 
@@ -106,7 +106,7 @@ async fn a_restored_cluster_requires_certificates_if_the_old_ones_settings_do() 
 async fn a_restore_heeds_old_settings_that_it_could_not_run_and_names_those_it_cannot_read()
 -> Result<()> {
     let old = launch(1).await?;
-    pay(&old, None, PATIENCE).await?;
+    pay(&old, None, TIMEOUT).await?;
     kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml --deadline-ms 120000")?;
     let restore = |dir: &str| format!("restore backup --replicas 1 --profile cluster.toml {dir}");
 
@@ -137,7 +137,7 @@ async fn a_machine_with_old_settings_requires_certificates_because_its_peers_do(
         restart_in_turn(&cluster, [id]).await?;
     }
     let is_closed = async { while let Ok(Some(_)) = feed.message().await {} };
-    assert!(tokio::time::timeout(PATIENCE, is_closed).await.is_ok(), "an open connection stays");
+    assert!(tokio::time::timeout(TIMEOUT, is_closed).await.is_ok(), "an open connection stays");
 
     cluster.reboot(replaced)?;
     cluster.wipe(replaced)?;
@@ -146,7 +146,7 @@ async fn a_machine_with_old_settings_requires_certificates_because_its_peers_do(
     let payment = kestrel_types::Request { seq: kestrel_types::Seq(1), operation: one_cent() };
     let thief = cluster.direct(replaced, &cluster.key(MemberId(1))?)?;
     assert!(thief.submit(1, &[payment]).await.is_err(), "a key alone has paid");
-    pay(&cluster, Some(&certificate(&cluster, 1)?), PATIENCE).await?;
+    pay(&cluster, Some(&certificate(&cluster, 1)?), TIMEOUT).await?;
     status_says(&cluster, "Replica 2 asks for members' certificates only because").await;
     Ok(())
 }
@@ -198,7 +198,7 @@ async fn status_and_the_metrics_tell_of_a_members_certificate_until_it_is_renewe
     for (days, words) in [(20, "The certificate of member 1 lasts only until"), (90, "is healthy")]
     {
         kestrel_json(&cluster.dir(), &format!("certificate member 1 --days {days}"))?;
-        pay(&cluster, Some(&certificate(&cluster, 1)?), PATIENCE).await?;
+        pay(&cluster, Some(&certificate(&cluster, 1)?), TIMEOUT).await?;
         status_says(&cluster, words).await;
         let (_, metrics) = cluster.admin_get(id, "/metrics").await?;
         let name = "kestrel_member_certificate_expiry_timestamp_seconds ";

@@ -41,7 +41,7 @@ async fn copies_and_backups_survive_the_death_of_their_sources_under_load() -> R
         let nth = |step: u8| ReplicaId((3 * round + step) % 7);
         backups.push(format!("backup-{round}"));
         let after = round.checked_sub(1).map(|it| format!(" --after backup-{it}"));
-        let deadline = format!("--deadline-ms {}", PATIENCE.as_millis());
+        let deadline = format!("--deadline-ms {}", TIMEOUT.as_millis());
         let words = format!("backup --out backup-{round} --profile cluster.toml {deadline}");
         let (dir, words) = (cluster.dir(), words + &after.unwrap_or_default());
         let backup = tokio::task::spawn_blocking(move || kestrel_json(&dir, &words));

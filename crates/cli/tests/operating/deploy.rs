@@ -120,7 +120,7 @@ async fn strangers_who_hold_sockets_open_keep_out_neither_members_nor_peers() ->
         }
     }
     // The admin port has no time limit on a silent socket: only a full lobby closes this one.
-    assert_eq!(timeout(PATIENCE, strangers[0].read(&mut [0])).await??, 0);
+    assert_eq!(timeout(TIMEOUT, strangers[0].read(&mut [0])).await??, 0);
 
     cluster.kill(ReplicaId(2));
     restart_in_turn(&cluster, [peer]).await?;
@@ -188,6 +188,6 @@ async fn a_replica_settles_and_stops_although_nobody_reads_its_log() -> Result<(
     std::thread::spawn(move || std::io::copy(&mut std::io::repeat(b'\n'), &mut pipe));
     let mut replica = start.spawn()?;
     pay_a_while(&cluster).await?;
-    assert!(timeout(PATIENCE, replica.wait()).await??.success());
+    assert!(timeout(TIMEOUT, replica.wait()).await??.success());
     Ok(())
 }

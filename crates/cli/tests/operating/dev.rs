@@ -33,7 +33,7 @@ fn start_dev(home: &Path, ports: &Ports) -> Result<Child> {
 async fn dev(home: &Path, ports: &Ports) -> Result<(Child, Value)> {
     let mut child = start_dev(home, ports)?;
     let mut lines = BufReader::new(child.stdout.take().expect("it is piped")).lines();
-    let welcome = timeout(PATIENCE, lines.next_line()).await??.unwrap_or_default();
+    let welcome = timeout(TIMEOUT, lines.next_line()).await??.unwrap_or_default();
     Ok((child, serde_json::from_str(&welcome)?))
 }
 

@@ -98,7 +98,7 @@ pub(super) async fn begin_to_recover(
     }
     let timeline = Timeline::default().branch(end, end.term, 7).expect("terms are left");
     let mut incarnation = Incarnation(0);
-    let deadline = std::time::Instant::now() + PATIENCE;
+    let deadline = std::time::Instant::now() + TIMEOUT;
     loop {
         ensure!(std::time::Instant::now() < deadline, "replica {id} does not take the order");
         let order =

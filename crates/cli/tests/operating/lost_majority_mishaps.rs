@@ -13,7 +13,7 @@ use super::{
 const FIRST: ReplicaId = ReplicaId(0);
 const SECOND: ReplicaId = ReplicaId(1);
 const SURVIVOR: ReplicaId = ReplicaId(2);
-/// Many times what a roll call and an election take on loopback.
+/// Many times what a recovery round and an election take on loopback.
 const SETTLING: Duration = Duration::from_secs(15);
 
 /// Pays in as many blocks, and returns the sum.
@@ -153,7 +153,7 @@ async fn an_unfinished_recovery_does_not_start_again_from_the_genesis() -> Resul
     assert_eq!(received(&cluster, SURVIVOR).await?, paid);
     recover_while_the_survivor_is_cut_off(&cluster).await?;
 
-    // Its machine is rebooted to mend the network, and comes up without its disk mounted.
+    // Its machine is rebooted to repair the network, and comes up without its disk mounted.
     cluster.reboot(SURVIVOR)?;
     cluster.network().heal();
     lose_disks(&cluster, &[SURVIVOR]).await?;

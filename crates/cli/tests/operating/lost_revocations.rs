@@ -49,7 +49,7 @@ async fn revoke_again_and_open(cluster: &Cluster) -> Result<()> {
     kestrel_json(&cluster.dir(), &format!("{add} --profile cluster.toml"))?;
     kestrel_json(&cluster.dir(), "open --dir .")?;
     let key = fs::read_to_string(cluster.dir().join("new.key"))?.trim().parse()?;
-    let options = Options { deadline: PATIENCE, ..Options::default() };
+    let options = Options { deadline: TIMEOUT, ..Options::default() };
     let bank = Client::new(cluster.profile(), key, options)?;
     for id in cluster.ids() {
         assert_eq!(bank.pinned(id).balance(PAYEE, Freshness::Linearizable).await?.balance.0, 0);

@@ -50,7 +50,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use kestrel_client::{Client, Freshness, Options, Period, Profile};
-use kestrel_lab::cluster::{Cluster, PATIENCE, Spec, eventually};
+use kestrel_lab::cluster::{Cluster, Spec, TIMEOUT, eventually};
 use kestrel_types::{AccountId, Amount, MemberId, Operation, Outcome, ReplicaId, Transfer};
 use serde_json::Value;
 use tokio::{task::JoinHandle, time::sleep};
@@ -70,7 +70,7 @@ async fn launch(replicas: usize) -> Result<Cluster> {
 /// Member 1's client, from the profile as it is on disk now.
 fn client(cluster: &Cluster) -> Result<Client> {
     let profile = Profile::load(cluster.dir().join("cluster.toml"))?;
-    let options = Options { deadline: PATIENCE, ..Options::default() };
+    let options = Options { deadline: TIMEOUT, ..Options::default() };
     Ok(Client::new(&profile, cluster.key(MemberId(1))?, options)?)
 }
 

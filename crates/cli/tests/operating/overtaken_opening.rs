@@ -88,7 +88,7 @@ async fn behind_a_proxy(
         });
     tokio::spawn(Server::builder().serve_with_incoming(forward, incoming));
     // One lookup lasts for the whole recovery.
-    let options = Options { deadline: 5 * PATIENCE, ..Options::default() };
+    let options = Options { deadline: 5 * TIMEOUT, ..Options::default() };
     Ok(Client::new(&profile, cluster.key(MemberId(1))?, options)?.pinned(id))
 }
 
@@ -134,7 +134,7 @@ async fn a_binding_from_after_a_recovery_gets_no_star_from_before_it() -> Result
     let (lookups, mut state) = watch::channel(Lookups::NoneYet);
     let (slow, file) = (behind_a_proxy(&old, ReplicaId(0), lookups.clone()).await?, path("active"));
     let opening = tokio::spawn(async move { Logbook::open(&slow, 7, file).await });
-    tokio::time::timeout(PATIENCE, state.wait_for(|it| *it == Lookups::Held)).await??;
+    tokio::time::timeout(TIMEOUT, state.wait_for(|it| *it == Lookups::Held)).await??;
     recover_without(&old, &[0, 1].map(ReplicaId)).await?;
     _ = client(&old)?.submit(7, Seq((1 << 52) + 1), Operation::Transfer(binding)).await?;
     lookups.send_replace(Lookups::Free);

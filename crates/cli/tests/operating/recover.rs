@@ -174,7 +174,7 @@ async fn a_full_disk_stops_its_replica_and_loses_nothing() -> Result<()> {
     let mut cramped = tokio::process::Command::new("sh");
     cramped.args(["-c", r#"trap '' XFSZ; ulimit -f 16; exec "$@""#, "sh"]);
     cramped.arg(start.get_program()).args(start.get_args()).kill_on_drop(true);
-    let ended = tokio::time::timeout(PATIENCE, cramped.output()).await??;
+    let ended = tokio::time::timeout(TIMEOUT, cramped.output()).await??;
     assert_eq!(ended.status.code(), Some(74), "{}", text(&ended));
     assert!(text(&ended).contains("Free some space"));
 

@@ -166,7 +166,7 @@ async fn pay_until_each_has_a_snapshot(cluster: &Cluster, ids: &[ReplicaId]) -> 
     let (began, mut paid) = (Instant::now(), 0);
     for &id in ids {
         while sh(&cluster.data_dir(id), "ls snapshot-0*").is_err() {
-            ensure!(began.elapsed() < PATIENCE, "replica {id} saves no snapshot");
+            ensure!(began.elapsed() < TIMEOUT, "replica {id} saves no snapshot");
             paid += pay_a_while(cluster).await?;
         }
     }

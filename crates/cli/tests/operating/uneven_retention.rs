@@ -130,7 +130,7 @@ async fn refers_to_the_others(cluster: &Cluster, id: ReplicaId) -> Result<()> {
             return Ok(());
         }
         deadline *= 2;
-        ensure!(deadline < PATIENCE, "replica {id} does not refer to the others: {answers:?}");
+        ensure!(deadline < TIMEOUT, "replica {id} does not refer to the others: {answers:?}");
     }
 }
 

@@ -15,7 +15,7 @@ use kestrel_api::{json, pb};
 use kestrel_ledger::Ledger;
 use kestrel_node::save_snapshot;
 use kestrel_store::{
-    Disk, History, HistoryOptions, Keeper, Life, Log, LogOptions, Owner, Salt, SimDisk,
+    Disk, History, HistoryOptions, HistoryOwner, Life, Log, LogOptions, Owner, Salt, SimDisk,
     backup::{BlockWriter, Manifest},
     history::StoredBlock,
     snapshot,
@@ -92,7 +92,7 @@ fn write_log(disk: &SimDisk, blocks: &[FinalBlock]) -> Result<()> {
     let options = LogOptions { segment_bytes: 64 << 10 };
     let (mut log, _) = Log::open(disk.clone(), SimDisk::new(), life, options)?;
     log.append(Record::Restart(BlockId::default()));
-    log.append(Record::Promise(Promise { term: Term(1), voted_for: Some(ReplicaId(0)) }));
+    log.append(Record::HardState(HardState { term: Term(1), voted_for: Some(ReplicaId(0)) }));
     log.append(Record::Generations(Generations::default()));
     log.trust()?;
     for FinalBlock { executed, certificate } in blocks {
@@ -109,8 +109,9 @@ fn write_log(disk: &SimDisk, blocks: &[FinalBlock]) -> Result<()> {
 /// One sealed segment with its index, and one that is still open.
 fn write_history(disk: &SimDisk, blocks: &[FinalBlock]) -> Result<()> {
     let options = HistoryOptions { segment_blocks_max: 120, ..HistoryOptions::default() };
-    let keeper = Keeper { cluster: Some(CLUSTER), replica: Some(REPLICA), salt: Salt([0x5a; 8]) };
-    let mut history = History::open_at(disk.clone(), options, keeper, None)?;
+    let owner =
+        HistoryOwner { cluster: Some(CLUSTER), replica: Some(REPLICA), salt: Salt([0x5a; 8]) };
+    let mut history = History::open_at(disk.clone(), options, owner, None)?;
     blocks.iter().try_for_each(|block| history.append(block))?;
     while history.seal_slice()? {}
     Ok(history.sync()?)

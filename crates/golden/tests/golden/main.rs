@@ -96,9 +96,10 @@ fn a_replica_boots_on_every_disk_and_loses_nothing() -> Result<()> {
             tuning: Tuning::default(),
         };
         let options = kestrel_node::Options { cluster: files::CLUSTER, ..Default::default() };
-        let (disk, witness) = (release.disk("replica")?, SimDisk::new());
+        let (disk, boot_marker) = (release.disk("replica")?, SimDisk::new());
         let genesis = || Ok(release.genesis().expect("it is pinned"));
-        let node = kestrel_node::boot(config, options, disk, witness, genesis, Clock::default())?;
+        let node =
+            kestrel_node::boot(config, options, disk, boot_marker, genesis, Clock::default())?;
 
         let history = release.history()?;
         let end = history.last().context("it has blocks")?.header;

@@ -42,7 +42,7 @@ pub struct Args {
     ///   isolate   cut off from the other replicas, but not from members, until heal
     ///   start     start it again
     ///   restart   kill and start
-    ///   reboot    kill, lose the witness, and start
+    ///   reboot    kill, lose the boot marker, and start
     ///   wipe      lose the disk; a running replica is killed and started again
     /// handover is term-leader and start; rolling-restart does that to each replica in turn.
     #[arg(long = "fault", value_name = "SECONDS:KIND", verbatim_doc_comment)]
@@ -122,8 +122,8 @@ pub(super) struct LoadArgs {
     #[arg(long, value_name = "MS", value_parser = milliseconds)]
     linger_ms: Option<Duration>,
     /// Give up on the missing answers once none has come for this long
-    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
-    pub(super) patience: Duration,
+    #[arg(long = "patience", value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+    pub(super) time_limit: Duration,
 }
 
 #[derive(Clone, clap::Args)]

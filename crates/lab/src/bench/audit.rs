@@ -95,10 +95,10 @@ impl Audit {
         Ok(())
     }
 
-    /// Follows the log until it holds the rows of all load machines, or is still for `patience`.
-    pub(super) async fn await_others(&mut self, patience: Duration) -> Result<()> {
+    /// Follows the log until it holds the rows of all load machines, or is still for `time_limit`.
+    pub(super) async fn await_others(&mut self, time_limit: Duration) -> Result<()> {
         let mut grew_at = Instant::now();
-        while !self.replay.is_complete() && grew_at.elapsed() < patience {
+        while !self.replay.is_complete() && grew_at.elapsed() < time_limit {
             let before = self.header.requests_total;
             tokio::time::sleep(FOLLOW_INTERVAL).await;
             self.catch_up().await?;

@@ -48,7 +48,7 @@ impl Population {
         let opening = move |slot| Opening {
             account: AccountId(FIRST_ACCOUNT + slot * ACCOUNT_STEP),
             member: MemberId(slot % self.members + 1),
-            balance: if Dice::new(0, slot).roll().is_multiple_of(32) { POOR } else { RICH },
+            balance: if Rng::new(0, slot).roll().is_multiple_of(32) { POOR } else { RICH },
         };
         [fee].into_iter().chain((0..self.accounts - 1).map(opening))
     }
@@ -57,13 +57,13 @@ impl Population {
         Opening::write_all(self.openings(), file)
     }
 
-    pub(super) fn member(self, dice: &mut Dice) -> MemberId {
-        MemberId(dice.zipf(self.members))
+    pub(super) fn member(self, rng: &mut Rng) -> MemberId {
+        MemberId(rng.zipf(self.members))
     }
 
-    pub(super) fn account_of(self, member: MemberId, dice: &mut Dice) -> AccountId {
+    pub(super) fn account_of(self, member: MemberId, rng: &mut Rng) -> AccountId {
         let owned = (self.accounts - member.0).div_ceil(self.members);
-        let nth = (dice.zipf(owned) + 7919 * member.0) % owned * SCATTER % owned;
+        let nth = (rng.zipf(owned) + 7919 * member.0) % owned * SCATTER % owned;
         AccountId(FIRST_ACCOUNT + (nth * self.members + member.0 - 1) * ACCOUNT_STEP)
     }
 }
@@ -118,32 +118,31 @@ impl Plan {
     }
 
     /// A row's time and sender, and the dice that decide the rest.
-    fn heading(&self, id: RowId) -> (u64, ClientId, Dice) {
-        let mut dice = Dice::new(self.seed, id.into());
+    fn heading(&self, id: RowId) -> (u64, ClientId, Rng) {
+        let mut rng = Rng::new(self.seed, id.into());
         let (stream, nth) = self.locate(id);
         let Stream { start_us, length_us, rows, senders } = self.streams[stream];
-        let due_us =
-            start_us + ((nth as f64 + dice.unit()) / rows as f64 * length_us as f64) as u64;
+        let due_us = start_us + ((nth as f64 + rng.unit()) / rows as f64 * length_us as f64) as u64;
         let member = match senders {
-            Senders::All => self.population.member(&mut dice),
+            Senders::All => self.population.member(&mut rng),
             Senders::Last(count) => MemberId(self.population.members - nth % count),
         };
         let client = match stream as u64 {
-            0 => dice.roll() % self.clients_per_member,
+            0 => rng.roll() % self.clients_per_member,
             further => self.clients_per_member + further - 1,
         };
-        (due_us, ClientId { member, number: self.first_client + client }, dice)
+        (due_us, ClientId { member, number: self.first_client + client }, rng)
     }
 
-    fn payment(&self, sender: MemberId, dice: &mut Dice) -> Payment {
+    fn payment(&self, sender: MemberId, rng: &mut Rng) -> Payment {
         let population = self.population;
-        let from = population.account_of(sender, dice);
-        if dice.unit() < self.hot_share {
-            return Payment { from, to: FEE_ACCOUNT, amount: Amount(dice.zipf(FEE_MAX)) };
+        let from = population.account_of(sender, rng);
+        if rng.unit() < self.hot_share {
+            return Payment { from, to: FEE_ACCOUNT, amount: Amount(rng.zipf(FEE_MAX)) };
         }
-        let to = population.account_of(population.member(dice), dice);
-        let valid = Payment { from, to, amount: Amount(dice.zipf(AMOUNT_MAX)) };
-        match dice.roll() % 2048 {
+        let to = population.account_of(population.member(rng), rng);
+        let valid = Payment { from, to, amount: Amount(rng.zipf(AMOUNT_MAX)) };
+        match rng.roll() % 2048 {
             0 => Payment { amount: Amount(0), ..valid },
             1 => Payment { to: UNKNOWN_ACCOUNT, ..valid },
             2 => Payment { from: UNKNOWN_ACCOUNT, ..valid },
@@ -194,8 +193,8 @@ impl Traffic for Drawn {
     }
 
     fn row(&self, id: RowId) -> Row {
-        let (due_us, client, mut dice) = self.plan.heading(id);
-        let payment = self.plan.payment(client.member, &mut dice);
+        let (due_us, client, mut rng) = self.plan.heading(id);
+        let payment = self.plan.payment(client.member, &mut rng);
         Row { due_us, client, seq: Seq(self.seqs[id as usize].into()), payment }
     }
 
@@ -219,9 +218,9 @@ impl Traffic for Drawn {
 
 /// SplitMix64. Unlike the `rand` crate's small generators it costs nothing to seed for each row,
 /// and gives the same rows in every version, so that two commits can be timed on the same traffic.
-pub(super) struct Dice(u64);
+pub(super) struct Rng(u64);
 
-impl Dice {
+impl Rng {
     pub(super) fn new(seed: u64, stream: u64) -> Self {
         Self(Self(Self(seed).roll() ^ stream).roll())
     }

@@ -53,12 +53,13 @@ impl Feeds {
         Self { through, readers }
     }
 
-    /// Waits for the feeds to pass the last answer, while one does so at least every `patience`.
-    pub(super) async fn finish(mut self, load: &Load, patience: Duration) -> Fed {
+    /// Waits for the feeds to pass the last answer, while one does so at least every `time_limit`.
+    pub(super) async fn finish(mut self, load: &Load, time_limit: Duration) -> Fed {
         let last = load.clients.values().map(Client::token).max().unwrap_or_default();
         self.through.store(last.0, Relaxed);
         let (mut fed, mut lags_us) = (Fed::default(), histogram());
-        while let Ok(Some(ended)) = tokio::time::timeout(patience, self.readers.join_next()).await {
+        while let Ok(Some(ended)) = tokio::time::timeout(time_limit, self.readers.join_next()).await
+        {
             match ended.expect("a reader does not panic") {
                 (member, Ok(own)) => {
                     fed.entries_by_member.insert(member, own.len());

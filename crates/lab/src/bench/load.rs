@@ -27,7 +27,7 @@ use super::{
     traffic::{RowId, Traffic},
     venue::Venue,
 };
-use crate::cluster::{PATIENCE, raise_open_files_limit, site_of};
+use crate::cluster::{TIMEOUT, raise_open_files_limit, site_of};
 
 /// The rate that one pacer thread keeps up with ease.
 const LANE_ROWS_PER_SECOND: u64 = 300_000;
@@ -142,7 +142,7 @@ impl Load {
                 let _inside = load.runtime().enter();
                 Client::new(&profile, key, options)?
             };
-            let ready = tokio::time::timeout(PATIENCE, client.ready()).await;
+            let ready = tokio::time::timeout(TIMEOUT, client.ready()).await;
             ready.with_context(|| format!("member {member} could not connect"))??;
             anyhow::Ok((member, client))
         };
@@ -175,8 +175,8 @@ impl Load {
         Ok(())
     }
 
-    /// Waits until every row is offered and has ended, or none has ended for `patience`.
-    pub(super) async fn drained(&self, patience: Duration) {
+    /// Waits until every row is offered and has ended, or none has ended for `time_limit`.
+    pub(super) async fn drained(&self, time_limit: Duration) {
         let (mut ended, mut progress_at) = (0, Instant::now());
         loop {
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -187,7 +187,7 @@ impl Load {
                 progress_at = Instant::now();
             }
             let all_ended = ended == self.tally.offered.load(Relaxed);
-            if !offering && (all_ended || progress_at.elapsed() > patience) {
+            if !offering && (all_ended || progress_at.elapsed() > time_limit) {
                 return;
             }
         }

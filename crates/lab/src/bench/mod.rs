@@ -99,7 +99,7 @@ async fn measure<T: Default>(
     let closed = async {
         followed?;
         if !args.remote.sites.is_empty() {
-            audit.await_others(args.load.patience).await?;
+            audit.await_others(args.load.time_limit).await?;
         }
         audit.close(&venue.live_replicas(args).await?).await
     };

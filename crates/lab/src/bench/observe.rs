@@ -52,7 +52,7 @@ pub(super) async fn observe<T: Default>(
     progress: &Progress,
     script: impl AsyncFnOnce(&Cluster, &Tally) -> Result<T>,
 ) -> Result<(Observed, T)> {
-    let (tally, patience) = (load.tally.clone(), args.load.patience);
+    let (tally, time_limit) = (load.tally.clone(), args.load.time_limit);
     let feeds = match args.load.feeds {
         0 => None,
         count => Some(Feeds::start(count, venue.operator()?.header(None).await?.0.height, &load)),
@@ -76,7 +76,7 @@ pub(super) async fn observe<T: Default>(
     let work = async {
         let faults = OptionFuture::from(striker.as_mut().map(|one| one.run(&args.faults, start)));
         let script = OptionFuture::from(venue.cluster.as_deref().map(|own| script(own, &tally)));
-        let rest = async { Ok(tokio::join!(load.drained(patience), faults)) };
+        let rest = async { Ok(tokio::join!(load.drained(time_limit), faults)) };
         let attack = OptionFuture::from(assault.map(|assault| assault.run(start)));
         tokio::try_join!(
             async { script.await.transpose() },
@@ -93,8 +93,8 @@ pub(super) async fn observe<T: Default>(
     let (end_us, gave_up_us) = (tally.end_us(), tally.now_us());
     let read_flood = flood.map(|flood| flood.finish(start.elapsed()));
     let costs = OptionFuture::from(monitor.map(Monitor::finish)).await;
-    let reads = OptionFuture::from(readers.map(|one| one.finish(patience))).await;
-    let fed = OptionFuture::from(feeds.map(|one| one.finish(&load, patience))).await;
+    let reads = OptionFuture::from(readers.map(|one| one.finish(time_limit))).await;
+    let fed = OptionFuture::from(feeds.map(|one| one.finish(&load, time_limit))).await;
     let stats = load.clients.iter().map(|(&member, client)| (member, client.stats())).collect();
     drop(load);
     let faults = OptionFuture::from(striker.map(Striker::finish)).await.unwrap_or_default();

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::{
     args::LoadArgs,
-    drawn::{Dice, Population},
+    drawn::{Population, Rng},
     load::Load,
 };
 
@@ -44,7 +44,7 @@ impl Readers {
         let waits_us = Histogram::new(3).expect("three digits are allowed");
         let counts = Arc::new(Mutex::new(Counts { offered: 0, waits_us }));
         let (clients, tally, shared) = (load.clients.clone(), load.tally.clone(), counts.clone());
-        let (rate, mut dice) = (args.reads_per_second, Dice::new(args.seed, u64::MAX));
+        let (rate, mut rng) = (args.reads_per_second, Rng::new(args.seed, u64::MAX));
         let freshness =
             if args.linearizable_reads { Freshness::Linearizable } else { Freshness::Session };
         load.runtime().spawn(async move {
@@ -54,8 +54,8 @@ impl Readers {
                 if due > Instant::now() {
                     tokio::time::sleep_until(due.into()).await;
                 }
-                let member = population.member(&mut dice);
-                let account = population.account_of(member, &mut dice);
+                let member = population.member(&mut rng);
+                let account = population.account_of(member, &mut rng);
                 if let Some(client) = clients.get(&member) {
                     tokio::spawn(read(client.clone(), account, freshness, due, shared.clone()));
                 }
@@ -64,9 +64,9 @@ impl Readers {
         Self(counts)
     }
 
-    /// Waits up to `patience` for the reads that are still out.
-    pub(super) async fn finish(self, patience: Duration) -> Reads {
-        let give_up_at = Instant::now() + patience;
+    /// Waits up to `time_limit` for the reads that are still out.
+    pub(super) async fn finish(self, time_limit: Duration) -> Reads {
+        let give_up_at = Instant::now() + time_limit;
         while Arc::strong_count(&self.0) > 1 && Instant::now() < give_up_at {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }

@@ -12,7 +12,7 @@ use kestrel_wan::Site;
 use tokio::time::timeout;
 
 use super::{args::Args, attack::Attack, traffic::Traffic};
-use crate::cluster::{Cluster, Genesis, PATIENCE, Spec, read_key};
+use crate::cluster::{Cluster, Genesis, Spec, TIMEOUT, read_key};
 
 pub(super) struct Venue {
     /// `None` if it runs elsewhere.
@@ -71,7 +71,7 @@ impl Venue {
 
     /// The operator's client, with no proxy in its way.
     pub(super) fn operator(&self) -> Result<Client> {
-        let options = Options { deadline: PATIENCE, ..Options::default() };
+        let options = Options { deadline: TIMEOUT, ..Options::default() };
         Ok(Client::new(&self.profile, self.key(MemberId::OPERATOR)?, options)?)
     }
 
@@ -80,7 +80,7 @@ impl Venue {
     pub(super) async fn live_replicas(&self, args: &Args) -> Result<Vec<ReplicaId>> {
         if let Some(cluster) = &self.cluster {
             let has_leader =
-                async { matches!(timeout(PATIENCE / 4, cluster.leader()).await, Ok(Ok(_))) };
+                async { matches!(timeout(TIMEOUT / 4, cluster.leader()).await, Ok(Ok(_))) };
             if 2 * cluster.running().len() < cluster.ids().len() || !has_leader.await {
                 cluster.start_all()?;
             }
@@ -89,7 +89,7 @@ impl Venue {
         let operator = self.operator()?;
         let probe = async |site| {
             let id = ReplicaId(site as u8);
-            let header = timeout(args.load.patience, operator.pinned(id).header(None)).await;
+            let header = timeout(args.load.time_limit, operator.pinned(id).header(None)).await;
             matches!(header, Ok(Ok(_))).then_some(id)
         };
         let sites = (0..self.sites()).filter(|&site| args.remote.sends_for(site));

@@ -30,7 +30,7 @@ use tonic::Status;
 
 use super::history::{Call, Entry, Exchange, Number, Reply, Seen};
 use crate::{
-    cluster::{Cluster, Direct, PATIENCE, site_of},
+    cluster::{Cluster, Direct, TIMEOUT, site_of},
     model::{Opening, Payment},
 };
 
@@ -108,7 +108,7 @@ impl Member {
         recorder: Arc<Recorder>,
     ) -> Result<Self> {
         let key = cluster.key(id)?;
-        let options = Options { deadline: PATIENCE, ..Options::default() };
+        let options = Options { deadline: TIMEOUT, ..Options::default() };
         Ok(Self {
             id,
             recorder,
@@ -234,10 +234,10 @@ impl Member {
             let request =
                 |&(seq, payment): &(_, Payment)| Request { seq, operation: payment.into() };
             let requests: Vec<_> = payments.iter().map(request).collect();
-            let patience = Duration::from_millis(50 << rng.random_range(0..7));
+            let time_limit = Duration::from_millis(50 << rng.random_range(0..7));
             let (replica, line) = self.any_line(rng);
             let begun_us = self.recorder.now_us();
-            let call = timeout(patience, line.submit(client.number, &requests)).await;
+            let call = timeout(time_limit, line.submit(client.number, &requests)).await;
             let answers = call.ok().and_then(|result| self.excuse(begun_us, replica, result));
             let mut answers = answers.into_iter().flatten();
             payments.retain(|&(seq, payment)| {

@@ -36,7 +36,7 @@ use self::{
     nemesis::{Kind, Nemesis},
 };
 use crate::{
-    cluster::{Cluster, Genesis, PATIENCE, Spec, delays},
+    cluster::{Cluster, Genesis, Spec, TIMEOUT, delays},
     model::{Opening, Payment},
     progress::Progress,
     readback,
@@ -132,9 +132,9 @@ async fn strike_and_check(args: &Args) -> Result<Report> {
     recorder.phase.send_replace(Phase::Finishing);
     let whole = cluster.whole().await;
     // A cluster that did not come back has failed already, and is not waited for at length again.
-    let patience = if whole.is_ok() { PATIENCE } else { PATIENCE / 12 };
+    let time_limit = if whole.is_ok() { TIMEOUT } else { TIMEOUT / 12 };
     let mut members = pin!(members.join_all());
-    if timeout_at((repaired_at + patience).into(), &mut members).await.is_err() {
+    if timeout_at((repaired_at + time_limit).into(), &mut members).await.is_err() {
         recorder.phase.send_replace(Phase::GivenUp);
         members.await;
     }
@@ -144,7 +144,7 @@ async fn strike_and_check(args: &Args) -> Result<Report> {
     let calls = std::mem::take(&mut *recorder.calls.lock());
     let mut history =
         History { openings: members::openings(), calls, start_us, ..History::default() };
-    let unread = read_endings(&cluster, patience, &mut history).await;
+    let unread = read_endings(&cluster, time_limit, &mut history).await;
     let errors = whole.err().into_iter().chain(unread).map(|error| format!("{error:#}"));
     let troubles = cluster.crashes().into_iter().chain(nemesis.bad_exits.clone()).chain(errors);
     let troubles = troubles.map(|what| Violation { promise: Promise::ComesBack, what });

@@ -42,7 +42,7 @@ pub(super) enum Kind {
     OneWay,
     /// Links are cut at random
     Tangle,
-    /// SIGKILL, and the witness is lost
+    /// SIGKILL, and the boot marker is lost
     Reboot,
     /// The disk is emptied
     Wipe,

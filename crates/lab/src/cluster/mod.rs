@@ -48,7 +48,7 @@ pub(crate) use self::{network::delays, process::raise_open_files_limit};
 use self::{process::Process, sandbox::Sandbox, spec::run_init, status::Admin};
 
 /// How long the harness waits for what must happen. Only a failing run ever waits this long.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Says why a test cannot run on this machine. Under `CI=true` every test must run, so this fails it.
 #[track_caller]
@@ -105,10 +105,10 @@ impl Cluster {
 
         let network = Network::lay(spec.network, spec.packets.as_ref(), &addresses)?;
         let replica = |id| {
-            let witness = sandbox.volatile_dir().join(format!("witness-{id}"));
+            let boot_marker = sandbox.volatile_dir().join(format!("witness-{id}"));
             let mut settings = vec![
                 format!("peers={}", serde_json::json!(network.peers_of(id))),
-                format!("witness_dir={}", serde_json::json!(witness)),
+                format!("witness_dir={}", serde_json::json!(boot_marker)),
             ];
             settings.extend_from_slice(&spec.settings);
             Mutex::new(Replica { process: None, settings, program: None })
@@ -175,10 +175,10 @@ impl Cluster {
         profile
     }
 
-    /// A client for a member at its own site, which waits as long as [`PATIENCE`].
+    /// A client for a member at its own site, which waits as long as [`TIMEOUT`].
     pub fn client(&self, member: MemberId) -> Result<Client> {
         let site = site_of(member, self.replicas.len());
-        self.client_at(site, member, Options { deadline: PATIENCE, ..Options::default() })
+        self.client_at(site, member, Options { deadline: TIMEOUT, ..Options::default() })
     }
 
     /// A client for a member at any site.
@@ -288,7 +288,7 @@ impl Cluster {
         ended.with_context(|| format!("replica {id} did not end\n{}", self.logs()))
     }
 
-    /// Kills a replica and loses its witness, as a reboot of its machine does.
+    /// Kills a replica and loses its boot marker, as a reboot of its machine does.
     pub fn reboot(&self, id: ReplicaId) -> Result<()> {
         self.kill(id);
         remove_dir(&self.marker_dir(id))
@@ -319,7 +319,7 @@ impl Cluster {
         self.sandbox.volatile_dir().join(format!("witness-{id}"))
     }
 
-    /// Kills a replica and empties its disk. Its witness stays.
+    /// Kills a replica and empties its disk. Its boot marker stays.
     pub fn wipe(&self, id: ReplicaId) -> Result<()> {
         self.kill(id);
         remove_dir(&self.data_dir(id))

@@ -47,7 +47,7 @@ impl Sandbox {
         &self.dir
     }
 
-    /// In memory where the system offers that, as a witness is in production.
+    /// In memory where the system offers that, as a boot marker is in production.
     pub(super) fn volatile_dir(&self) -> &Path {
         &self.volatile_dir
     }

@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Cluster, PATIENCE, kestrel_binary};
+use super::{Cluster, TIMEOUT, kestrel_binary};
 
 /// A replica that is paused meanwhile never answers.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -122,7 +122,7 @@ impl ReplicaView {
     }
 }
 
-/// Asks until there is an answer, for as long as [`PATIENCE`].
+/// Asks until there is an answer, for as long as [`TIMEOUT`].
 pub async fn eventually<T, F: Future<Output = Option<T>>>(mut ask: impl FnMut() -> F) -> Option<T> {
     let asking = async {
         loop {
@@ -132,7 +132,7 @@ pub async fn eventually<T, F: Future<Output = Option<T>>>(mut ask: impl FnMut() 
             }
         }
     };
-    timeout(PATIENCE, asking).await.ok()
+    timeout(TIMEOUT, asking).await.ok()
 }
 
 impl Cluster {

@@ -68,7 +68,7 @@ async fn a_forged_or_revoked_key_opens_nothing() {
     let (cluster, alice) = launch(spec()).await;
     let identity = alice.identity();
     let forged = MemberKey { identity, ..cluster.key(BOB).unwrap() };
-    let options = Options { deadline: kestrel_lab::cluster::PATIENCE, ..Options::default() };
+    let options = Options { deadline: kestrel_lab::cluster::TIMEOUT, ..Options::default() };
     let forger = Client::new(cluster.profile(), forged, options).unwrap();
     let _ = settle(&alice, 1, 5).await;
 

@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use super::{THREAD_BYTES_MIN, Task};
 use crate::{
     digest::Forest,
-    lanes::{Lanes, Pool},
+    parallelism::{Parallelism, Pool},
     state::TABLES,
     storage::Changes,
 };
@@ -99,24 +99,30 @@ impl Hasher {
             _ if was_busy => {}
             Some(pool) => {
                 let hasher = Arc::clone(self);
-                pool.spawn(move |lanes| hasher.work(lanes));
+                pool.spawn(move |parallelism| hasher.work(parallelism));
             }
-            None => self.work(Lanes::ONE),
+            None => self.work(Parallelism::ONE),
         }
     }
 
-    fn work(&self, lanes: Lanes) {
+    fn work(&self, parallelism: Parallelism) {
         let mut chain = self.chain.lock();
         while !chain.waiting.is_empty() {
             let (blocks, parent) = (mem::take(&mut chain.waiting), *chain.tip());
-            let headers = MutexGuard::unlocked(&mut chain, || self.round(parent, blocks, lanes));
+            let headers =
+                MutexGuard::unlocked(&mut chain, || self.round(parent, blocks, parallelism));
             chain.headers.extend(headers);
             self.round_ended.notify_all();
         }
         chain.is_busy = false;
     }
 
-    fn round(&self, mut parent: Header, blocks: Vec<Applied>, lanes: Lanes) -> Vec<Header> {
+    fn round(
+        &self,
+        mut parent: Header,
+        blocks: Vec<Applied>,
+        parallelism: Parallelism,
+    ) -> Vec<Header> {
         let bytes: usize = blocks.iter().map(|block| block.bytes).sum();
         let (mut changes, mut rest) = (Vec::new(), Vec::new());
         for Applied { executed, state, report, .. } in blocks {
@@ -129,8 +135,8 @@ impl Hasher {
             };
             rest.push((executed, trusted, report));
         }
-        let lanes = lanes.at_most(bytes / THREAD_BYTES_MIN);
-        let mut computed = self.forest().update(&mut changes, lanes).into_iter();
+        let parallelism = parallelism.at_most(bytes / THREAD_BYTES_MIN);
+        let mut computed = self.forest().update(&mut changes, parallelism).into_iter();
         let headers = rest.into_iter().map(|(executed, trusted, report)| {
             let state = trusted.or_else(|| computed.next()).expect("each change has its digest");
             let mut executed = executed.finish();

@@ -3,7 +3,7 @@
 use kestrel_types::{AccountId, Block, Body, Height, RulesVersion};
 
 use super::Task;
-use crate::{lanes::Pool, rules::Guess, storage::Directory};
+use crate::{parallelism::Pool, rules::Guess, storage::Directory};
 
 /// A block that has been decoded, with a guess for each transfer that it names, in order.
 pub(crate) struct Prepared {

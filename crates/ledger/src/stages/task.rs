@@ -4,7 +4,7 @@ use std::{mem, sync::Arc};
 
 use parking_lot::Mutex;
 
-use crate::lanes::Pool;
+use crate::parallelism::Pool;
 
 /// Whoever comes first does it: a thread of the pool, or the one that needs the result. So nobody
 /// waits for a thread that has yet to wake.

@@ -16,7 +16,7 @@ use super::{
     Slot,
     memory::{make_room, prefetch},
 };
-use crate::lanes::Lanes;
+use crate::parallelism::Parallelism;
 
 /// What a table keeps up to date as rows come, move and go.
 pub(crate) trait Index<K>: Default + Send + Sync {
@@ -27,7 +27,7 @@ pub(crate) trait Index<K>: Default + Send + Sync {
     fn remove(&mut self, key: K, slot: Slot);
 
     /// Fills an empty index with the key of each of `rows`.
-    fn fill<R: Sync>(&mut self, rows: &[R], key: impl Fn(&R) -> K + Sync, _: Lanes) {
+    fn fill<R: Sync>(&mut self, rows: &[R], key: impl Fn(&R) -> K + Sync, _: Parallelism) {
         rows.iter().zip(0..).for_each(|(row, slot)| self.insert(key(row), slot));
     }
 }
@@ -98,16 +98,16 @@ impl Directory {
     }
 
     /// One that is half full when it holds `len` entries.
-    fn vacant(len: usize, lanes: Lanes) -> Self {
+    fn vacant(len: usize, parallelism: Parallelism) -> Self {
         let mut entries = Vec::new();
         make_room(&mut entries, 2 * len);
-        lanes.grow(&mut entries, 2 * len, |_| AtomicU64::new(VACANT.packed()));
+        parallelism.grow(&mut entries, 2 * len, |_| AtomicU64::new(VACANT.packed()));
         Self(Arc::new(entries))
     }
 
     /// Homes keep their order, so this is one pass through memory.
     fn resized_for(&self, len: usize) -> Self {
-        let resized = Self::vacant(len, Lanes::ONE);
+        let resized = Self::vacant(len, Parallelism::ONE);
         let entries = (0..self.0.len()).map(|at| self.get(at));
         entries.filter(|entry| *entry != VACANT).for_each(|entry| resized.place(entry));
         resized
@@ -177,10 +177,15 @@ impl Index<AccountId> for AccountIndex {
         }
     }
 
-    fn fill<R: Sync>(&mut self, rows: &[R], id: impl Fn(&R) -> AccountId + Sync, lanes: Lanes) {
-        *self = Self { directory: Directory::vacant(rows.len(), lanes), len: rows.len() };
-        let piece = lanes.piece(rows.len(), 1 << 14);
-        lanes.each(rows.chunks(piece).enumerate(), |(nth, rows)| {
+    fn fill<R: Sync>(
+        &mut self,
+        rows: &[R],
+        id: impl Fn(&R) -> AccountId + Sync,
+        parallelism: Parallelism,
+    ) {
+        *self = Self { directory: Directory::vacant(rows.len(), parallelism), len: rows.len() };
+        let piece = parallelism.piece(rows.len(), 1 << 14);
+        parallelism.each(rows.chunks(piece).enumerate(), |(nth, rows)| {
             for (at, row) in rows.iter().enumerate() {
                 rows.get(at + LOOKAHEAD).inspect(|ahead| self.directory.prefetch(id(ahead)));
                 self.directory.place(Entry { tag: tag(id(row)), slot: (nth * piece + at) as Slot });

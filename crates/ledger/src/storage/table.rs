@@ -15,7 +15,7 @@ use super::{
     memory::{make_room, prefetch},
     undo::{Pin, Pinned, Undo},
 };
-use crate::lanes::Lanes;
+use crate::parallelism::Parallelism;
 
 /// A row as it is hashed: one BLAKE3 block.
 pub(crate) type Leaf = [u8; 64];
@@ -280,13 +280,13 @@ pub(crate) trait AnyTable: Send + Sync {
     fn copy_delta(&self, pin: &Pin, chunk: usize, offsets: Vec<u16>) -> Encode;
 
     /// Fills an unopened table with `len` blank rows.
-    fn allocate(&mut self, len: usize, lanes: Lanes);
+    fn allocate(&mut self, len: usize, parallelism: Parallelism);
 
     /// These chunks of a table that has no block yet.
     fn chunks_mut(&mut self, chunks: Range<usize>) -> Vec<Box<dyn AnyChunk + '_>>;
 
     /// Indexes the rows and makes them the final state.
-    fn open(&mut self, lanes: Lanes);
+    fn open(&mut self, parallelism: Parallelism);
 }
 
 impl<R: Row> AnyTable for Table<R> {
@@ -401,8 +401,8 @@ impl<R: Row> AnyTable for Table<R> {
         })
     }
 
-    fn allocate(&mut self, len: usize, lanes: Lanes) {
-        lanes.grow(self.unopened(len), len, |_| R::blank());
+    fn allocate(&mut self, len: usize, parallelism: Parallelism) {
+        parallelism.grow(self.unopened(len), len, |_| R::blank());
     }
 
     fn chunks_mut(&mut self, chunks: Range<usize>) -> Vec<Box<dyn AnyChunk + '_>> {
@@ -410,9 +410,9 @@ impl<R: Row> AnyTable for Table<R> {
         rows.map(|rows| Box::new(rows) as _).collect()
     }
 
-    fn open(&mut self, lanes: Lanes) {
+    fn open(&mut self, parallelism: Parallelism) {
         self.index = R::Index::default();
-        self.index.fill(&self.rows, R::key, lanes);
+        self.index.fill(&self.rows, R::key, parallelism);
         self.current.len = self.rows.len();
     }
 }

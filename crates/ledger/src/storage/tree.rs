@@ -15,7 +15,7 @@ use super::{
     CHUNK_LEVEL, CHUNK_ROWS, Changes, Leaf, Slot,
     memory::{make_room, prefetch},
 };
-use crate::lanes::Lanes;
+use crate::parallelism::Parallelism;
 
 /// The fewest leaves that are worth handing to another thread.
 const GRAIN: usize = 192;
@@ -55,9 +55,9 @@ pub(crate) struct Tree {
 
 impl Tree {
     /// A tree of `len` leaves whose [subtrees](Self::subtrees) and [top](Self::top) are yet to be filled.
-    pub(crate) fn blank(len: usize, lanes: Lanes) -> Self {
+    pub(crate) fn blank(len: usize, parallelism: Parallelism) -> Self {
         let mut tree = Self { len, ..Self::default() };
-        tree.grow(len, lanes);
+        tree.grow(len, parallelism);
         tree
     }
 
@@ -91,19 +91,19 @@ impl Tree {
         &mut self,
         blocks: &mut [&mut Changes],
         hash: impl Fn(&mut [Leaf], &mut [Node]) + Sync,
-        lanes: Lanes,
+        parallelism: Parallelism,
     ) -> Vec<Digest> {
         let lens: Vec<_> = blocks.iter().map(|changes| changes.len).collect();
-        lens.iter().for_each(|len| self.grow(*len, Lanes::ONE));
+        lens.iter().for_each(|len| self.grow(*len, Parallelism::ONE));
         let slots = blocks.iter().map(|changes| &changes.slots[..]).max_by_key(|slots| slots.len());
         let slots = slots.unwrap_or_default();
         let span = slots.last().map_or(0, |last| (last - slots[0]) as usize);
         let low = lens.iter().copied().fold(span, usize::min);
         let low = merkle::height(low).saturating_sub(TOP_LEVELS);
 
-        let borders = borders(slots, lanes.piece(slots.len(), GRAIN), ARITY.pow(low as u32));
+        let borders = borders(slots, parallelism.piece(slots.len(), GRAIN), ARITY.pow(low as u32));
         let mut pieces = cut(&mut self.levels[..low], &borders, blocks);
-        lanes.each(pieces.iter_mut(), |piece| piece.climb(&hash));
+        parallelism.each(pieces.iter_mut(), |piece| piece.climb(&hash));
 
         let mut shares: Vec<_> = pieces.into_iter().map(|piece| piece.shares.into_iter()).collect();
         let roots = lens.into_iter().map(|len| {
@@ -181,7 +181,7 @@ impl Tree {
         family.map_or_else(Node::default, |family| family.0[position % ARITY])
     }
 
-    fn grow(&mut self, len: usize, lanes: Lanes) {
+    fn grow(&mut self, len: usize, parallelism: Parallelism) {
         let levels = merkle::height(len) + 1;
         self.levels.resize_with(levels.max(self.levels.len()), Vec::new);
         let mut width = len;
@@ -189,7 +189,7 @@ impl Tree {
             width = width.div_ceil(ARITY);
             if width > families.len() {
                 make_room(families, width);
-                lanes.grow(families, width, |_| Family::default());
+                parallelism.grow(families, width, |_| Family::default());
             }
         }
     }

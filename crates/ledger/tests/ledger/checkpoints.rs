@@ -163,14 +163,14 @@ fn every_checkpoint_that_is_read_beside_a_stream_matches_its_header() {
     for seed in 0..6 {
         let shape = [SMALL, Shape { accounts: 16_370, ..WIDE }, crate::LARGE][seed as usize % 3];
         let (mut traffic, mut ledger, _) = start(seed, shape, 2 + seed as usize % 4);
-        let (mut plain, mut dice) = (start(seed, shape, 1).1, StdRng::seed_from_u64(seed));
+        let (mut plain, mut rng) = (start(seed, shape, 1).1, StdRng::seed_from_u64(seed));
         std::thread::scope(|scope| {
             let (sender, checkpoints) = mpsc::channel();
             let reader = scope.spawn(move || read_as_deltas(checkpoints));
             for _ in 0..60 {
-                let blocks = next_blocks(&mut traffic, &plain, dice.random_range(1..=4));
+                let blocks = next_blocks(&mut traffic, &plain, rng.random_range(1..=4));
                 let executed = plain.execute(&blocks);
-                let is_redone = ledger.tip() == *ledger.final_header() && dice.random_bool(0.5);
+                let is_redone = ledger.tip() == *ledger.final_header() && rng.random_bool(0.5);
                 if ledger.checkpoints() == 0 {
                     sender.send(ledger.checkpoint()).unwrap();
                 }
@@ -184,9 +184,8 @@ fn every_checkpoint_that_is_read_beside_a_stream_matches_its_header() {
                 while let Some(block) = queue.pop_front() {
                     ledger.apply(block, queue.iter_mut(), RulesSet::KNOWN, drop).unwrap();
                 }
-                let height =
-                    dice.random_range(plain.final_header().height.0..=plain.tip().height.0);
-                let is_undone = dice.random_bool(0.3);
+                let height = rng.random_range(plain.final_header().height.0..=plain.tip().height.0);
+                let is_undone = rng.random_bool(0.3);
                 let proofs = [&mut ledger, &mut plain].map(|it| {
                     if is_undone {
                         it.rollback(Height(height))

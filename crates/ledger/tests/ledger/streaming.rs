@@ -16,10 +16,10 @@ const MIXED: Shape = Shape { accounts: 3000, batches_max: 600, others_share: 0.0
 fn a_stream_gives_what_one_block_at_a_time_does() {
     for seed in 0..12 {
         let (mut traffic, mut stream, _) = start(seed, MIXED, 2 + seed as usize % 4);
-        let (mut plain, mut dice) = (start(seed, MIXED, 1).1, StdRng::seed_from_u64(seed));
+        let (mut plain, mut rng) = (start(seed, MIXED, 1).1, StdRng::seed_from_u64(seed));
         let ((sender, reported), mut expected) = (mpsc::channel(), Vec::new());
         for _ in 0..30 {
-            let heights = (plain.tip().height.0 + 1..).take(dice.random_range(1..=5));
+            let heights = (plain.tip().height.0 + 1..).take(rng.random_range(1..=5));
             let blocks = Vec::from_iter(heights.map(|height| traffic.block(Height(height))));
             expected.extend(plain.execute(&blocks));
             let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
@@ -30,8 +30,7 @@ fn a_stream_gives_what_one_block_at_a_time_does() {
             }
 
             let speculative = plain.final_header().height.0..=plain.tip().height.0;
-            let (height, action) =
-                (Height(dice.random_range(speculative)), dice.random_range(0..4));
+            let (height, action) = (Height(rng.random_range(speculative)), rng.random_range(0..4));
             let seen = [&mut stream, &mut plain].map(|ledger| {
                 match action {
                     0 => ledger.rollback(height),

@@ -85,7 +85,7 @@ impl<D: Disk> Fetch<D> {
             ran_at: now,
             waited: Duration::ZERO,
             next_survey: Duration::ZERO,
-            give_up: options.patience,
+            give_up: options.timeout,
             empty_handed: BTreeSet::new(),
             shunned: BTreeSet::new(),
             may_trade_up: true,
@@ -97,7 +97,7 @@ impl<D: Disk> Fetch<D> {
     /// as making room for a huge ledger, and says nothing of the peers.
     pub(super) fn keep_time(&mut self, now: Duration) {
         let gap = now - mem::replace(&mut self.ran_at, now);
-        self.waited += gap.min(self.options.patience / SURVEYS);
+        self.waited += gap.min(self.options.timeout / SURVEYS);
     }
 
     /// Takes in a peer's reply.
@@ -124,7 +124,7 @@ impl<D: Disk> Fetch<D> {
                 if restore.add(index as usize, &bytes).is_ok() {
                     draft.add(index, &bytes, slice_bytes)?;
                     sources.received(index, bytes.len());
-                    self.give_up = self.waited + self.options.patience * STALLS_MAX;
+                    self.give_up = self.waited + self.options.timeout * STALLS_MAX;
                 } else {
                     self.shun(peer);
                 }
@@ -155,7 +155,7 @@ impl<D: Disk> Fetch<D> {
                 break;
             };
             sources.received(index, bytes);
-            self.give_up = self.waited + self.options.patience * STALLS_MAX;
+            self.give_up = self.waited + self.options.timeout * STALLS_MAX;
         }
         Ok(())
     }
@@ -184,12 +184,12 @@ impl<D: Disk> Fetch<D> {
     pub(super) fn follow_up(&mut self, peers: &[Route], out: &mut dyn FnMut(Work)) {
         let mut above = self.above;
         if let Some(Download { finality, sources, .. }) = &mut self.download {
-            sources.remove_late(self.waited.saturating_sub(self.options.patience));
+            sources.remove_late(self.waited.saturating_sub(self.options.timeout));
             above = if sources.is_empty() { above } else { finality.header.height };
         }
         self.ask_for_chunks(peers, out);
         if self.waited >= self.next_survey && !peers.is_empty() {
-            self.next_survey = self.waited + self.options.patience / SURVEYS;
+            self.next_survey = self.waited + self.options.timeout / SURVEYS;
             let survey = Message::Request(Request::Survey { above });
             peers.iter().for_each(|&route| out(survey.send(route)));
         }
@@ -230,7 +230,7 @@ impl<D: Disk> Fetch<D> {
         // The ledger that was being filled goes first: a machine has room for two, and not for three.
         match self.download.take() {
             Some(_) => self.may_trade_up = false,
-            None => self.give_up = self.waited + self.options.patience * STALLS_MAX,
+            None => self.give_up = self.waited + self.options.timeout * STALLS_MAX,
         }
         let restore = Restore::new(finality.header, manifest, self.ledger).expect("it matches");
         let draft = Draft::resume(disk, FETCHING, summary)?;

@@ -49,7 +49,7 @@ pub struct SnapshotOptions {
     /// How much a fetch asks of one peer at once.
     pub window_bytes: usize,
     /// How long a fetch waits for an offer or a chunk before it looks elsewhere.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl Default for SnapshotOptions {
@@ -59,7 +59,7 @@ impl Default for SnapshotOptions {
             writing_max: Duration::from_secs(20),
             slice_bytes: 256 << 10,
             window_bytes: 4 << 20,
-            patience: Duration::from_secs(1),
+            timeout: Duration::from_secs(1),
         }
     }
 }
@@ -329,7 +329,7 @@ impl<D: Disk> SnapshotWorker<D> {
             }
         }
         self.drive_fetch(out)?;
-        let lease = self.options.patience * fetch::STALLS_MAX;
+        let lease = self.options.timeout * fetch::STALLS_MAX;
         self.store.release(now, lease).into_iter().try_for_each(|file| self.shredder.take(file))?;
         // This goes before the news of a later snapshot, which lets retention move on.
         let lent = self.store.oldest_on_loan(now);

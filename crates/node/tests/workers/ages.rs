@@ -717,7 +717,7 @@ fn a_guess_that_was_taken_above_the_floor_ages_no_peer_after_damage() {
     assert_eq!(oldest, 1, "I9: a peer deletes blocks that are seconds old");
 }
 
-/// Four files that no copy can mend, since none of their pages can be read.
+/// Four files that no copy can repair, since none of their pages can be read.
 #[test]
 fn retention_passes_four_segments_that_cannot_be_read() {
     let mut host = Host { wall: A_YEAR_AHEAD, ..Host::new(0) };

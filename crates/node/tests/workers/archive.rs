@@ -612,7 +612,7 @@ fn a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill() {
     assert_eq!(oldest, [Height(78), Height(21)]);
 }
 
-/// The file is left from a bad sector that was mended long ago, and holds nothing of the gap.
+/// The file is left from a bad sector that was repaired long ago, and holds nothing of the gap.
 #[test]
 fn an_unrelated_kept_file_does_not_keep_a_gap_open() {
     let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };

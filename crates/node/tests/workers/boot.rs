@@ -3,7 +3,7 @@ use std::sync::Arc;
 use kestrel_node::{ArchiveWork, Fatal, SnapshotWork, Worker};
 use kestrel_replica::{ArchiveJob, Command, Divergence, Event, Halt, Tick};
 use kestrel_store::{Disk, File, History, snapshot};
-use kestrel_types::{Provenance::*, *};
+use kestrel_types::{DiskState::*, *};
 
 use crate::rig::*;
 
@@ -19,7 +19,7 @@ fn damage(host: &Host, snapshot: u64) {
 #[test]
 fn a_restart_is_final_up_to_its_last_certificate_and_keeps_the_blocks_beyond() {
     let status = Host::settled(0, 47).boot().status();
-    assert_eq!((status.provenance, status.final_header), (Witnessed, header(45)));
+    assert_eq!((status.disk_state, status.final_header), (Current, header(45)));
     assert_eq!(status.ordered, Height(47));
 }
 
@@ -42,8 +42,8 @@ fn a_crash_anywhere_loses_no_synced_block_and_leaves_no_gap_in_the_history() {
         }
         let synced = rig.events.iter().filter(|it| matches!(it, Event::Synced(_))).count() - 1;
         host.disk.heal();
-        let provenance = if seed == 0 { Witnessed } else { Unknown };
-        if provenance == Unknown {
+        let disk_state = if seed == 0 { Current } else { Unknown };
+        if disk_state == Unknown {
             host.lose_power(seed + 6 * operations);
             // And once more, in the middle of recovering.
             host.disk.fail_after(operations % 20);
@@ -55,8 +55,8 @@ fn a_crash_anywhere_loses_no_synced_block_and_leaves_no_gap_in_the_history() {
         let (status, context) = (rig.status(), format!("{operations} operations, seed {seed}"));
         let height = status.final_header.height.0;
         assert_eq!(
-            (status.provenance, status.final_header),
-            (provenance, header(height)),
+            (status.disk_state, status.final_header),
+            (disk_state, header(height)),
             "{context}"
         );
         assert!(status.ordered.0 >= synced as u64, "{context}");
@@ -91,7 +91,7 @@ fn a_failed_sync_anywhere_loses_nothing_at_a_later_power_cut() {
             rig.settle(rig.status().final_header.height.0 + 1..=66).unwrap();
             host.lose_power(last);
             let rig = host.boot();
-            assert_eq!((rig.status().provenance, rig.status().ordered), (Unknown, Height(66)));
+            assert_eq!((rig.status().disk_state, rig.status().ordered), (Unknown, Height(66)));
             let mut through_snapshot = rig.node.history.stored(1..=60);
             assert_eq!(through_snapshot.find_map(Result::err), None, "{last}");
         }
@@ -114,7 +114,7 @@ fn a_damaged_snapshot_costs_nothing_while_the_log_follows_an_older_state() {
         let host = Host::settled(0, height);
         damage(&host, damaged);
         let status = host.boot().status();
-        assert_eq!((status.provenance, status.final_header), (Witnessed, header(height - 2)));
+        assert_eq!((status.disk_state, status.final_header), (Current, header(height - 2)));
     }
 }
 
@@ -125,8 +125,8 @@ fn losing_every_snapshot_that_the_log_follows_is_going_back() {
     host.disk.remove(&snapshot::name(Height(30))).unwrap();
     for seed in 0..2 {
         let status = host.boot().status();
-        assert_eq!((status.provenance, status.final_header), (WentBack, header(0)));
-        assert_eq!((status.ordered, status.term), (Height(0), host.log().promise.term));
+        assert_eq!((status.disk_state, status.final_header), (Stale, header(0)));
+        assert_eq!((status.ordered, status.term), (Height(0), host.log().hard_state.term));
         host.lose_power(seed);
     }
 }
@@ -141,9 +141,9 @@ fn a_snapshot_wins_over_a_log_that_is_shorter_or_stale_and_raises_the_term() {
         host.disk.replace(&name, &fetched).unwrap();
         let mut rig = host.boot();
         let status = rig.status();
-        assert_eq!((status.provenance, status.final_header), (Witnessed, header(20)));
+        assert_eq!((status.disk_state, status.final_header), (Current, header(20)));
         assert_eq!(status.ordered, Height(20));
-        assert_eq!(host.log().promise, Promise { term: Term(2), voted_for: Some(host.id) });
+        assert_eq!(host.log().hard_state, HardState { term: Term(2), voted_for: Some(host.id) });
         rig.settle(21..=25).unwrap();
         assert_eq!(host.boot().status().final_header, header(24));
     }
@@ -152,12 +152,14 @@ fn a_snapshot_wins_over_a_log_that_is_shorter_or_stale_and_raises_the_term() {
 #[test]
 fn a_block_of_a_later_term_than_the_promise_spends_that_terms_vote() {
     let host = Host::new(1);
-    let promise = |term, vote| Promise { term: Term(term), voted_for: Some(ReplicaId(vote)) };
-    host.trusted().write([Record::Promise(promise(3, 0)), Record::Block(block(3, 1))]).unwrap();
+    let hard_state = |term, vote| HardState { term: Term(term), voted_for: Some(ReplicaId(vote)) };
+    host.trusted()
+        .write([Record::HardState(hard_state(3, 0)), Record::Block(block(3, 1))])
+        .unwrap();
     let mut rig = host.boot();
-    assert_eq!(host.log().promise, promise(3, 0));
+    assert_eq!(host.log().hard_state, hard_state(3, 0));
     rig.write([Record::Block(block(5, 2))]).unwrap();
-    assert_eq!((host.boot().status().term, host.log().promise), (Term(5), promise(5, 1)));
+    assert_eq!((host.boot().status().term, host.log().hard_state), (Term(5), hard_state(5, 1)));
 }
 
 #[test]
@@ -198,7 +200,7 @@ fn a_build_that_reproduces_the_certificate_starts_where_another_diverged() {
     let divergence = Box::new(Divergence { ours: wrong, theirs: certify(&header(5)) });
     assert!(rig.command(Command::Halt(Halt::Diverged(divergence))).is_err());
     let status = host.boot().status();
-    assert_eq!((status.provenance, status.final_header), (Witnessed, header(5)));
+    assert_eq!((status.disk_state, status.final_header), (Current, header(5)));
 }
 
 /// Writes a snapshot whose checksums pass, and whose state is not that of its header.
@@ -215,7 +217,7 @@ fn a_snapshot_with_another_digest_is_set_aside_only_after_a_replay_past_it() {
     falsify(&host, 40);
     let both = host.fork();
     let status = host.boot().status();
-    assert_eq!((status.provenance, status.final_header), (Witnessed, header(45)));
+    assert_eq!((status.disk_state, status.final_header), (Current, header(45)));
     assert_eq!(host.files("snapshot-damaged").len(), 1);
 
     falsify(&both, 30);
@@ -236,16 +238,16 @@ fn a_snapshot_that_was_missing_can_be_put_back_until_a_block_is_written() {
     let away = |name: &String| format!("away-{name}");
     names.iter().for_each(|name| host.disk.rename(name, &away(name)).unwrap());
     for _ in 0..3 {
-        assert_eq!(host.boot().status().provenance, WentBack);
+        assert_eq!(host.boot().status().disk_state, Stale);
     }
     let written = host.fork();
     host.boot().write([Record::Generations(Generations::default())]).unwrap();
     let id = kestrel_types::BlockId { height: Height(1), ..Default::default() };
     let block = kestrel_types::Block { id, bytes: Default::default() };
     written.boot().write([Record::Block(block)]).unwrap();
-    for (host, provenance) in [(&host, Witnessed), (&written, WentBack)] {
+    for (host, disk_state) in [(&host, Current), (&written, Stale)] {
         names.iter().for_each(|name| host.disk.rename(&away(name), name).unwrap());
-        assert_eq!(host.boot().status().provenance, provenance);
+        assert_eq!(host.boot().status().disk_state, disk_state);
     }
     assert_eq!(host.boot().status().ordered, Height(47));
 }
@@ -406,7 +408,7 @@ fn a_full_disk_stops_the_node_with_a_clear_message_and_loses_nothing() {
         let synced = rig.events.iter().filter(|it| matches!(it, Event::Synced(_))).count() as u64;
         host.disk.heal();
         let status = host.boot().status();
-        assert_eq!(status.provenance, Witnessed);
+        assert_eq!(status.disk_state, Current);
         assert!(status.ordered.0 >= height + synced);
     }
 }
@@ -458,7 +460,7 @@ fn a_retention_frees_a_disk_with_no_byte_left_wherever_the_start_is_interrupted(
         host.disk.limit_capacity(capacity);
         let mut rig = host.boot();
         let (status, extent) = (rig.status(), rig.node.history.extent());
-        assert_eq!((status.provenance, extent.missing_blocks), (Unknown, 0), "{operations}");
+        assert_eq!((status.disk_state, extent.missing_blocks), (Unknown, 0), "{operations}");
         assert!(status.ordered >= Height(80) && (50..=71).contains(&extent.oldest.0), "{extent:?}");
         rig.settle(status.final_header.height.0 + 1..=87).unwrap();
         if is_over {
@@ -486,8 +488,8 @@ fn any_flipped_bit_costs_time_but_never_a_right_answer() {
         let name = host.disk.flip_any_bit(seed).unwrap();
         let status = host.boot().status();
         assert_eq!(status.final_header, header(status.final_header.height.0), "{name}");
-        assert_eq!(status.provenance == WentBack, name.starts_with("log-"), "{name}");
-        assert!(status.provenance == WentBack || status.ordered == Height(47), "{name}");
+        assert_eq!(status.disk_state == Stale, name.starts_with("log-"), "{name}");
+        assert!(status.disk_state == Stale || status.ordered == Height(47), "{name}");
     }
 }
 
@@ -560,7 +562,7 @@ fn a_log_that_is_cut_short_does_not_lose_its_timeline() {
     host.lose_power(0);
     for _ in 0..2 {
         let status = host.boot().status();
-        assert_eq!((status.provenance, &status.timeline), (WentBack, &before.timeline));
+        assert_eq!((status.disk_state, &status.timeline), (Stale, &before.timeline));
         assert_eq!(status.final_header, before.final_header);
     }
 }
@@ -601,7 +603,7 @@ fn a_bad_sector_in_one_copy_of_the_timeline_does_not_stop_a_start() {
 /// Otherwise the three losses of Y7 need not come together: the first may be years old.
 #[test]
 fn a_start_writes_a_lost_copy_of_the_timeline_again() {
-    let mended = ["timeline", "copy-of-timeline"].map(|name| {
+    let repaired = ["timeline", "copy-of-timeline"].map(|name| {
         let host = gone_on(5, 32);
         let before = host.disk.read(name).unwrap();
         assert!(before.as_ref().is_some_and(|it| !it.is_empty()));
@@ -609,5 +611,5 @@ fn a_start_writes_a_lost_copy_of_the_timeline_again() {
         drop(host.boot());
         host.disk.read(name).unwrap() == before
     });
-    assert_eq!(mended, [true; 2], "M2: a lost copy stays lost");
+    assert_eq!(repaired, [true; 2], "M2: a lost copy stays lost");
 }

@@ -20,8 +20,8 @@ fn rewrite(host: &Host, name: &str, change: impl Fn(usize, &mut [u8]) -> bool) {
             break;
         }
         let is_sound = change(nth, payload);
-        let mended = frame::checksum_with(&original[start..], payload).unwrap();
-        head[4..].copy_from_slice(&(mended ^ u32::from(!is_sound)).to_le_bytes());
+        let repaired = frame::checksum_with(&original[start..], payload).unwrap();
+        head[4..].copy_from_slice(&(repaired ^ u32::from(!is_sound)).to_le_bytes());
         start += frame::HEADER_BYTES + payload.len();
     }
     host.disk.replace(name, &bytes).unwrap();
@@ -377,7 +377,7 @@ fn the_spared_files_fail_one_start_at_most_under_a_quota() {
     }
 }
 
-/// The file holds blocks 41 to 44, which the start takes and spares. No build mends such a file.
+/// The file holds blocks 41 to 44, which the start takes and spares. No build repairs such a file.
 #[test]
 fn a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted() {
     let host = on(&lowered(), || "2".into());
@@ -392,7 +392,7 @@ fn a_start_that_cannot_read_a_spared_file_says_that_it_may_be_deleted() {
     }
 }
 
-/// The first is the state at which release 2 began, and the second is a waypoint. No build mends either.
+/// The first is the state at which release 2 began, and the second is a waypoint. No build repairs either.
 #[test]
 fn a_start_that_cannot_read_an_earlier_state_says_that_it_may_be_deleted() {
     let upgraded = on(&sparing(), || "2".into());
@@ -588,7 +588,7 @@ fn a_bad_copy_of_an_old_block_does_not_stop_an_upgrade() {
     assert!(error.is_none(), "V4: one replica's bad copy of a block stops a sound release");
 }
 
-/// The kept file is from a bad sector that was mended long ago. It can be read, and holds nothing of the gap.
+/// The kept file is from a bad sector that was repaired long ago. It can be read, and holds nothing of the gap.
 #[test]
 fn an_unrelated_kept_file_and_a_gap_do_not_stop_an_upgrade() {
     let mut host = on(&Host::new(0), || "1".into());

@@ -8,7 +8,7 @@ use kestrel_store::{
     Disk, File,
     snapshot::{self, SnapshotFile},
 };
-use kestrel_types::{Height, Provenance};
+use kestrel_types::{DiskState, Height};
 
 use crate::rig::*;
 
@@ -69,8 +69,8 @@ fn the_loss_of_any_one_layer_or_bit_costs_nothing_and_is_mended() {
                 None => host.disk.remove(&name).unwrap(),
             }
             let status = host.boot().status();
-            let found = (status.provenance, status.final_header);
-            assert_eq!(found, (Provenance::Witnessed, header(66)), "{name}, byte {byte:?}");
+            let found = (status.disk_state, status.final_header);
+            assert_eq!(found, (DiskState::Current, header(66)), "{name}, byte {byte:?}");
             restart_and_settle(&host, 84);
             host.disk.remove("snapshot-damaged").unwrap();
             assert_no_file_is_shared_or_left_over(&host);

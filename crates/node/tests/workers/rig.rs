@@ -110,7 +110,7 @@ pub(crate) fn header(height: u64) -> Header {
 pub(crate) struct Host {
     pub(crate) id: ReplicaId,
     pub(crate) disk: SimDisk,
-    pub(crate) witness: SimDisk,
+    pub(crate) boot_marker: SimDisk,
     pub(crate) options: Options,
     /// What its wall clock says at a start.
     pub(crate) wall: Timestamp,
@@ -125,8 +125,8 @@ impl Host {
             snapshots: SnapshotOptions { slice_bytes: 100, window_bytes: 1, ..Default::default() },
             ..Options::default()
         };
-        let (disk, witness) = (SimDisk::new(), SimDisk::new());
-        Self { id: ReplicaId(id), disk, witness, options, wall: Timestamp(0) }
+        let (disk, boot_marker) = (SimDisk::new(), SimDisk::new());
+        Self { id: ReplicaId(id), disk, boot_marker, options, wall: Timestamp(0) }
     }
 
     /// A host that was trusted and has settled every block up to this height.
@@ -144,13 +144,13 @@ impl Host {
     }
 
     pub(crate) fn fork(&self) -> Self {
-        Self { disk: self.disk.copy(), witness: self.witness.copy(), ..self.clone() }
+        Self { disk: self.disk.copy(), boot_marker: self.boot_marker.copy(), ..self.clone() }
     }
 
     pub(crate) fn lose_power(&mut self, seed: u64) {
         self.disk.lose_power(seed);
         self.disk.heal();
-        self.witness = SimDisk::new();
+        self.boot_marker = SimDisk::new();
     }
 
     pub(crate) fn try_boot(&self) -> Result<Rig, Fatal> {
@@ -167,9 +167,9 @@ impl Host {
             verifier: Arc::new(Credulous),
             tuning: Tuning::default(),
         };
-        let Self { disk, witness, options, .. } = self.clone();
+        let Self { disk, boot_marker, options, .. } = self.clone();
         let clock = Clock { wall: self.wall, ..Clock::default() };
-        let node = boot(config, options, disk, witness, || Ok(genesis()), clock)?;
+        let node = boot(config, options, disk, boot_marker, || Ok(genesis()), clock)?;
         Ok(Rig { node, now: Duration::ZERO, events: Vec::new(), sent: Vec::new() })
     }
 

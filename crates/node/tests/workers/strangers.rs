@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use kestrel_node::Fatal;
-use kestrel_store::{Disk, History, HistoryOptions, Keeper, Salt, SimDisk, history::StoredBlock};
+use kestrel_store::{
+    Disk, History, HistoryOptions, HistoryOwner, Salt, SimDisk, history::StoredBlock,
+};
 use kestrel_types::*;
 
 use crate::rig::*;
@@ -24,9 +26,9 @@ fn assert_refused(host: &Host, name: &str, attempt: fn(&Host) -> Option<Fatal>) 
 }
 
 /// A history that has given up all through height 50.
-fn trimmed(keeper: Keeper) -> SimDisk {
+fn trimmed(owner: HistoryOwner) -> SimDisk {
     let disk = SimDisk::new();
-    let mut history = History::open_at(disk.clone(), Default::default(), keeper, None).unwrap();
+    let mut history = History::open_at(disk.clone(), Default::default(), owner, None).unwrap();
     history.give_up_through(Height(50)).unwrap();
     disk
 }
@@ -41,7 +43,7 @@ fn the_floor_of_another_cluster_replica_or_directory_is_refused_and_changes_noth
         (CLUSTER, Some(0)),
     ] {
         let (cluster, replica) = (Some(cluster), replica.map(ReplicaId));
-        let other = trimmed(Keeper { cluster, replica, salt: Salt([1; 8]) });
+        let other = trimmed(HistoryOwner { cluster, replica, salt: Salt([1; 8]) });
         for name in ["history-manifest", "history-floor-50"] {
             let host = own.fork();
             copy_in(&host, &other, name);
@@ -65,7 +67,8 @@ fn a_floor_that_names_no_owner_counts_for_nothing() {
 /// `kestrel restore` gives every replica the same files.
 #[test]
 fn a_restored_history_becomes_that_of_the_first_replica_to_start_on_it() {
-    let restored = trimmed(Keeper { cluster: Some(CLUSTER), replica: None, salt: Salt([1; 8]) });
+    let restored =
+        trimmed(HistoryOwner { cluster: Some(CLUSTER), replica: None, salt: Salt([1; 8]) });
     let [one, other] = [0, 1].map(|id| Host { disk: restored.copy(), ..Host::new(id) });
     for host in [&one, &other] {
         assert_eq!(host.boot().node.history.extent().oldest, Height(51));
@@ -92,10 +95,12 @@ fn the_small_files_of_another_replicas_log_are_refused_and_change_nothing() {
 
 /// Sealed segments of four blocks each, from another data directory.
 fn history_of(cluster: ClusterId, blocks: &[FinalBlock]) -> SimDisk {
-    let (disk, keeper) =
-        (SimDisk::new(), Keeper { cluster: Some(cluster), replica: None, salt: Salt([1; 8]) });
+    let (disk, owner) = (
+        SimDisk::new(),
+        HistoryOwner { cluster: Some(cluster), replica: None, salt: Salt([1; 8]) },
+    );
     let options = HistoryOptions { segment_blocks_max: 4, skip_fanout: 2, ..Default::default() };
-    let mut history = History::open_at(disk.clone(), options, keeper, None).unwrap();
+    let mut history = History::open_at(disk.clone(), options, owner, None).unwrap();
     blocks.iter().for_each(|block| history.append(block).unwrap());
     while history.seal_slice().unwrap() {}
     disk
@@ -163,9 +168,9 @@ fn blocks_that_the_chain_above_them_does_not_name_are_replaced() {
 #[test]
 fn a_history_that_loses_both_of_its_small_files_still_knows_its_own_blocks() {
     let host = Host::new(2);
-    let keeper = Keeper { salt: Salt([1; 8]), ..Keeper::default() };
+    let owner = HistoryOwner { salt: Salt([1; 8]), ..HistoryOwner::default() };
     let mut history =
-        History::open_at(host.disk.clone(), host.options.history, keeper, None).unwrap();
+        History::open_at(host.disk.clone(), host.options.history, owner, None).unwrap();
     (1..=8).for_each(|height| history.append(chain(height)).unwrap());
     ["history-manifest", "history-floor-0"].iter().for_each(|it| host.disk.remove(it).unwrap());
     host.branch_at(8);

@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     health::Health,
     log::Chain,
-    message::{Forward, Pulse, Standing},
+    message::{Forward, Heartbeat, Standing},
     placement::Map,
 };
 
@@ -103,7 +103,7 @@ impl Handover {
     ) -> Verdict {
         let now = cx.now;
         let elapsed = self.ends.back().map_or(Duration::ZERO, |(at, _)| now - *at);
-        let elapsed = elapsed.min(2 * cx.tuning.pulse_interval);
+        let elapsed = elapsed.min(2 * cx.tuning.heartbeat_interval);
         self.ends.push_back((now, chain.end().height));
         self.ends.retain(|(at, _)| now - *at <= CONFIRM_FOR);
         if self.is_stalled(chain, cx) {
@@ -181,7 +181,7 @@ impl Handover {
         let live = || cx.peers.live(now).map(|(_, it)| it);
         let followers = Vec::from_iter(live().filter(|it| it.follows == Some(end.term)));
 
-        let log_end = |it: &&Pulse| BlockId { term: it.ordered_term, height: it.ordered };
+        let log_end = |it: &&Heartbeat| BlockId { term: it.ordered_term, height: it.ordered };
         let mut ends = Vec::from_iter(followers.iter().map(log_end).chain([end]));
         ends.sort_unstable();
         // If a majority has a block that waits for its certificate, the network is not to blame.

@@ -21,7 +21,7 @@ use crate::{
     context::Context,
     flow::{Admission, Budget, Contents, FlowController, Limits, Report},
     log::Log,
-    message::{Forward, Pulse, Standing},
+    message::{Forward, Heartbeat, Standing},
     placement::Map,
 };
 
@@ -179,7 +179,7 @@ fn link_rate(cx: &Context<'_>) -> Option<u64> {
 
 /// Whether a block could reach a majority only through links that have no room for it.
 fn are_links_full(cx: &Context<'_>) -> bool {
-    let votes = |it: &Pulse| matches!(it.standing, Standing::Active | Standing::Draining);
+    let votes = |it: &Heartbeat| matches!(it.standing, Standing::Active | Standing::Draining);
     let open = cx.peers.live(cx.now).filter(|(id, it)| votes(it) && cx.has_room(*id)).count();
     // A peer need not be live to count as full: the queue may be what keeps the heartbeats from it.
     open + 1 < cx.quorum() && cx.peers.others().any(|id| !cx.has_room(id))

@@ -11,7 +11,7 @@ mod speculate;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Block, BlockId, Certificate, Executed, FinalBlock, Finality, Header, Height, Promise, Record,
+    Block, BlockId, Certificate, Executed, FinalBlock, Finality, HardState, Header, Height, Record,
     ReplicaId, Term, Timeline,
 };
 
@@ -29,7 +29,7 @@ const WITHHELD: WriteId = WriteId(u64::MAX);
 
 pub(crate) struct Log {
     /// Its term is at least that of every block, and never falls within a timeline.
-    hard_state: Promise,
+    hard_state: HardState,
     chain: Chain,
     earlier: EarlierHeaders,
     /// Set if the replica started from it, and not from a certified state.
@@ -42,7 +42,7 @@ pub(crate) struct Log {
 
 impl Log {
     pub(crate) fn new(
-        hard_state: Promise,
+        hard_state: HardState,
         chain: Chain,
         earlier: EarlierHeaders,
         is_certified: bool,
@@ -53,7 +53,7 @@ impl Log {
         Self { hard_state, chain, earlier, genesis, writer, unarchived, unarchived_bytes: 0 }
     }
 
-    pub(crate) fn hard_state(&self) -> Promise {
+    pub(crate) fn hard_state(&self) -> HardState {
         self.hard_state
     }
 
@@ -65,11 +65,11 @@ impl Log {
         &self.chain
     }
 
-    pub(crate) fn set_hard_state(&mut self, hard_state: Promise) {
+    pub(crate) fn set_hard_state(&mut self, hard_state: HardState) {
         if hard_state != self.hard_state {
             assert!(hard_state.term >= self.term(), "terms never fall");
             self.hard_state = hard_state;
-            self.writer.write(Record::Promise(hard_state));
+            self.writer.write(Record::HardState(hard_state));
         }
     }
 
@@ -114,9 +114,9 @@ impl Log {
     /// block may go to lower ones.
     pub(crate) fn enter(&mut self, timeline: Timeline, me: ReplicaId) {
         assert!(timeline.first_term > self.term() || self.is_at_genesis(), "terms never fall");
-        self.hard_state = Promise { term: timeline.first_term, voted_for: Some(me) };
+        self.hard_state = HardState { term: timeline.first_term, voted_for: Some(me) };
         self.writer.write(Record::Timeline(timeline));
-        self.writer.write(Record::Promise(self.hard_state));
+        self.writer.write(Record::HardState(self.hard_state));
     }
 
     /// The first block for which an earlier life logged another header.
@@ -242,7 +242,7 @@ impl Log {
     /// Enters a later term, whose election is over, without a vote to give.
     fn enter_decided_term(&mut self, term: Term, me: ReplicaId) {
         if term > self.term() {
-            self.set_hard_state(Promise { term, voted_for: Some(me) });
+            self.set_hard_state(HardState { term, voted_for: Some(me) });
         }
     }
 }

@@ -41,7 +41,7 @@ impl Writer {
     pub(crate) fn write(&mut self, record: Record) -> WriteId {
         let write = self.next();
         match &record {
-            Record::Promise(_) => (self.hard_state, self.order) = (write, write),
+            Record::HardState(_) => (self.hard_state, self.order) = (write, write),
             Record::Timeline(_) => self.timeline = write,
             Record::Block(block) => {
                 self.order = write;

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use kestrel_types::{Block, BlockId, Height, Promise, ReplicaId};
+use kestrel_types::{Block, BlockId, HardState, Height, ReplicaId};
 use raft::{
     Error, GetEntriesContext, INVALID_ID, RaftState, Storage, StorageError,
-    eraftpb::{ConfState, Entry, HardState, Snapshot},
+    eraftpb::{ConfState, Entry, HardState as RaftHardState, Snapshot},
 };
 
 use super::wire::{self, raft_id};
@@ -20,13 +20,13 @@ pub(super) struct Entries {
 }
 
 impl Entries {
-    pub(super) fn new(replicas: usize, hard_state: Promise, chain: &Chain) -> Self {
+    pub(super) fn new(replicas: usize, hard_state: HardState, chain: &Chain) -> Self {
         let base = chain.final_header().id();
-        let initial = HardState {
+        let initial = RaftHardState {
             term: hard_state.term.0,
             vote: hard_state.voted_for.map_or(INVALID_ID, raft_id),
             commit: base.height.0,
-            ..HardState::default()
+            ..RaftHardState::default()
         };
         let voters = (0..replicas as u8).map(ReplicaId).map(raft_id).collect();
         Self {

@@ -16,7 +16,7 @@ mod wire;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use kestrel_types::{Block, BlockId, Height, Promise, ReplicaId, Term};
+use kestrel_types::{Block, BlockId, HardState, Height, ReplicaId, Term};
 use raft::{
     INVALID_ID, ProgressState, RawNode, StateRole,
     eraftpb::{self, Entry, MessageType},
@@ -32,7 +32,7 @@ use crate::{
     context::Context,
     interface::WriteId,
     log::Log,
-    message::{Ballot, Message, RaftKind, RaftMessage, Standing},
+    message::{ElectionVote, Message, RaftKind, RaftMessage, Standing},
 };
 
 /// Appends that may be on their way to one follower: a second's worth at the default interval.
@@ -183,10 +183,14 @@ impl Order {
     }
 
     /// Gives this replica's vote in `term` to another, if Raft allows that. Returns whether it did.
-    pub(crate) fn vote(&mut self, term: Term, ballot: Ballot) -> bool {
-        self.step(ballot.candidate, RaftMessage { term, kind: RaftKind::Ballot(ballot) });
-        let has_vote = self.hard_state() == Promise { term, voted_for: Some(ballot.candidate) };
-        has_vote && self.leader().is_none() && ballot.end >= self.end()
+    pub(crate) fn vote(&mut self, term: Term, election_vote: ElectionVote) -> bool {
+        self.step(
+            election_vote.candidate,
+            RaftMessage { term, kind: RaftKind::ElectionVote(election_vote) },
+        );
+        let has_vote =
+            self.hard_state() == HardState { term, voted_for: Some(election_vote.candidate) };
+        has_vote && self.leader().is_none() && election_vote.end >= self.end()
     }
 
     /// Gives a candidate the blocks that follow `parent` in the log that it was elected for, in place of
@@ -253,8 +257,8 @@ impl Order {
         replica_id(self.node.raft.id).expect("this replica has an id")
     }
 
-    fn hard_state(&self) -> Promise {
-        Promise { term: self.term(), voted_for: replica_id(self.node.raft.vote) }
+    fn hard_state(&self) -> HardState {
+        HardState { term: self.term(), voted_for: replica_id(self.node.raft.vote) }
     }
 
     fn step(&mut self, from: ReplicaId, message: RaftMessage) {
@@ -342,7 +346,7 @@ impl Order {
             {
                 self.probe(follower);
             }
-            RaftKind::HeartbeatReply if progress.next_idx <= self.node.store().base().height.0 => {
+            RaftKind::LeaderPingReply if progress.next_idx <= self.node.store().base().height.0 => {
                 self.probe(follower);
             }
             _ => {}
@@ -379,13 +383,13 @@ impl Order {
 fn send(to: ReplicaId, message: RaftMessage, after: WriteId, log: &mut Log, cx: &mut Context<'_>) {
     let standing = cx.peers.standing(to, cx.now);
     if message.carries_blocks()
-        && matches!(standing, Some(Standing::Suspect | Standing::CatchingUp))
+        && matches!(standing, Some(Standing::Recovering | Standing::CatchingUp))
     {
         return;
     }
     // This speaks for no more than the term, and must not wait behind a slow disk's blocks.
     let after = match message.kind {
-        RaftKind::HeartbeatReply => log.writer.hard_state_written(),
+        RaftKind::LeaderPingReply => log.writer.hard_state_written(),
         _ => after,
     };
     log.writer.send_after(after, to, Message::Raft(message), cx);

@@ -33,8 +33,8 @@ fn follower(log: &[u64], base: usize, committed: usize) -> Order {
     let header = Header { term, height, ..Header::default() };
     let held = blocks(log, base, log.len() - 1);
     let chain = Chain::new(header, held, RulesSet::KNOWN, Default::default());
-    let promise = Promise { term: TERM, voted_for: None };
-    let log = Log::new(promise, chain, EarlierHeaders::new(None, Vec::new()), true);
+    let hard_state = HardState { term: TERM, voted_for: None };
+    let log = Log::new(hard_state, chain, EarlierHeaders::new(None, Vec::new()), true);
     let mut order = Order::new(ReplicaId(0), 3, &log, &Tuning::default());
     order.node.raft.raft_log.commit_to(committed as u64);
     order

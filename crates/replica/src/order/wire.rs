@@ -3,7 +3,7 @@
 use kestrel_types::{Block, BlockId, Height, ReplicaId, Term};
 use raft::eraftpb::{Entry, Message, MessageType as Type};
 
-use crate::message::{Ballot, RaftKind, RaftMessage};
+use crate::message::{ElectionVote, RaftKind, RaftMessage};
 
 /// raft-rs keeps id 0 for "nobody".
 pub(super) fn raft_id(id: ReplicaId) -> u64 {
@@ -22,7 +22,7 @@ pub(super) fn block(entry: Entry) -> Block {
     Block { id: BlockId { term: Term(entry.term), height: Height(entry.index) }, bytes: entry.data }
 }
 
-/// raft-rs's answers to requests for votes are left out: the `voter` sends ballots itself.
+/// raft-rs's answers to requests for votes are left out: the `voter` sends election votes itself.
 pub(super) fn from_raft(message: Message) -> Option<(ReplicaId, RaftMessage)> {
     let (height, log_term) = (Height(message.index), Term(message.log_term));
     let at = BlockId { term: log_term, height };
@@ -37,8 +37,8 @@ pub(super) fn from_raft(message: Message) -> Option<(ReplicaId, RaftMessage)> {
             hint: BlockId { term: log_term, height: Height(message.reject_hint) },
         },
         Type::MsgAppendResponse => RaftKind::Appended { height },
-        Type::MsgHeartbeat => RaftKind::Heartbeat,
-        Type::MsgHeartbeatResponse => RaftKind::HeartbeatReply,
+        Type::MsgHeartbeat => RaftKind::LeaderPing,
+        Type::MsgHeartbeatResponse => RaftKind::LeaderPingReply,
         _ => return None,
     };
     Some((replica_id(message.to)?, RaftMessage { term: Term(message.term), kind }))
@@ -91,10 +91,10 @@ pub(super) fn to_raft(
             reject_hint: hint.height.min(height).0,
             ..at(Type::MsgAppendResponse, BlockId { term: hint.term, height })
         },
-        RaftKind::Heartbeat => plain(Type::MsgHeartbeat),
-        RaftKind::HeartbeatReply => plain(Type::MsgHeartbeatResponse),
+        RaftKind::LeaderPing => plain(Type::MsgHeartbeat),
+        RaftKind::LeaderPingReply => plain(Type::MsgHeartbeatResponse),
         // To raft-rs, a vote for somebody is that replica's request for one.
-        RaftKind::Ballot(Ballot { candidate, end }) => {
+        RaftKind::ElectionVote(ElectionVote { candidate, end }) => {
             Message { from: raft_id(candidate), ..at(Type::MsgRequestVote, end) }
         }
     })

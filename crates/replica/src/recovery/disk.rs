@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kestrel_types::{BlockId, Generations, Provenance, Record};
+use kestrel_types::{BlockId, DiskState, Generations, Record};
 
 use super::protocol::{Local, Protocol};
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
 
 /// It outlives recovery, since a trusted replica still keeps its peers' generations.
 pub(crate) struct Disks {
-    provenance: Provenance,
+    disk_state: DiskState,
     /// All that has been given to the writer.
     generations: Generations,
     /// What is on disk. Only this is told to peers, who take it for an acknowledgement.
@@ -26,12 +26,12 @@ pub(crate) struct Disks {
 
 impl Disks {
     pub(crate) fn new(
-        provenance: Provenance,
+        disk_state: DiskState,
         generations: Generations,
         last_block: BlockId,
     ) -> Self {
         let (durable, unsynced) = (generations, VecDeque::new());
-        Self { provenance, generations, durable, unsynced, has_generation: false, last_block }
+        Self { disk_state, generations, durable, unsynced, has_generation: false, last_block }
     }
 
     /// The last block on the disk, if the log does not reach it.
@@ -39,8 +39,8 @@ impl Disks {
         Some(self.last_block).filter(|last| *last > log.chain().end())
     }
 
-    pub(crate) fn provenance(&self) -> Provenance {
-        self.provenance
+    pub(crate) fn disk_state(&self) -> DiskState {
+        self.disk_state
     }
 
     pub(crate) fn generations(&self) -> &Generations {
@@ -65,7 +65,7 @@ impl Disks {
         Local {
             id: cx.id(),
             replicas: cx.peers.replicas(),
-            provenance: self.provenance,
+            disk_state: self.disk_state,
             generations: self.generations,
             has_generation: self.has_generation,
             hard_state: log.hard_state(),
@@ -94,12 +94,12 @@ impl Disks {
         let mut local = self.local(log, cx);
         let result = rule(&mut local);
         // This goes first, because recording the generations destroys the evidence for it.
-        if local.provenance != self.provenance {
-            assert_eq!(local.provenance, Provenance::WentBack, "no rule clears a disk's name");
+        if local.disk_state != self.disk_state {
+            assert_eq!(local.disk_state, DiskState::Stale, "no rule clears a disk's name");
             cx.command(Command::Log(LogJob::Superseded));
             cx.notice(Notice::Superseded);
         }
-        (self.provenance, self.has_generation) = (local.provenance, local.has_generation);
+        (self.disk_state, self.has_generation) = (local.disk_state, local.has_generation);
         self.learn(&local.generations, log);
         log.set_hard_state(local.hard_state);
         result
@@ -115,7 +115,7 @@ impl Disks {
 
     /// Makes an empty disk as it was before it had heard from any peer.
     pub(crate) fn clear_generations(&mut self, log: &mut Log) {
-        *self = Self::new(self.provenance, Generations::default(), self.last_block);
+        *self = Self::new(self.disk_state, Generations::default(), self.last_block);
         log.writer.write(Record::Generations(self.generations));
     }
 
@@ -128,8 +128,8 @@ impl Disks {
     /// The operator says that this disk has lost nothing, because the cluster is new. All that was
     /// written before is synced first.
     pub(crate) fn accept(&mut self, log: &mut Log, cx: &mut Context<'_>) {
-        if self.provenance == Provenance::WentBack {
-            self.provenance = Provenance::Unknown;
+        if self.disk_state == DiskState::Stale {
+            self.disk_state = DiskState::Unknown;
             log.writer.flush(cx);
             cx.command(Command::Log(LogJob::Accept));
         }

@@ -12,15 +12,15 @@ mod tests;
 
 use std::time::Duration;
 
-use kestrel_types::{Block, BlockId, Height, Provenance, ReplicaId};
+use kestrel_types::{Block, BlockId, DiskState, Height, ReplicaId};
 
 pub(crate) use self::disk::Disks;
-use self::protocol::{Heartbeat, Protocol, Stage, raised_above};
+use self::protocol::{PeerState, Protocol, Stage, raised_above};
 use crate::{
     context::Context,
     interface::{Notice, TrustedBy, WriteId},
     log::Log,
-    message::{Message, Pulse, RollCall, Standing},
+    message::{Heartbeat, Message, RecoveryRound, Standing},
     peers::Peers,
 };
 
@@ -47,10 +47,10 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub(crate) fn new(provenance: Provenance, now: Duration) -> Self {
+    pub(crate) fn new(disk_state: DiskState, now: Duration) -> Self {
         Self {
-            protocol: Protocol::new(provenance),
-            way: TrustedBy::Witness,
+            protocol: Protocol::new(disk_state),
+            way: TrustedBy::BootMarker,
             seal: None,
             round: 0,
             ask_due: now,
@@ -74,7 +74,7 @@ impl Recovery {
     /// last copy of others, which those would replace. So it is left as it is until a trusted majority
     /// or a recovery round shows that the peers have them too.
     pub(crate) fn may_copy(&self, disks: &Disks, cx: &Context<'_>) -> bool {
-        disks.provenance() != Provenance::WentBack
+        disks.disk_state() != DiskState::Stale
             || self.protocol.stage != Stage::Waiting
             || cx.peers.trusted(cx.now) >= cx.quorum()
     }
@@ -114,14 +114,14 @@ impl Recovery {
 
     pub(crate) fn on_heartbeat(
         &mut self,
-        (from, heartbeat): (ReplicaId, &Pulse),
+        (from, heartbeat): (ReplicaId, &Heartbeat),
         disks: &mut Disks,
         log: &mut Log,
         cx: &mut Context<'_>,
     ) {
-        let Pulse { generations, term, ordered, ordered_term, .. } = *heartbeat;
+        let Heartbeat { generations, term, ordered, ordered_term, .. } = *heartbeat;
         let log_end = BlockId { term: ordered_term, height: ordered };
-        let heartbeat = Heartbeat { recovering: recovering(heartbeat), generations, term, log_end };
+        let heartbeat = PeerState { recovering: recovering(heartbeat), generations, term, log_end };
         let awaited = self.awaited();
         disks.apply(log, cx, |local| self.protocol.on_heartbeat(from, &heartbeat, local));
         if self.awaited() > awaited {
@@ -183,18 +183,18 @@ impl Recovery {
     pub(crate) fn on_answer(
         &mut self,
         from: ReplicaId,
-        answer: RollCall,
+        answer: RecoveryRound,
         log: &mut Log,
         cx: &mut Context<'_>,
     ) -> bool {
         match answer {
-            RollCall::Term { call, term } if call == self.round => {
+            RecoveryRound::Term { call, term } if call == self.round => {
                 self.protocol.on_term(from, term)
             }
-            RollCall::Raised { call, term, end } if call == self.round => {
+            RecoveryRound::Raised { call, term, end } if call == self.round => {
                 self.protocol.on_raised(from, term, end);
             }
-            RollCall::Tail { call, parent, blocks, end } if call == self.round => {
+            RecoveryRound::Tail { call, parent, blocks, end } if call == self.round => {
                 return self.on_tail(parent, blocks, end, log, cx);
             }
             _ => {}
@@ -233,7 +233,7 @@ impl Recovery {
 
     fn begin_round_if_needed(&mut self, disks: &mut Disks, log: &mut Log, cx: &mut Context<'_>) {
         let (now, peers) = (cx.now, cx.peers);
-        if is_majority_lost(Some(disks.provenance()), peers, now)
+        if is_majority_lost(Some(disks.disk_state()), peers, now)
             && !std::mem::replace(&mut self.has_warned, true)
         {
             cx.notice(Notice::MajorityLost);
@@ -258,9 +258,9 @@ impl Recovery {
 
     fn on_round_begun(&mut self, cx: &mut Context<'_>) {
         self.round += 1;
-        (self.way, self.ask_due, self.copied) = (TrustedBy::RollCall, cx.now, Height(0));
+        (self.way, self.ask_due, self.copied) = (TrustedBy::RecoveryRound, cx.now, Height(0));
         self.progress.1 = cx.now;
-        cx.notice(Notice::RollCall);
+        cx.notice(Notice::RecoveryRound);
     }
 
     /// Puts the question of the round's present phase to those who have not answered it.
@@ -272,37 +272,48 @@ impl Recovery {
         let call = self.round;
         for id in cx.peers.others().filter(|id| !self.protocol.answered.contains(*id)) {
             let question = match self.protocol.stage {
-                Stage::Asking { .. } => RollCall::AskTerm { call },
-                Stage::Raising { above, .. } => RollCall::Raise { call, above },
-                Stage::Copying { survey, .. } if survey.owner == id => {
-                    RollCall::AskTail { call, after: log.chain().final_height().max(self.copied) }
-                }
+                Stage::Asking { .. } => RecoveryRound::AskTerm { call },
+                Stage::Raising { above, .. } => RecoveryRound::Raise { call, above },
+                Stage::Copying { survey, .. } if survey.owner == id => RecoveryRound::AskTail {
+                    call,
+                    after: log.chain().final_height().max(self.copied),
+                },
                 _ => continue,
             };
-            cx.send(id, Message::RollCall(question));
+            cx.send(id, Message::RecoveryRound(question));
         }
     }
 }
 
 /// Answers a question of another replica's round. If that raises the term, Raft must be stopped.
-pub(crate) fn answer(from: ReplicaId, question: &RollCall, log: &mut Log, cx: &mut Context<'_>) {
+pub(crate) fn answer(
+    from: ReplicaId,
+    question: &RecoveryRound,
+    log: &mut Log,
+    cx: &mut Context<'_>,
+) {
     match *question {
-        RollCall::AskTerm { call } => {
-            cx.send(from, Message::RollCall(RollCall::Term { call, term: log.term() }));
+        RecoveryRound::AskTerm { call } => {
+            cx.send(from, Message::RecoveryRound(RecoveryRound::Term { call, term: log.term() }));
         }
-        RollCall::Raise { call, above } => {
+        RecoveryRound::Raise { call, above } => {
             log.set_hard_state(raised_above(above, log.hard_state()));
-            let report = RollCall::Raised { call, term: log.term(), end: log.chain().end() };
-            log.writer.send_after(log.writer.all_written(), from, Message::RollCall(report), cx);
+            let report = RecoveryRound::Raised { call, term: log.term(), end: log.chain().end() };
+            log.writer.send_after(
+                log.writer.all_written(),
+                from,
+                Message::RecoveryRound(report),
+                cx,
+            );
         }
         // The question is repeated, also while the last answer is still on its way.
-        RollCall::AskTail { call, after } if cx.has_room(from) => {
+        RecoveryRound::AskTail { call, after } if cx.has_room(from) => {
             send_tail(from, call, after, log, cx)
         }
-        RollCall::AskTail { .. }
-        | RollCall::Term { .. }
-        | RollCall::Raised { .. }
-        | RollCall::Tail { .. } => {}
+        RecoveryRound::AskTail { .. }
+        | RecoveryRound::Term { .. }
+        | RecoveryRound::Raised { .. }
+        | RecoveryRound::Tail { .. } => {}
     }
 }
 
@@ -318,17 +329,20 @@ fn send_tail(to: ReplicaId, call: u64, after: Height, log: &Log, cx: &mut Contex
         fits
     };
     let blocks = chain.blocks_after(parent.height).take_while(fits).cloned().collect();
-    cx.send(to, Message::RollCall(RollCall::Tail { call, parent, blocks, end: chain.end() }));
+    cx.send(
+        to,
+        Message::RecoveryRound(RecoveryRound::Tail { call, parent, blocks, end: chain.end() }),
+    );
 }
 
 /// Whether no recovery round may begin, going by the live peers. `own` is this replica's disk, if
 /// it is recovering.
-pub(crate) fn is_majority_lost(own: Option<Provenance>, peers: &Peers, now: Duration) -> bool {
+pub(crate) fn is_majority_lost(own: Option<DiskState>, peers: &Peers, now: Duration) -> bool {
     let disks = peers.live(now).filter_map(|(_, heartbeat)| recovering(heartbeat));
     protocol::is_majority_lost(disks.chain(own), peers.replicas())
 }
 
 /// What a peer knows of its disk, unless it is trusted.
-fn recovering(heartbeat: &Pulse) -> Option<Provenance> {
-    (heartbeat.standing == Standing::Suspect).then_some(heartbeat.provenance)
+fn recovering(heartbeat: &Heartbeat) -> Option<DiskState> {
+    (heartbeat.standing == Standing::Recovering).then_some(heartbeat.disk_state)
 }

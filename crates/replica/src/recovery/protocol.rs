@@ -37,7 +37,7 @@
 //! - It was given afterwards. Then it carries that generation to whoever counts it, who ignores the old
 //!   process from then on. The peer's heartbeats make that process [stop](Protocol::must_stop).
 
-use kestrel_types::{BlockId, Generations, Height, Promise, Provenance, ReplicaId, Term, quorum};
+use kestrel_types::{BlockId, DiskState, Generations, HardState, Height, ReplicaId, Term, quorum};
 
 /// How many lives are told apart between two recoveries. Later ones keep the last generation.
 pub const LIVES_MAX: u64 = 1 << 16;
@@ -57,22 +57,22 @@ pub struct Local {
     /// The size of the cluster.
     pub replicas: usize,
     /// What is known of its disk.
-    pub provenance: Provenance,
+    pub disk_state: DiskState,
     /// The newest generation that it knows of each replica.
     pub generations: Generations,
     /// Whether this incarnation has taken a generation. It takes one at most.
     pub has_generation: bool,
     /// Raft's hard state.
-    pub hard_state: Promise,
+    pub hard_state: HardState,
     /// The last block of its log.
     pub log_end: BlockId,
 }
 
 /// The part of a peer's heartbeat that recovery reads.
 #[derive(Clone, Copy, Debug)]
-pub struct Heartbeat {
+pub struct PeerState {
     /// What the peer knows of its disk while it recovers, and `None` once it is trusted.
-    pub recovering: Option<Provenance>,
+    pub recovering: Option<DiskState>,
     /// The generations that it has on disk.
     pub generations: Generations,
     /// Its term.
@@ -127,8 +127,8 @@ pub struct Protocol {
 
 impl Protocol {
     /// The recovery of a replica that has just started on such a disk.
-    pub fn new(provenance: Provenance) -> Self {
-        let has_marker = provenance == Provenance::Witnessed;
+    pub fn new(disk_state: DiskState) -> Self {
+        let has_marker = disk_state == DiskState::Current;
         Self::at(if has_marker { Stage::Confirming } else { Stage::Waiting })
     }
 
@@ -150,12 +150,12 @@ impl Protocol {
 
     /// Learns a peer's generations, and counts the heartbeat if it says what this stage waits for. The
     /// caller has made sure that the process need not [stop](Self::must_stop).
-    pub fn on_heartbeat(&mut self, from: ReplicaId, heartbeat: &Heartbeat, local: &mut Local) {
+    pub fn on_heartbeat(&mut self, from: ReplicaId, heartbeat: &PeerState, local: &mut Local) {
         let (theirs, before) = (&heartbeat.generations, local.generations);
         // A generation is synced before it is told to anyone, so this disk has gone back. The other
         // process may have run after this one's round began, so that begins again.
         if theirs[local.id] > before[local.id] {
-            local.provenance = Provenance::WentBack;
+            local.disk_state = DiskState::Stale;
             *self = Self::at(Stage::Waiting);
         }
         local.generations = before.merged(theirs);
@@ -166,7 +166,7 @@ impl Protocol {
             // Peers that wait for the same count too, or processes that all restart could not
             // confirm each other. If several of them are on disks that were left behind, the one
             // that moved first is known to another of the group, and is not current.
-            Stage::Confirming => is_trusted || heartbeat.recovering == Some(Provenance::Witnessed),
+            Stage::Confirming => is_trusted || heartbeat.recovering == Some(DiskState::Current),
             Stage::Announcing { .. } => theirs[local.id] == known[local.id],
             _ => return,
         };
@@ -204,7 +204,7 @@ impl Protocol {
     /// Takes the operator's word that the disk is current, unless it is known not to be. Returns
     /// whether it did.
     pub fn on_vouch(&mut self, local: &Local) -> bool {
-        let is_possible = local.provenance != Provenance::WentBack;
+        let is_possible = local.disk_state != DiskState::Stale;
         if is_possible {
             *self = Self::at(Stage::Trusted);
         }
@@ -213,8 +213,8 @@ impl Protocol {
 
     /// Begins a recovery round, unless the best log may lack a block. `peers` is what each of the
     /// peers that are recovering knows of its disk. Returns whether it began.
-    pub fn begin_round(&mut self, peers: impl Iterator<Item = Provenance>, local: &Local) -> bool {
-        let is_safe = !is_majority_lost(peers.chain([local.provenance]), local.replicas);
+    pub fn begin_round(&mut self, peers: impl Iterator<Item = DiskState>, local: &Local) -> bool {
+        let is_safe = !is_majority_lost(peers.chain([local.disk_state]), local.replicas);
         if is_safe {
             self.force_round(local);
         }
@@ -274,7 +274,7 @@ impl Protocol {
         let all_answered = answers + 1 == local.replicas;
         *self = Self::at(match self.stage {
             Stage::Confirming if answers + 1 >= majority => {
-                assert_eq!(local.provenance, Provenance::Witnessed, "only a marker is confirmed");
+                assert_eq!(local.disk_state, DiskState::Current, "only a marker is confirmed");
                 Stage::Trusted
             }
             Stage::Asking { above } if all_answered => {
@@ -299,7 +299,7 @@ impl Protocol {
                 assert!(local.has_generation, "it announces the generation that it took");
                 // It may have forgotten a vote, so it takes the term as one that it has voted in.
                 let term = term.max(local.hard_state.term);
-                local.hard_state = Promise { term, voted_for: Some(local.id) };
+                local.hard_state = HardState { term, voted_for: Some(local.id) };
                 Stage::Trusted
             }
             _ => return false,
@@ -333,18 +333,18 @@ impl Local {
 }
 
 /// A replica's hard state once it has answered the second phase of a round.
-pub fn raised_above(above: Term, hard_state: Promise) -> Promise {
+pub fn raised_above(above: Term, hard_state: HardState) -> HardState {
     if hard_state.term > above {
         hard_state
     } else {
-        Promise { term: next(above), voted_for: None }
+        HardState { term: next(above), voted_for: None }
     }
 }
 
 /// Whether so many of these disks are known to have lost something that the best log of the cluster
 /// may lack a block. A new cluster's disks look the same, until the operator bootstraps it.
-pub fn is_majority_lost(disks: impl Iterator<Item = Provenance>, replicas: usize) -> bool {
-    disks.filter(|disk| *disk == Provenance::WentBack).count() >= quorum(replicas)
+pub fn is_majority_lost(disks: impl Iterator<Item = DiskState>, replicas: usize) -> bool {
+    disks.filter(|disk| *disk == DiskState::Stale).count() >= quorum(replicas)
 }
 
 fn next(term: Term) -> Term {

@@ -7,14 +7,14 @@ mod starved;
 mod twins;
 
 use kestrel_types::{
-    BlockId, Generations, Height, Promise,
-    Provenance::{self, Unknown, WentBack, Witnessed},
-    ReplicaId, Term,
+    BlockId,
+    DiskState::{self, Current, Stale, Unknown},
+    Generations, HardState, Height, ReplicaId, Term,
 };
 
-use super::protocol::{Heartbeat, Local, Protocol, Stage, generation_at};
+use super::protocol::{Local, PeerState, Protocol, Stage, generation_at};
 
-const TRUSTED: Option<Provenance> = None;
+const TRUSTED: Option<DiskState> = None;
 
 /// Replica 0 of seven.
 struct Subject {
@@ -23,17 +23,17 @@ struct Subject {
 }
 
 impl Subject {
-    fn new(provenance: Provenance) -> Self {
+    fn new(disk_state: DiskState) -> Self {
         let local = Local {
             id: ReplicaId(0),
             replicas: 7,
-            provenance,
+            disk_state,
             generations: Generations::default(),
             has_generation: false,
-            hard_state: Promise { term: Term(3), voted_for: None },
+            hard_state: HardState { term: Term(3), voted_for: None },
             log_end: block(3, 50),
         };
-        Self { protocol: Protocol::new(provenance), local }
+        Self { protocol: Protocol::new(disk_state), local }
     }
 
     /// One whose barrier is final, so that its generation is the block at height 50.
@@ -44,12 +44,12 @@ impl Subject {
     }
 
     /// `knows` holds replicas with the heights of their generations.
-    fn hear(&mut self, from: u8, recovering: Option<Provenance>, knows: &[(u8, u64)]) {
+    fn hear(&mut self, from: u8, recovering: Option<DiskState>, knows: &[(u8, u64)]) {
         let mut generations = Generations::default();
         knows.iter().for_each(|(id, height)| {
             generations[ReplicaId(*id)] = generation_at(block(3, *height))
         });
-        let heartbeat = Heartbeat { recovering, generations, term: Term(3), log_end: block(3, 50) };
+        let heartbeat = PeerState { recovering, generations, term: Term(3), log_end: block(3, 50) };
         self.protocol.on_heartbeat(ReplicaId(from), &heartbeat, &mut self.local);
     }
 
@@ -69,8 +69,8 @@ fn block(term: u64, height: u64) -> BlockId {
 
 #[test]
 fn a_boot_marker_takes_three_peers_that_are_trusted_or_have_one_too() {
-    let mut subject = Subject::new(Witnessed);
-    for (peer, disk) in (1..).zip([TRUSTED, Some(Witnessed), Some(Unknown), Some(WentBack)]) {
+    let mut subject = Subject::new(Current);
+    for (peer, disk) in (1..).zip([TRUSTED, Some(Current), Some(Unknown), Some(Stale)]) {
         subject.hear(peer, disk, &[]);
         assert!(!subject.is_trusted());
     }
@@ -80,19 +80,19 @@ fn a_boot_marker_takes_three_peers_that_are_trusted_or_have_one_too() {
 
 #[test]
 fn a_later_generation_of_its_own_voids_a_marker_and_a_vouch() {
-    let mut subject = Subject::new(Witnessed);
+    let mut subject = Subject::new(Current);
     (1..=2).for_each(|peer| subject.hear(peer, TRUSTED, &[]));
     subject.hear(3, TRUSTED, &[(0, 9)]);
-    assert_eq!((subject.stage(), subject.local.provenance), (Stage::Waiting, WentBack));
+    assert_eq!((subject.stage(), subject.local.disk_state), (Stage::Waiting, Stale));
     assert!(!subject.protocol.on_vouch(&subject.local));
 }
 
 #[test]
 fn the_heartbeat_of_a_replaced_generation_counts_neither_before_nor_after_that_is_known() {
     for order in [[1, 2, 3], [3, 2, 1]] {
-        let mut subject = Subject::new(Witnessed);
+        let mut subject = Subject::new(Current);
         for peer in order {
-            subject.hear(peer, Some(Witnessed), if peer == 2 { &[(1, 9)] } else { &[] });
+            subject.hear(peer, Some(Current), if peer == 2 { &[(1, 9)] } else { &[] });
         }
         assert!(!subject.is_trusted(), "{order:?}");
         subject.hear(1, TRUSTED, &[(1, 9)]);
@@ -121,14 +121,17 @@ fn a_new_generation_waits_for_the_term_and_the_log_that_each_peer_had_when_it_st
     generations[ReplicaId(0)] = generation_at(block(3, 50));
     for (peer, term, height) in [(1, 3, 60), (2, 4, 55), (3, 3, 50), (4, 3, 50), (1, 9, 99)] {
         let (term, log_end) = (Term(term), block(3, height));
-        let heartbeat = Heartbeat { recovering: TRUSTED, generations, term, log_end };
+        let heartbeat = PeerState { recovering: TRUSTED, generations, term, log_end };
         subject.protocol.on_heartbeat(ReplicaId(peer), &heartbeat, &mut subject.local);
     }
     subject.local.log_end = block(3, 59);
     assert!(!subject.is_trusted());
     subject.local.log_end = block(3, 60);
     assert!(subject.is_trusted());
-    assert_eq!(subject.local.hard_state, Promise { term: Term(4), voted_for: Some(ReplicaId(0)) });
+    assert_eq!(
+        subject.local.hard_state,
+        HardState { term: Term(4), voted_for: Some(ReplicaId(0)) }
+    );
 }
 
 #[test]
@@ -136,7 +139,7 @@ fn a_new_generation_waits_for_the_log_of_the_latest_term_and_not_for_the_longest
     let mut subject = Subject::announcing();
     let generations = subject.local.generations;
     for (peer, log_end) in (1..).zip([block(3, 90), block(4, 55), block(3, 95), block(3, 50)]) {
-        let heartbeat = Heartbeat { recovering: TRUSTED, generations, term: Term(4), log_end };
+        let heartbeat = PeerState { recovering: TRUSTED, generations, term: Term(4), log_end };
         subject.protocol.on_heartbeat(ReplicaId(peer), &heartbeat, &mut subject.local);
     }
     subject.local.log_end = block(3, 95);
@@ -159,9 +162,9 @@ fn no_number_of_restarts_outranks_a_process_that_has_recovered_since() {
 
 #[test]
 fn a_round_takes_every_answer_and_ends_with_the_log_of_the_latest_term() {
-    let mut subject = Subject::new(WentBack);
-    assert!(!subject.protocol.begin_round([WentBack; 3].into_iter(), &subject.local));
-    assert!(subject.protocol.begin_round([WentBack; 2].into_iter(), &subject.local));
+    let mut subject = Subject::new(Stale);
+    assert!(!subject.protocol.begin_round([Stale; 3].into_iter(), &subject.local));
+    assert!(subject.protocol.begin_round([Stale; 2].into_iter(), &subject.local));
     for peer in 1..=6 {
         assert!(matches!(subject.stage(), Stage::Asking { .. }));
         subject.protocol.on_term(ReplicaId(peer), Term(peer.into()));

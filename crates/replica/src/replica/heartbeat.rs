@@ -10,7 +10,7 @@ use crate::{
     flow::Admission,
     interface::{ArchiveJob, Command, Notice},
     leader::Leader,
-    message::{Endpoint, Leading, Message, PreVote, Pulse},
+    message::{Endpoint, Heartbeat, Leading, Message, PreVote},
     mode::Mode,
     placement::Map,
     voter::Voter,
@@ -47,7 +47,7 @@ impl Replica {
         }
         let (now, certified) = (cx.now, self.certifier.certified());
         let lateness =
-            now - std::mem::replace(&mut self.heartbeat_due, now + cx.tuning.pulse_interval);
+            now - std::mem::replace(&mut self.heartbeat_due, now + cx.tuning.heartbeat_interval);
         self.log.review(now);
         self.health.review(lateness, certified.height, &self.log, cx);
         let map = Map::new(cx.peers, now);
@@ -71,7 +71,7 @@ impl Replica {
         self.send_heartbeats(map);
     }
 
-    pub(super) fn on_heartbeat(&mut self, from: ReplicaId, mut heartbeat: Pulse) {
+    pub(super) fn on_heartbeat(&mut self, from: ReplicaId, mut heartbeat: Heartbeat) {
         let now = self.shell.clock.monotonic;
         self.on_generations(from, &heartbeat);
         if self.is_halted {
@@ -158,7 +158,7 @@ impl Replica {
         let leader = leader.map(|it| (it, self.health.successors(&map.without(cx.id()), &cx)));
         let (clock, chain) = (self.shell.clock, self.log.chain());
         let (now, header) = (clock.monotonic, chain.final_header());
-        let heartbeat = Pulse {
+        let heartbeat = Heartbeat {
             timeline: self.shell.peers.timeline().clone(),
             sent: now,
             time: self.ledger_clock.report(clock.wall, now),
@@ -167,7 +167,7 @@ impl Replica {
             mark: 0,
             standing: self.standing(),
             is_serving: self.is_serving(now),
-            provenance: self.disks.provenance(),
+            disk_state: self.disks.disk_state(),
             generations: self.disks.durable_generations(),
             supported_rules: self.shell.peers.supported_rules(),
             leads: None,
@@ -195,7 +195,7 @@ impl Replica {
             admission: leader.admission(&self.log),
             acknowledged: leader.intake().acknowledged(gateway),
         };
-        let address = |to: Endpoint| Pulse {
+        let address = |to: Endpoint| Heartbeat {
             leads: leader.as_ref().map(|it| leading(it, to)),
             mark: self.shell.uplink.received(to.replica),
             ..heartbeat.clone()

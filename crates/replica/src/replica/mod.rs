@@ -16,8 +16,8 @@ use crate::{
     gateway::{Gateway, Target},
     health::Health,
     interface::{
-        ArchiveJob, CallId, Clock, Command, Event, Halt, Notice, Patience, Reply, Retry,
-        SnapshotJob, Tick,
+        ArchiveJob, CallId, Clock, Command, Event, Halt, Notice, Reply, Retry, SnapshotJob, Tick,
+        WakeFilter,
     },
     ledger_time::LedgerClock,
     log::{Chain, EarlierHeaders, Log},
@@ -89,27 +89,27 @@ impl Replica {
     /// A replica that carries on from what its disk holds.
     pub fn new(config: Config, recovered: Recovered, clock: Clock) -> Self {
         let Config { id, incarnation, entropy, signer, verifier, supported_rules, tuning } = config;
-        let Recovered { provenance, promise, generations, timeline, last_block, .. } = recovered;
+        let Recovered { disk_state, hard_state, generations, timeline, last_block, .. } = recovered;
         let Recovered { final_header, certificate, blocks, headers, .. } = recovered;
         let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
         let replicas = verifier.replicas();
         let earlier = EarlierHeaders::new(certificate.is_some().then_some(&final_header), headers);
         Self {
             log: Log::new(
-                promise,
+                hard_state,
                 Chain::new(final_header, blocks, supported_rules, now),
                 earlier,
                 certificate.is_some(),
             ),
-            mode: Mode::Recovering(Recovery::new(provenance, now), Default::default()),
+            mode: Mode::Recovering(Recovery::new(disk_state, now), Default::default()),
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
-            disks: Disks::new(provenance, generations, last_block),
+            disks: Disks::new(disk_state, generations, last_block),
             health: Health::default(),
             recency: Recency::default(),
             ledger_clock: LedgerClock::new(id, replicas, final_header.time, now),
             entropy,
-            announced: (Standing::Suspect, false, false),
+            announced: (Standing::Recovering, false, false),
             leader: None,
             floors: vec![Duration::ZERO; replicas],
             farthest: None,
@@ -234,9 +234,9 @@ impl Replica {
 
     /// What it need not be woken for before its [`deadline`](Self::deadline). That is nothing,
     /// unless it is going to wake for its next message to the leader.
-    pub fn patience(&self) -> Option<Patience> {
+    pub fn wake_filter(&self) -> Option<WakeFilter> {
         let due = self.gateway.forwarder.due(self.shell.clock.monotonic);
-        due.map(|_| Patience { certified: self.certifier.certified().height })
+        due.map(|_| WakeFilter { certified: self.certifier.certified().height })
     }
 
     fn due(&mut self, timer: Timer) -> Option<Duration> {
@@ -300,7 +300,7 @@ impl Replica {
         let Envelope { route, message, .. } =
             match self.shell.peers.screen(envelope, &mut self.shell.commands) {
                 Screened::NewIncarnation(peer) => return self.on_new_incarnation(peer),
-                Screened::Current(it) if matches!(it.message, Message::Pulse(_)) => it,
+                Screened::Current(it) if matches!(it.message, Message::Heartbeat(_)) => it,
                 // The history and the snapshots do not wait for the log, and a start refuses any
                 // block in them that the log's timeline does not admit.
                 _ if !self.log.writer.is_timeline_synced() => return,
@@ -312,7 +312,7 @@ impl Replica {
         let (from, back, cx) = (route.from.replica, route.reversed(), &mut self.shell.context());
         match message {
             Message::Hello(_) | Message::Welcome(_) => {}
-            Message::Pulse(heartbeat) => self.on_heartbeat(from, *heartbeat),
+            Message::Heartbeat(heartbeat) => self.on_heartbeat(from, *heartbeat),
             Message::Forward(batches) => self.on_forward(batches),
             Message::Relay(batches) => {
                 if let Some(leader) = self.leader_in_touch()
@@ -333,7 +333,7 @@ impl Replica {
                     catch_up.on_final_blocks(from, run, &mut self.log, &mut self.certifier, cx);
                 }
             }
-            Message::RollCall(step) => self.on_recovery_round(from, step),
+            Message::RecoveryRound(step) => self.on_recovery_round(from, step),
             Message::Pull(after) => cx.command(Command::Archive(ArchiveJob::Serve(back, after))),
             Message::Archive(bytes) => {
                 cx.command(Command::Archive(ArchiveJob::Message(back, bytes)))
@@ -477,7 +477,7 @@ impl Replica {
 
     fn standing(&self) -> Standing {
         match self.mode {
-            Mode::Recovering(..) => Standing::Suspect,
+            Mode::Recovering(..) => Standing::Recovering,
             Mode::CatchingUp(_) => Standing::CatchingUp,
             Mode::Syncing | Mode::Voting(_) if self.health.is_draining() => Standing::Draining,
             Mode::Syncing | Mode::Voting(_) => Standing::Active,

@@ -1,11 +1,11 @@
 //! Wires recovery to the other stages, and moves the replica from one timeline to another.
 
-use kestrel_types::{Generations, Provenance, RecoveryOrder, ReplicaId, Timeline, quorum};
+use kestrel_types::{DiskState, Generations, RecoveryOrder, ReplicaId, Timeline, quorum};
 
 use super::Replica;
 use crate::{
     interface::{Halt, Notice},
-    message::{Envelope, Message, Pulse, RollCall, Standing},
+    message::{Envelope, Heartbeat, Message, RecoveryRound, Standing},
     mode::Mode,
     recovery,
 };
@@ -22,7 +22,7 @@ impl Replica {
     }
 
     /// Learns from a heartbeat which replicas have recovered, this one included.
-    pub(super) fn on_generations(&mut self, from: ReplicaId, heartbeat: &Pulse) {
+    pub(super) fn on_generations(&mut self, from: ReplicaId, heartbeat: &Heartbeat) {
         let (theirs, before) = (&heartbeat.generations, *self.disks.generations());
         let cx = &mut self.shell.context();
         let is_trusted = self.mode.recovery_mut().is_none_or(|it| it.is_decided());
@@ -57,7 +57,7 @@ impl Replica {
         for peer in self.shell.peers.others().filter(|id| theirs[*id] > before[*id]) {
             self.certifier.forget(peer);
             if let Some(voter) = self.mode.voter_mut() {
-                voter.forget_ballot(peer);
+                voter.forget_election_vote(peer);
             }
         }
     }
@@ -71,10 +71,10 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_recovery_round(&mut self, from: ReplicaId, step: RollCall) {
+    pub(super) fn on_recovery_round(&mut self, from: ReplicaId, step: RecoveryRound) {
         let (cx, term) = (&mut self.shell.context(), self.log.term());
         if let Some(voter) = self.mode.voter_mut()
-            && let RollCall::Tail { parent, blocks, end, .. } = step
+            && let RecoveryRound::Tail { parent, blocks, end, .. } = step
         {
             return voter.on_tail(from, (parent, blocks, end), &self.log, cx);
         }
@@ -118,12 +118,12 @@ impl Replica {
     /// A blank disk belongs to the timeline that serves, or else to one that has a sound disk, and
     /// then to the latest. Any other disk stays where it is, until the operator decides.
     pub(super) fn on_foreign_message(&mut self, Envelope { route, message, .. }: &Envelope) {
-        let Message::Pulse(heartbeat) = message else { return };
+        let Message::Heartbeat(heartbeat) = message else { return };
         let (now, peers) = (self.shell.clock.monotonic, &self.shell.peers);
-        let weight = |it: &Pulse| {
+        let weight = |it: &Heartbeat| {
             (
                 it.is_serving,
-                it.standing != Standing::Suspect || it.provenance != Provenance::WentBack,
+                it.standing != Standing::Recovering || it.disk_state != DiskState::Stale,
             )
         };
         let own = peers.live(now).map(|(_, it)| weight(it)).max().unwrap_or_default();
@@ -141,7 +141,7 @@ impl Replica {
 
     /// Whether its disk was empty, and still holds no block.
     pub(super) fn is_blank(&self) -> bool {
-        self.disks.provenance() == Provenance::WentBack
+        self.disks.disk_state() == DiskState::Stale
             && self.mode.is_recovering()
             && self.log.is_at_genesis()
             && self.disks.stranded(&self.log).is_none()

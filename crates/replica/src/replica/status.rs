@@ -32,7 +32,7 @@ impl Replica {
         let (leader, latencies) = (voter.and_then(Voter::leader), chain.latencies(now));
         let is_irreplaceable = peers.trusted(now) < quorum(peers.replicas());
         let is_succeeded = leader.is_some_and(|leader| leader != id);
-        let disk = Some(self.disks.provenance()).filter(|_| self.mode.is_recovering());
+        let disk = Some(self.disks.disk_state()).filter(|_| self.mode.is_recovering());
         let (certified, latest_generation) =
             (self.certifier.certified(), self.disks.generations().latest());
         Status {
@@ -40,7 +40,7 @@ impl Replica {
             at: now,
             standing: self.standing(),
             incarnation: peers.me().incarnation,
-            provenance: self.disks.provenance(),
+            disk_state: self.disks.disk_state(),
             timeline: peers.timeline().clone(),
             serving,
             drained: self.health.is_draining()

@@ -15,7 +15,7 @@ use kestrel_types::{Block, BlockId, ReplicaId};
 use crate::{
     context::Context,
     log::Chain,
-    message::{Message, RollCall},
+    message::{Message, RecoveryRound},
 };
 
 /// The time between repeats of a question. The owner answers none while its last answer is on its way.
@@ -105,7 +105,7 @@ impl BetterLog {
         let begun = self.fetched.as_ref().filter(|it| it.end == end);
         let after = begun.map_or(own.final_height(), |it| it.last().height);
         // No recovery round has this number.
-        cx.send(owner, Message::RollCall(RollCall::AskTail { call: 0, after }));
+        cx.send(owner, Message::RecoveryRound(RecoveryRound::AskTail { call: 0, after }));
         self.ask_due = cx.now + ASK_INTERVAL;
     }
 }

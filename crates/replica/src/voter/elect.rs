@@ -24,7 +24,7 @@ use crate::{
     context::Context,
     health::Health,
     log::Log,
-    message::{Ballot, PreVote, Standing},
+    message::{ElectionVote, PreVote, Standing},
     placement::Map,
 };
 
@@ -56,12 +56,12 @@ enum Awaited {
         term: Term,
         due: Duration,
     },
-    /// The outcome of the election in `term`, in which it gave this `ballot`.
+    /// The outcome of the election in `term`, in which it gave this `election_vote`.
     Outcome {
         term: Term,
-        ballot: Option<Ballot>,
+        election_vote: Option<ElectionVote>,
         since: Duration,
-        patience: Duration,
+        timeout: Duration,
     },
     Nothing,
 }
@@ -70,7 +70,7 @@ pub(super) enum Step {
     /// Join the replicas that have no leader in this later term.
     Enter(Term),
     /// In the next term.
-    Vote(Ballot),
+    Vote(ElectionVote),
     /// With the log of any of these replicas, this one could be elected.
     Copy(Vec<(ReplicaId, BlockId)>),
 }
@@ -96,24 +96,29 @@ impl Election {
             Awaited::Leader { term: known, due, .. } if known == term && !is_heartbeat => {
                 due.max(cx.now)
             }
-            _ => cx.now + cx.tuning.pulse_interval,
+            _ => cx.now + cx.tuning.heartbeat_interval,
         };
         self.reset(Awaited::Leader { id, term, due });
     }
 
     /// This replica has voted. Two whose maps differ may both rank first, and would split the vote for
     /// ever, so each election that fails lengthens a random wait too.
-    pub(super) fn await_outcome(&mut self, term: Term, ballot: Option<Ballot>, cx: &Context<'_>) {
+    pub(super) fn await_outcome(
+        &mut self,
+        term: Term,
+        election_vote: Option<ElectionVote>,
+        cx: &Context<'_>,
+    ) {
         let usual = match cx.peers.replicas() {
-            1 => cx.tuning.pulse_interval,
+            1 => cx.tuning.heartbeat_interval,
             _ => cx.tuning.election_timeout + cx.peers.longest_round_trip(cx.now),
         };
         let seed = [cx.peers.me().incarnation.0, cx.now.as_micros() as u64];
         let draw = blake3::hash(seed.map(u64::to_le_bytes).as_flattened()).as_bytes()[0];
-        let patience = usual * (1 << self.attempts.min(DOUBLINGS_MAX));
-        self.backoff = (patience - usual) * u32::from(draw) / 256;
-        self.attempts += u32::from(ballot.is_some());
-        self.awaited = Awaited::Outcome { term, ballot, since: cx.now, patience };
+        let timeout = usual * (1 << self.attempts.min(DOUBLINGS_MAX));
+        self.backoff = (timeout - usual) * u32::from(draw) / 256;
+        self.attempts += u32::from(election_vote.is_some());
+        self.awaited = Awaited::Outcome { term, election_vote, since: cx.now, timeout };
     }
 
     /// This replica leads, and so will have nobody to wait for once it stops.
@@ -126,10 +131,10 @@ impl Election {
     }
 
     /// Whether it has voted in `term` for a log that is at least as good. It votes again only for the
-    /// same candidate's better log, or two ballots would echo each other for ever.
-    pub(super) fn has_given(&self, term: Term, ballot: Ballot) -> bool {
-        matches!(self.awaited, Awaited::Outcome { term: at, ballot: Some(given), .. }
-            if at == term && given.end >= ballot.end)
+    /// same candidate's better log, or two election votes would echo each other for ever.
+    pub(super) fn has_given(&self, term: Term, election_vote: ElectionVote) -> bool {
+        matches!(self.awaited, Awaited::Outcome { term: at, election_vote: Some(given), .. }
+            if at == term && given.end >= election_vote.end)
     }
 
     /// From when this replica gives its pre-vote.
@@ -138,10 +143,10 @@ impl Election {
             Awaited::Leader { id, term, due } if term == log.term() => {
                 cx.peers.suspected_from(id, due + health.slack())
             }
-            Awaited::Outcome { term, ballot, since, patience }
-                if term == log.term() && ballot.is_none_or(|it| may_win(it, log, cx)) =>
+            Awaited::Outcome { term, election_vote, since, timeout }
+                if term == log.term() && election_vote.is_none_or(|it| may_win(it, log, cx)) =>
             {
-                since + patience + cx.peers.stretch()
+                since + timeout + cx.peers.stretch()
             }
             _ => Duration::ZERO,
         }
@@ -183,38 +188,44 @@ impl Election {
             return None;
         }
 
-        let ballot_for = |candidate| {
+        let election_vote_for = |candidate| {
             let (_, pre_vote) = pre_votes.iter().find(|(id, _)| *id == candidate)?;
-            Some(Ballot { candidate, end: pre_vote.end })
+            Some(ElectionVote { candidate, end: pre_vote.end })
         };
-        let is_electable = |ballot: &Ballot| {
-            let supporters = pre_votes.iter().filter(|(_, it)| it.end <= ballot.end);
-            own.end <= ballot.end && supporters.count() >= cx.quorum()
+        let is_electable = |election_vote: &ElectionVote| {
+            let supporters = pre_votes.iter().filter(|(_, it)| it.end <= election_vote.end);
+            own.end <= election_vote.end && supporters.count() >= cx.quorum()
         };
         let designated = self.designated(cx);
         let others = health.successors(&Map::new(cx.peers, cx.now), cx);
         let others = others.into_iter().filter(|id| !designated.contains(id));
-        let is_hopeful =
-            |id: &ReplicaId| ballot_for(*id).map_or(!is_gone(*id, cx), |it| may_win(it, log, cx));
+        let is_hopeful = |id: &ReplicaId| {
+            election_vote_for(*id).map_or(!is_gone(*id, cx), |it| may_win(it, log, cx))
+        };
         let candidates =
             Vec::from_iter(designated.iter().copied().chain(others).filter(is_hopeful));
         let first = candidates.first().filter(|id| designated.contains(id));
-        if let Some(ballot) = first.and_then(|id| ballot_for(*id)).filter(is_electable) {
-            return Some(Step::Vote(ballot));
+        if let Some(election_vote) =
+            first.and_then(|id| election_vote_for(*id)).filter(is_electable)
+        {
+            return Some(Step::Vote(election_vote));
         }
 
         let ends = [own.end].into_iter().chain(copy.filter(|end| end.term <= own.term));
-        let Some(ballot) = ends.map(|end| Ballot { candidate: me, end }).find(is_electable) else {
+        let Some(election_vote) =
+            ends.map(|end| ElectionVote { candidate: me, end }).find(is_electable)
+        else {
             let since = *self.outranked_since.insert(was_outranked_since.unwrap_or(cx.now));
-            let ballots = pre_votes.iter().filter_map(|(id, _)| ballot_for(*id));
-            let owners = ballots.filter(is_electable).map(|it| (it.candidate, it.end));
+            let election_votes = pre_votes.iter().filter_map(|(id, _)| election_vote_for(*id));
+            let owners = election_votes.filter(is_electable).map(|it| (it.candidate, it.end));
             return (since + COPY_AFTER <= cx.now).then(|| Step::Copy(owners.collect()));
         };
         let since = *self.electable_since.insert(was_electable_since.unwrap_or(cx.now));
         let rank = candidates.iter().position(|id| *id == me).unwrap_or(candidates.len());
-        let wait = cx.tuning.pulse_interval + cx.peers.longest_round_trip(cx.now);
+        let wait = cx.tuning.heartbeat_interval + cx.peers.longest_round_trip(cx.now);
         let aside = ASIDE_WAIT * u32::from(health.stands_aside(cx.now));
-        (since + wait * rank as u32 + self.backoff + aside <= cx.now).then_some(Step::Vote(ballot))
+        (since + wait * rank as u32 + self.backoff + aside <= cx.now)
+            .then_some(Step::Vote(election_vote))
     }
 
     /// The successors that the lost leader named. All its followers have the same list, and it serves
@@ -226,8 +237,8 @@ impl Election {
     }
 }
 
-/// Whether nothing is known yet that would keep the ballot's candidate from a majority.
-fn may_win(Ballot { candidate, end }: Ballot, log: &Log, cx: &Context<'_>) -> bool {
+/// Whether nothing is known yet that would keep the election vote's candidate from a majority.
+fn may_win(ElectionVote { candidate, end }: ElectionVote, log: &Log, cx: &Context<'_>) -> bool {
     let may_vote = |id: &ReplicaId| {
         let pre_vote = cx.peers.last_heartbeat(*id).and_then(|it| it.pre_vote);
         !is_gone(*id, cx) && pre_vote.is_none_or(|it| it.end <= end)

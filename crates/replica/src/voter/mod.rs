@@ -20,7 +20,9 @@ use crate::{
     interface::Notice,
     leader::{Intake, Leader, Verdict},
     log::Log,
-    message::{Ballot, Forward, Message, PreVote, Pulse, RaftKind, RaftMessage, Standing},
+    message::{
+        ElectionVote, Forward, Heartbeat, Message, PreVote, RaftKind, RaftMessage, Standing,
+    },
     order::{Order, State},
     placement::Map,
 };
@@ -90,18 +92,20 @@ impl Voter {
     ) {
         let term = message.term;
         match message.kind {
-            RaftKind::Ballot(Ballot { candidate, end }) if candidate == cx.id() => {
+            RaftKind::ElectionVote(ElectionVote { candidate, end }) if candidate == cx.id() => {
                 let latest = self.votes.entry(from).or_default();
                 *latest = (term, end).max(*latest);
                 return self.advance(log, cx);
             }
-            RaftKind::Ballot(ballot) if ballot.candidate.index() < cx.peers.replicas() => {
-                self.vote(term, ballot, log, cx);
+            RaftKind::ElectionVote(election_vote)
+                if election_vote.candidate.index() < cx.peers.replicas() =>
+            {
+                self.vote(term, election_vote, log, cx);
                 return self.advance(log, cx);
             }
-            RaftKind::Ballot(_) => return,
-            RaftKind::Append { .. } | RaftKind::Heartbeat if term >= log.term() => {
-                self.election.on_leader((term, from), message.kind == RaftKind::Heartbeat, cx);
+            RaftKind::ElectionVote(_) => return,
+            RaftKind::Append { .. } | RaftKind::LeaderPing if term >= log.term() => {
+                self.election.on_leader((term, from), message.kind == RaftKind::LeaderPing, cx);
                 self.better_log = BetterLog::default();
             }
             _ => {}
@@ -159,7 +163,7 @@ impl Voter {
     }
 
     /// Forgets a peer's vote for this replica.
-    pub(crate) fn forget_ballot(&mut self, peer: ReplicaId) {
+    pub(crate) fn forget_election_vote(&mut self, peer: ReplicaId) {
         if self.votes.remove(&peer).is_some() {
             self.order.uncount();
         }
@@ -191,7 +195,7 @@ impl Voter {
         }
         match self.election.advance(self.better_log.end(log.chain()), log, health, cx) {
             Some(Step::Enter(term)) => self.order.enter(term),
-            Some(Step::Vote(ballot)) => self.vote(log.term().next(), ballot, log, cx),
+            Some(Step::Vote(election_vote)) => self.vote(log.term().next(), election_vote, log, cx),
             Some(Step::Copy(owners)) => return self.better_log.fetch(&owners, log.chain(), cx),
             None => return,
         }
@@ -236,8 +240,8 @@ impl Voter {
         match leader.handover.review(map, log.chain(), keeps_up, is_full, health, cx) {
             Verdict::Stay => self.order.heartbeat(),
             Verdict::HandOver(to) => {
-                let ballot = Ballot { candidate: to, end: log.chain().end() };
-                self.vote(log.term().next(), ballot, log, cx);
+                let election_vote = ElectionVote { candidate: to, end: log.chain().end() };
+                self.vote(log.term().next(), election_vote, log, cx);
                 cx.notice(Notice::HandingOver { to });
             }
             Verdict::StepDown => {
@@ -270,18 +274,27 @@ impl Voter {
     }
 
     /// Votes, if Raft allows that, and tells everybody once the vote is on disk.
-    fn vote(&mut self, term: Term, ballot: Ballot, log: &mut Log, cx: &mut Context<'_>) {
-        if ballot.candidate == cx.id() {
+    fn vote(
+        &mut self,
+        term: Term,
+        election_vote: ElectionVote,
+        log: &mut Log,
+        cx: &mut Context<'_>,
+    ) {
+        if election_vote.candidate == cx.id() {
             self.order.stand(term);
-            self.votes.insert(cx.id(), (term, ballot.end));
-        } else if self.election.has_given(term, ballot) || !self.order.vote(term, ballot) {
+            self.votes.insert(cx.id(), (term, election_vote.end));
+        } else if self.election.has_given(term, election_vote)
+            || !self.order.vote(term, election_vote)
+        {
             return;
         }
         self.order.flush(log, cx);
-        self.election.await_outcome(term, Some(ballot), cx);
-        let others = cx.peers.others().filter(|id| *id != ballot.candidate);
-        for to in [ballot.candidate].into_iter().chain(others) {
-            let message = Message::Raft(RaftMessage { term, kind: RaftKind::Ballot(ballot) });
+        self.election.await_outcome(term, Some(election_vote), cx);
+        let others = cx.peers.others().filter(|id| *id != election_vote.candidate);
+        for to in [election_vote.candidate].into_iter().chain(others) {
+            let message =
+                Message::Raft(RaftMessage { term, kind: RaftKind::ElectionVote(election_vote) });
             log.writer.send_after(log.writer.hard_state_written(), to, message, cx);
         }
     }
@@ -294,7 +307,7 @@ impl Voter {
         let end = self.order.end();
         let asked = self.votes.values().filter(|(_, theirs)| *theirs <= end).map(|(term, _)| *term);
         if let Some(term) = asked.max().filter(|term| *term > self.order.term()) {
-            self.vote(term, Ballot { candidate: cx.id(), end }, log, cx);
+            self.vote(term, ElectionVote { candidate: cx.id(), end }, log, cx);
         }
         if self.order.state() == State::Candidate && log.writer.is_order_synced() {
             let current = (self.order.term(), end);
@@ -359,7 +372,7 @@ impl Voter {
     /// that has given up on the last leader says that. Any other has all that the leader sent.
     fn start_streaming(&mut self, cx: &Context<'_>) {
         let inherited = self.order.end().height.previous();
-        let is_at_rest = |it: &&Pulse| {
+        let is_at_rest = |it: &&Heartbeat| {
             it.standing == Standing::Active && (it.pre_vote.is_some() || it.follows.is_none())
         };
         for follower in cx.peers.others() {

@@ -78,7 +78,7 @@ async fn only_the_operator(
     let caller = admin.gateway.inspect(move |state, _| state.authenticate(&key?)).await;
     match caller {
         Ok(Some(caller)) if caller.member == MemberId::OPERATOR => {
-            match admin.board.gate.admit(caller) {
+            match admin.dispatcher.lockout.admit(caller) {
                 Ok(()) => (CLOSE, next.run(request).await).into_response(),
                 Err(closed) => {
                     let refusal = Json(json!({ "detail": closed.detail }));

@@ -14,14 +14,14 @@ use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metri
 use super::has_certificate_ended;
 use crate::{
     Versions,
+    dispatcher::Dispatcher,
     peers::LinkState,
-    switchboard::Switchboard,
     tls::{NEVER, Tls},
     usage::Rate,
 };
 
 pub(super) struct Gauges {
-    pub(super) board: Arc<Switchboard>,
+    pub(super) dispatcher: Arc<Dispatcher>,
     pub(super) history: HistoryReader<RealDisk>,
     pub(super) data_dir: PathBuf,
     pub(super) tls: Arc<Tls>,
@@ -35,16 +35,16 @@ impl fmt::Debug for Gauges {
 
 impl Collector for Gauges {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let (mut page, status) = (Page(encoder), self.board.status.borrow().clone());
-        let is_serving = status.is_serving_at(self.board.epoch.monotonic())
-            && !self.board.gate.is_closed()
-            && !has_certificate_ended(&self.board, &self.tls);
+        let (mut page, status) = (Page(encoder), self.dispatcher.status.borrow().clone());
+        let is_serving = status.is_serving_at(self.dispatcher.process_clock.monotonic())
+            && !self.dispatcher.lockout.is_closed()
+            && !has_certificate_ended(&self.dispatcher, &self.tls);
         role(&mut page, &status, is_serving)?;
         versions(&mut page, &status)?;
         pipeline(&mut page, &status)?;
         let help = "How long its oldest write has waited for the disk.";
-        page.gauge("sync_wait_seconds", help, self.board.disk_wait(&status).as_secs_f64())?;
-        let stuck = self.board.stuck_for().as_secs_f64();
+        page.gauge("sync_wait_seconds", help, self.dispatcher.disk_wait(&status).as_secs_f64())?;
+        let stuck = self.dispatcher.stuck_for().as_secs_f64();
         page.gauge(
             "stuck_seconds",
             "How long blocks have waited with none becoming final.",
@@ -65,7 +65,7 @@ fn role(page: &mut Page<'_>, status: &Status, is_serving: bool) -> fmt::Result {
     let term = status.term.0 - status.term.timeline().0;
     page.gauge("term", "Its Raft term, counted from the start of its timeline.", term as f64)?;
     let standings = [
-        ("suspect", Standing::Suspect),
+        ("suspect", Standing::Recovering),
         ("catching_up", Standing::CatchingUp),
         ("active", Standing::Active),
         ("draining", Standing::Draining),
@@ -110,26 +110,26 @@ fn pipeline(page: &mut Page<'_>, status: &Status) -> fmt::Result {
 
 impl Gauges {
     fn queues(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {
-        let board = &self.board;
+        let dispatcher = &self.dispatcher;
         let (gateway_bytes, credit) = {
-            let admission = board.admission.lock();
+            let admission = dispatcher.admission.lock();
             (admission.bytes(), admission.share())
         };
         let bytes = [
-            ("from_clients", board.calls.unhandled_bytes()),
-            ("from_peers", board.peers.unhandled_bytes()),
-            ("to_peers", board.peers.links().map(|link| link.queued_bytes).sum()),
+            ("from_clients", dispatcher.calls.unhandled_bytes()),
+            ("from_peers", dispatcher.peers.unhandled_bytes()),
+            ("to_peers", dispatcher.peers.links().map(|link| link.queued_bytes).sum()),
             ("gateway", gateway_bytes),
             ("window", status.window_bytes),
         ];
         let bytes = bytes.map(|(queue, bytes)| (queue, bytes as f64));
         page.gauges("queue_bytes", "What each bounded queue holds.", "queue", bytes)?;
         let jobs = [
-            ("log", board.log.len() as f64),
-            ("execution", board.execution.len() as f64),
-            ("archive", board.archive.len() as f64),
-            ("resolver", board.resolver.len() as f64),
-            ("snapshots", board.snapshots.len() as f64),
+            ("log", dispatcher.log.len() as f64),
+            ("execution", dispatcher.execution.len() as f64),
+            ("archive", dispatcher.archive.len() as f64),
+            ("resolver", dispatcher.resolver.len() as f64),
+            ("snapshots", dispatcher.snapshots.len() as f64),
         ];
         page.gauges("worker_jobs", "Jobs that wait for each worker.", "worker", jobs)?;
         let help = "The transfers that a member of weight one may have unanswered here.";
@@ -144,7 +144,7 @@ impl Gauges {
     }
 
     fn members(&self, page: &mut Page<'_>) -> fmt::Result {
-        let metrics = &self.board.metrics;
+        let metrics = &self.dispatcher.metrics;
         let late = metrics.latencies.lock().late().map_or(0, |late| late.members) as f64;
         page.gauge("late_members", "Members answered late, while that is over a tenth.", late)?;
         let lag = metrics.lag.caught_up_to().elapsed().as_secs_f64();
@@ -156,7 +156,7 @@ impl Gauges {
     }
 
     fn peers(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {
-        let peers = &self.board.peers;
+        let peers = &self.dispatcher.peers;
         let round_trips =
             status.peers.iter().filter_map(|peer| Some((peer.id, peer.round_trip?.as_secs_f64())));
         page.gauges("peer_round_trip_seconds", "The least lately.", "peer", round_trips)?;
@@ -197,7 +197,7 @@ impl Gauges {
         page.gauge(
             "uptime_seconds",
             "Since it started.",
-            self.board.epoch.0.elapsed().as_secs_f64(),
+            self.dispatcher.process_clock.0.elapsed().as_secs_f64(),
         )
     }
 }

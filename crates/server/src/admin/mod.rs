@@ -33,20 +33,20 @@ use axum::{
 };
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use kestrel_replica::{Event, Standing, Status};
-use kestrel_types::{Provenance, Timestamp};
+use kestrel_types::{DiskState, Timestamp};
 use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use self::{gauges::Gauges, hosts::Hosts};
 use crate::{
-    Config, Gateway, LinkDown, Report, host, listener::Listener, port, switchboard::Switchboard,
+    Config, Gateway, LinkDown, Report, dispatcher::Dispatcher, host, listener::Listener, port,
     tls::Tls, write_secret,
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the protocol's thread may take to show that it has heard.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The file that holds the running replica's token, which is new at each start.
 ///
@@ -70,7 +70,7 @@ fn save_token(path: PathBuf, token: String) {
 }
 
 pub(crate) struct Admin {
-    board: Arc<Switchboard>,
+    dispatcher: Arc<Dispatcher>,
     gateway: Gateway,
     tls: Arc<Tls>,
     registry: Registry,
@@ -84,7 +84,7 @@ pub(crate) struct Admin {
 impl Admin {
     pub(crate) fn new(
         config: &Config,
-        board: Arc<Switchboard>,
+        dispatcher: Arc<Dispatcher>,
         gateway: Gateway,
         tls: Arc<Tls>,
     ) -> Self {
@@ -92,15 +92,15 @@ impl Admin {
         let hash = blake3::hash(token.as_bytes());
         save_token(token_path(config), token);
         let mut registry = Registry::with_prefix("kestrel");
-        board.metrics.register(&mut registry);
+        dispatcher.metrics.register(&mut registry);
         registry.register_collector(Box::new(Gauges {
-            board: board.clone(),
+            dispatcher: dispatcher.clone(),
             history: gateway.history().clone(),
             data_dir: config.data_dir.clone(),
             tls: tls.clone(),
         }));
         Self {
-            board,
+            dispatcher,
             gateway,
             tls,
             registry,
@@ -121,23 +121,24 @@ impl Admin {
             .layer(middleware::from_fn_with_state(self.hosts.clone(), hosts::check))
             .with_state(self);
         let (connections, cpu) = (listener.strangers.clone(), listener.cpu.clone());
-        let serve = move |stream, occupant| {
-            let (slot, cpu) = (connections.take(&occupant), cpu.clone());
+        let serve = move |stream, handle| {
+            let (slot, cpu) = (connections.take(&handle), cpu.clone());
             let routes = TowerToHyperService::new(routes.clone());
             async move {
                 let _slot = slot;
                 let http = port::http1().serve_connection(TokioIo::new(stream), routes);
-                _ = occupant.unless_evicted(cpu.meter(http)).await;
+                _ = handle.unless_evicted(cpu.meter(http)).await;
             }
         };
         listener.run(serve).await;
     }
 
     pub(crate) async fn keep_reporting(self: Arc<Self>) {
-        tokio::spawn(traffic::keep_summarizing(self.board.clone()));
+        tokio::spawn(traffic::keep_summarizing(self.dispatcher.clone()));
         loop {
             let limit = traffic::latency_limit(&self.status());
-            let wait_ms = self.board.metrics.latencies.lock().close_interval(Instant::now(), limit);
+            let wait_ms =
+                self.dispatcher.metrics.latencies.lock().close_interval(Instant::now(), limit);
             self.file_report(wait_ms);
             sleep(REPORT_INTERVAL).await;
         }
@@ -145,43 +146,43 @@ impl Admin {
 
     pub(crate) fn file_report(&self, wait_ms: Option<[f64; 2]>) {
         let report = self.report(wait_ms);
-        self.board.peers.file_report(report.id, report);
+        self.dispatcher.peers.file_report(report.id, report);
     }
 
     fn status(&self) -> Arc<Status> {
-        self.board.status.borrow().clone()
+        self.dispatcher.status.borrow().clone()
     }
 
     /// The peers' reports and a fresh one of this replica's, by id.
     fn reports(&self) -> Vec<Option<Report>> {
-        let mut reports = self.board.peers.reports();
+        let mut reports = self.dispatcher.peers.reports();
         let own = &mut reports[self.status().id.index()];
         *own = Some(self.report(own.as_ref().and_then(|report| report.wait_ms)));
         reports
     }
 
     fn report(&self, wait_ms: Option<[f64; 2]>) -> Report {
-        let (board, status) = (&self.board, self.status());
-        let links_down = board.peers.links().filter_map(|link| {
+        let (dispatcher, status) = (&self.dispatcher, self.status());
+        let links_down = dispatcher.peers.links().filter_map(|link| {
             Some(LinkDown { peer: link.peer, address: link.address, why: link.trouble? })
         });
         let first_to_end = self.tls.members.first_to_end();
         Report {
             id: status.id,
-            at: board.epoch.clock().wall,
+            at: dispatcher.process_clock.clock().wall,
             versions: crate::Versions::of(&status),
             standing: status.standing,
-            provenance: status.provenance,
+            disk_state: status.disk_state,
             timeline: status.timeline.first_term,
-            awaits_bootstrap: board.awaits_bootstrap(),
-            is_closed: board.gate.is_closed(),
-            only_key: board.gate.only_key(),
+            awaits_bootstrap: dispatcher.awaits_bootstrap(),
+            is_closed: dispatcher.lockout.is_closed(),
+            only_key: dispatcher.lockout.only_key(),
             lacks_boot_marker: !self.keeps_boot_marker,
             requires_member_certificates: self.requires_member_certificates,
             disputed: status.disputed,
             certificate_ends: Some(timestamp(self.tls.expiry)),
             member_certificate_ends: first_to_end.map(|(end, member)| (timestamp(end), member)),
-            serving: status.is_serving_at(board.epoch.monotonic()),
+            serving: status.is_serving_at(dispatcher.process_clock.monotonic()),
             term: status.term,
             leader: status.leader,
             ordered: status.ordered,
@@ -192,18 +193,18 @@ impl Admin {
             requests_total: status.final_header.requests_total,
             execute_wait_ms: status.execute_wait.as_secs_f64() * 1e3,
             durable_wait_ms: status.durable_wait.as_secs_f64() * 1e3,
-            sync_wait_ms: board.disk_wait(&status).as_millis() as u64,
-            stuck_ms: board.stuck_for().as_millis() as u64,
+            sync_wait_ms: dispatcher.disk_wait(&status).as_millis() as u64,
+            stuck_ms: dispatcher.stuck_for().as_millis() as u64,
             wait_ms,
-            late: board.metrics.latencies.lock().late(),
-            lag_ms: board.metrics.lag.caught_up_to().elapsed().as_millis() as u64,
-            usage: board.metrics.usage_summary(),
+            late: dispatcher.metrics.latencies.lock().late(),
+            lag_ms: dispatcher.metrics.lag.caught_up_to().elapsed().as_millis() as u64,
+            usage: dispatcher.metrics.usage_summary(),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
             history_copy: self.gateway.history().copy_progress(),
             waiting_for: status.waiting_for.clone(),
             links_down: links_down.collect(),
-            counters: board.metrics.counters(),
-            happenings: board.metrics.happenings(),
+            counters: dispatcher.metrics.counters(),
+            happenings: dispatcher.metrics.happenings(),
         }
     }
 }
@@ -213,11 +214,11 @@ fn timestamp(time: SystemTime) -> Timestamp {
 }
 
 /// Open links and connections outlast the replica's certificate, but nobody can make a new one.
-fn has_certificate_ended(board: &Switchboard, tls: &Tls) -> bool {
-    Report::median_time(&board.peers.reports()) > Some(timestamp(tls.expiry))
+fn has_certificate_ended(dispatcher: &Dispatcher, tls: &Tls) -> bool {
+    Report::median_time(&dispatcher.peers.reports()) > Some(timestamp(tls.expiry))
 }
 
-/// The protocol's thread renews the status with each pulse.
+/// The protocol's thread renews the status with each heartbeat.
 async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     let before = admin.status();
     let renewed = async {
@@ -225,7 +226,7 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
             sleep(Duration::from_millis(5)).await;
         }
     };
-    match timeout(PATIENCE, renewed).await {
+    match timeout(TIMEOUT, renewed).await {
         Ok(()) => (StatusCode::OK, "alive\n"),
         Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "the protocol's thread is stuck\n"),
     }
@@ -234,9 +235,9 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
 async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     let status = admin.status();
     let why_not = match status.standing {
-        _ if has_certificate_ended(&admin.board, &admin.tls) => "its certificate has ended\n",
-        _ if status.is_serving_at(admin.board.epoch.monotonic()) => {
-            if admin.board.gate.is_closed() {
+        _ if has_certificate_ended(&admin.dispatcher, &admin.tls) => "its certificate has ended\n",
+        _ if status.is_serving_at(admin.dispatcher.process_clock.monotonic()) => {
+            if admin.dispatcher.lockout.is_closed() {
                 return (
                     StatusCode::SERVICE_UNAVAILABLE,
                     "closed to members until `kestrel open`\n",
@@ -245,13 +246,13 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
             return (StatusCode::OK, "serving\n");
         }
         _ if status.serving => "the protocol's thread is stuck\n",
-        _ if admin.board.awaits_bootstrap() => {
+        _ if admin.dispatcher.awaits_bootstrap() => {
             "the cluster is new, and awaits `kestrel bootstrap`\n"
         }
-        Standing::Suspect if status.majority_lost => {
+        Standing::Recovering if status.majority_lost => {
             "a majority of the disks are empty or have lost records\n"
         }
-        Standing::Suspect => "not yet trusted\n",
+        Standing::Recovering => "not yet trusted\n",
         Standing::CatchingUp => "catching up\n",
         Standing::Draining => "shutting down\n",
         Standing::Active => "out of touch with a majority\n",
@@ -269,7 +270,7 @@ async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
     Json(json!({
         "cluster": admin.gateway.keys().cluster.0.to_string(),
         "replica": admin.status(),
-        "counters": admin.board.metrics.counters(),
+        "counters": admin.dispatcher.metrics.counters(),
         "reports": admin.reports(),
     }))
 }
@@ -279,16 +280,16 @@ async fn vouch(State(admin): State<Arc<Admin>>, headers: HeaderMap) -> (StatusCo
         return (StatusCode::UNAUTHORIZED, "run `kestrel vouch` on the replica's own machine");
     }
     let status = admin.status();
-    if status.standing != Standing::Suspect {
+    if status.standing != Standing::Recovering {
         return (StatusCode::OK, "it is trusted already");
     }
     tracing::warn!("the operator vouches for this replica's disk");
-    admin.board.tell_replica(Event::Vouch);
+    admin.dispatcher.tell_replica(Event::Vouch);
     let mut watch = admin.gateway.status();
-    let trusted = watch.wait_for(|status| status.standing != Standing::Suspect);
-    if status.provenance == Provenance::WentBack {
+    let trusted = watch.wait_for(|status| status.standing != Standing::Recovering);
+    if status.disk_state == DiskState::Stale {
         (StatusCode::CONFLICT, "its disk is empty or out of date, so nobody can vouch for it")
-    } else if timeout(PATIENCE, trusted).await.is_ok() {
+    } else if timeout(TIMEOUT, trusted).await.is_ok() {
         (StatusCode::OK, "it is trusted now")
     } else {
         (StatusCode::GATEWAY_TIMEOUT, "it has not acted on the vouch yet: see `kestrel status`")

@@ -9,7 +9,7 @@ use kestrel_replica::Status;
 use kestrel_types::quorum;
 use tokio::time::sleep;
 
-use crate::{switchboard::Switchboard, usage::Summary};
+use crate::{dispatcher::Dispatcher, usage::Summary};
 
 /// Each window writes at most two lines to the log.
 const WINDOW: Duration = Duration::from_secs(5);
@@ -18,21 +18,21 @@ const LOGGED_REFUSALS_PER_SECOND: f64 = 10.0;
 /// An answer is late if it takes this much longer than the network can explain.
 const LATE_MARGIN: Duration = Duration::from_millis(200);
 
-pub(super) async fn keep_summarizing(board: Arc<Switchboard>) {
+pub(super) async fn keep_summarizing(dispatcher: Arc<Dispatcher>) {
     loop {
         let began = Instant::now();
         sleep(WINDOW).await;
-        let summary = board.metrics.close_usage_window(began.elapsed());
+        let summary = dispatcher.metrics.close_usage_window(began.elapsed());
         if summary.refused_per_second >= LOGGED_REFUSALS_PER_SECOND {
             let (per_second, most) = (summary.refused_per_second, summary.name_most_refused());
             tracing::warn!(event = "refusing", per_second, "refusing callers, most of all {most}");
         }
-        log_lateness(&board, &summary);
+        log_lateness(&dispatcher, &summary);
     }
 }
 
-fn log_lateness(board: &Switchboard, summary: &Summary) {
-    let Some(late) = board.metrics.latencies.lock().late() else { return };
+fn log_lateness(dispatcher: &Dispatcher, summary: &Summary) {
+    let Some(late) = dispatcher.metrics.latencies.lock().late() else { return };
     tracing::warn!(
         event = "late",
         members = late.members,

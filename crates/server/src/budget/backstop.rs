@@ -129,7 +129,7 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
-    use crate::budget::{Capacity, CpuBudget, Occupant};
+    use crate::budget::{Capacity, ConnectionHandle, CpuBudget};
 
     #[tokio::test(start_paused = true)]
     async fn each_step_closes_all_strangers_and_if_it_stays_one_heavy_member() {
@@ -140,7 +140,7 @@ mod tests {
         let budgets = Budgets::new(capacity, at_client_port.clone(), cpu);
         let [light, heavy, heavier] =
             [1, 2, 3].map(|id| budgets.of(MemberId(id)).memory.connections.clone());
-        let open = |slots: &Slots| slots.take(&Occupant::new(Ipv4Addr::LOCALHOST.into()));
+        let open = |slots: &Slots| slots.take(&ConnectionHandle::new(Ipv4Addr::LOCALHOST.into()));
         let all = [&at_client_port, &at_peer_port, &light, &heavy, &heavier];
         let counts = [1, 1, 63, 64, 65];
         let _open = Vec::from_iter((0..5).flat_map(|nth| [all[nth]].repeat(counts[nth])).map(open));
@@ -176,7 +176,7 @@ mod tests {
         let capacity = Capacity { members_connections: 9, settling_threads: 1 };
         let budgets = Budgets::new(capacity, strangers.clone(), cpu);
         let [culprit, heavy] = [1, 2].map(|id| budgets.of(MemberId(id)).memory.connections.clone());
-        let open = |slots: &Slots| slots.take(&Occupant::new(Ipv4Addr::LOCALHOST.into()));
+        let open = |slots: &Slots| slots.take(&ConnectionHandle::new(Ipv4Addr::LOCALHOST.into()));
 
         let (unseen, mut held, mut closed) = (Cell::new(0), Vec::new(), 0);
         let measure = |_| LIMIT / 2 + unseen.get() + (heavy.len() << 20);

@@ -30,7 +30,7 @@ const PREEMPTION_MIN: Duration = Duration::from_millis(2);
 
 /// A share of the CPU, for any number of tasks.
 pub(crate) struct CpuBudget {
-    epoch: Instant,
+    process_clock: Instant,
     /// In seconds of CPU time.
     bucket: parking_lot::Mutex<TokenBucket>,
     /// Whether the last charge left a debt. It spares a budget that has none a look at the clock.
@@ -59,7 +59,7 @@ impl Drop for Queued<'_> {
 impl CpuBudget {
     pub(crate) fn new(cores: f64, burst: Duration) -> Self {
         Self {
-            epoch: Instant::now(),
+            process_clock: Instant::now(),
             bucket: TokenBucket::new(cores, cores * burst.as_secs_f64()).into(),
             was_in_debt: AtomicBool::new(false),
             queued: AtomicUsize::new(0),
@@ -115,13 +115,13 @@ impl CpuBudget {
     }
 
     fn charge(&self, at: Instant, spent: Duration) {
-        let (mut bucket, at) = (self.bucket.lock(), at - self.epoch);
+        let (mut bucket, at) = (self.bucket.lock(), at - self.process_clock);
         bucket.charge(at, spent.as_secs_f64());
         self.was_in_debt.store(bucket.left(at) < 0.0, Relaxed);
     }
 
     fn debt(&self) -> Duration {
-        self.bucket.lock().wait_for(self.epoch.elapsed(), 0.0)
+        self.bucket.lock().wait_for(self.process_clock.elapsed(), 0.0)
     }
 }
 

@@ -13,8 +13,8 @@ use kestrel_types::MemberId;
 use parking_lot::Mutex;
 
 use super::{
-    Budgets, CpuBudget, MEMBERS_BYTES_MAX, MemberBudget, Memory, Occupant, Slot, Slots, Turn,
-    in_turns,
+    Budgets, ConnectionHandle, CpuBudget, MEMBERS_BYTES_MAX, MemberBudget, Memory, Slot, Slots,
+    Turn, in_turns,
 };
 use crate::usage::{Party, Usage};
 
@@ -39,7 +39,7 @@ pub(crate) enum Work {
 pub(crate) struct Meter {
     budgets: Arc<Budgets>,
     usage: Usage,
-    pub(crate) occupant: Arc<Occupant>,
+    pub(crate) handle: Arc<ConnectionHandle>,
     /// Among its payer's connections.
     slot: Mutex<Option<Slot>>,
     member: OnceLock<Arc<MemberBudget>>,
@@ -56,12 +56,16 @@ pub(crate) struct Lease {
 
 impl Meter {
     /// Opens the account of a stranger's connection.
-    pub(crate) fn open(budgets: &Arc<Budgets>, usage: Usage, occupant: Arc<Occupant>) -> Arc<Self> {
+    pub(crate) fn open(
+        budgets: &Arc<Budgets>,
+        usage: Usage,
+        handle: Arc<ConnectionHandle>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             budgets: budgets.clone(),
             usage,
-            slot: Mutex::new(Some(budgets.strangers.connections.take(&occupant))),
-            occupant,
+            slot: Mutex::new(Some(budgets.strangers.connections.take(&handle))),
+            handle,
             member: OnceLock::new(),
             newcomer_ns_left: AtomicU64::new(NEWCOMER_CPU_MAX.as_nanos() as u64),
         })
@@ -71,7 +75,7 @@ impl Meter {
     pub(crate) fn assign_to(&self, member: MemberId) {
         self.member.get_or_init(|| {
             let budget = self.budgets.of(member);
-            *self.slot.lock() = Some(budget.memory.connections.take(&self.occupant));
+            *self.slot.lock() = Some(budget.memory.connections.take(&self.handle));
             let max = self.budgets.capacity.members_connections;
             if self.budgets.members_connections.fetch_add(1, Relaxed) >= max {
                 self.budgets.relieve_members(max, Slots::len, Slots::evict_oldest);
@@ -85,7 +89,7 @@ impl Meter {
     }
 
     pub(crate) fn party(&self) -> Party {
-        self.member().map_or(Party::Address(self.occupant.address), |it| Party::Member(it.id))
+        self.member().map_or(Party::Address(self.handle.address), |it| Party::Member(it.id))
     }
 
     /// Records a refusal for the operator to see. A stranger lingers from now on.
@@ -149,7 +153,7 @@ impl Meter {
 
     /// What is leased to this connection.
     pub(crate) fn held_bytes(&self) -> usize {
-        self.occupant.held_bytes.load(Relaxed)
+        self.handle.held_bytes.load(Relaxed)
     }
 
     fn memory(&self, is_members: bool) -> &Memory {
@@ -177,7 +181,7 @@ impl Lease {
         let (memory, members_bytes) = (meter.memory(self.is_members), &meter.budgets.members_bytes);
         if bytes > before {
             let more = bytes - before;
-            meter.occupant.held_bytes.fetch_add(more, Relaxed);
+            meter.handle.held_bytes.fetch_add(more, Relaxed);
             memory.add(more);
             if self.is_members && members_bytes.fetch_add(more, Relaxed) + more > MEMBERS_BYTES_MAX
             {
@@ -189,7 +193,7 @@ impl Lease {
             }
         } else if bytes < before {
             let less = before - bytes;
-            meter.occupant.held_bytes.fetch_sub(less, Relaxed);
+            meter.handle.held_bytes.fetch_sub(less, Relaxed);
             memory.held_bytes.fetch_sub(less, Relaxed);
             if self.is_members {
                 members_bytes.fetch_sub(less, Relaxed);
@@ -232,8 +236,8 @@ mod tests {
     }
 
     fn connect(budgets: &Arc<Budgets>, member: Option<u64>) -> Arc<Meter> {
-        let occupant = Occupant::new(Ipv4Addr::LOCALHOST.into());
-        let meter = Meter::open(budgets, Usage::default(), occupant);
+        let handle = ConnectionHandle::new(Ipv4Addr::LOCALHOST.into());
+        let meter = Meter::open(budgets, Usage::default(), handle);
         member.inspect(|member| meter.assign_to(MemberId(*member)));
         meter
     }
@@ -243,7 +247,7 @@ mod tests {
         for (payer, limits) in [(None, STRANGERS_BYTES), (Some(1), MEMBER_BYTES)] {
             let budgets = budgets();
             let meters = [payer, payer, Some(2)].map(|member| connect(&budgets, member));
-            let evicted = || meters.each_ref().map(|meter| meter.occupant.is_evicted());
+            let evicted = || meters.each_ref().map(|meter| meter.handle.is_evicted());
             let [mut small, mut large, mut others] = meters.each_ref().map(|it| it.lease(0));
             assert!(large.try_grow_to(limits.refuse_above) && !small.try_grow_to(1));
             assert!(others.try_grow_to(1));
@@ -265,7 +269,7 @@ mod tests {
         let share = MEMBERS_BYTES_MAX / 4;
         let leases = [share, share + 1, share, share - 1, 1].into_iter().zip(&meters);
         let _held = Vec::from_iter(leases.map(|(bytes, meter)| meter.lease(bytes)));
-        let evicted = meters.map(|meter| meter.occupant.is_evicted());
+        let evicted = meters.map(|meter| meter.handle.is_evicted());
         assert_eq!(evicted, [false, true, false, false, false]);
     }
 
@@ -273,7 +277,7 @@ mod tests {
     fn a_full_port_lets_a_member_in_at_the_cost_of_the_one_with_the_most_connections() {
         let budgets = budgets();
         let meters = [1, 2, 2, 2, 1, 3].map(|member| connect(&budgets, Some(member)));
-        let evicted = meters.map(|meter| meter.occupant.is_evicted());
+        let evicted = meters.map(|meter| meter.handle.is_evicted());
         assert_eq!(evicted, [false, true, false, false, false, false]);
     }
 

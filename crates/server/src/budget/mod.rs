@@ -38,7 +38,7 @@ pub(crate) use self::{
     backstop::keep_memory_under,
     cpu::{CpuBudget, Turn, in_turns},
     meter::{Lease, Meter, Work},
-    slots::{Occupant, Slot, Slots},
+    slots::{ConnectionHandle, Slot, Slots},
     sockets::{MeasuredStream, keep_sockets_bounded},
 };
 use crate::mailbox::Budget;

@@ -28,7 +28,7 @@ use crate::usage::Party;
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 /// What the budgets know of one connection.
-pub(crate) struct Occupant {
+pub(crate) struct ConnectionHandle {
     pub(crate) address: IpAddr,
     /// Whose share of a set it takes.
     origin: Party,
@@ -43,7 +43,7 @@ pub(crate) struct Occupant {
     evicted: Notify,
 }
 
-impl Occupant {
+impl ConnectionHandle {
     pub(crate) fn new(address: IpAddr) -> Arc<Self> {
         Self::counted_as(Party::Address(address), address)
     }
@@ -86,7 +86,7 @@ pub(crate) struct Slots {
 #[derive(Default)]
 struct Taken {
     arrivals: u64,
-    by_arrival: BTreeMap<u64, Arc<Occupant>>,
+    by_arrival: BTreeMap<u64, Arc<ConnectionHandle>>,
     /// The keys of `by_arrival` again. No set is empty.
     by_address: HashMap<Party, BTreeSet<u64>, foldhash::fast::RandomState>,
     /// The size of each of those sets.
@@ -94,17 +94,17 @@ struct Taken {
 }
 
 impl Taken {
-    fn insert(&mut self, occupant: Arc<Occupant>) {
+    fn insert(&mut self, handle: Arc<ConnectionHandle>) {
         self.arrivals += 1;
         let arrival = self.arrivals;
-        self.edit(occupant.origin, |own| own.insert(arrival));
-        self.by_arrival.insert(arrival, occupant);
+        self.edit(handle.origin, |own| own.insert(arrival));
+        self.by_arrival.insert(arrival, handle);
     }
 
-    fn remove(&mut self, arrival: u64) -> Option<Arc<Occupant>> {
-        let occupant = self.by_arrival.remove(&arrival)?;
-        self.edit(occupant.origin, |own| own.remove(&arrival));
-        Some(occupant)
+    fn remove(&mut self, arrival: u64) -> Option<Arc<ConnectionHandle>> {
+        let handle = self.by_arrival.remove(&arrival)?;
+        self.edit(handle.origin, |own| own.remove(&arrival));
+        Some(handle)
     }
 
     fn edit(&mut self, origin: Party, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) {
@@ -169,13 +169,13 @@ impl Slots {
     }
 
     /// Takes a slot only if that evicts nobody, and its party [has room](Self::has_room_for).
-    pub(crate) fn try_take(&self, occupant: &Arc<Occupant>) -> Option<Slot> {
-        (self.len() < self.max && self.has_room_for(occupant.origin)).then(|| self.take(occupant))
+    pub(crate) fn try_take(&self, handle: &Arc<ConnectionHandle>) -> Option<Slot> {
+        (self.len() < self.max && self.has_room_for(handle.origin)).then(|| self.take(handle))
     }
 
-    pub(crate) fn take(&self, occupant: &Arc<Occupant>) -> Slot {
+    pub(crate) fn take(&self, handle: &Arc<ConnectionHandle>) -> Slot {
         let taken = &mut *self.taken.lock();
-        taken.insert(occupant.clone());
+        taken.insert(handle.clone());
         if taken.by_arrival.len() > self.max {
             taken.evict_oldest(self.share);
         }
@@ -186,7 +186,7 @@ impl Slots {
         self.taken.lock().by_arrival.len()
     }
 
-    pub(super) fn occupants(&self) -> Vec<Arc<Occupant>> {
+    pub(super) fn handles(&self) -> Vec<Arc<ConnectionHandle>> {
         self.taken.lock().by_arrival.values().cloned().collect()
     }
 
@@ -223,7 +223,7 @@ impl Drop for Slot {
 }
 
 #[cfg(test)]
-impl Occupant {
+impl ConnectionHandle {
     pub(crate) fn is_evicted(&self) -> bool {
         self.eviction.get().is_some()
     }
@@ -240,7 +240,7 @@ mod tests {
     #[test]
     fn a_flood_from_one_address_evicts_only_its_own_and_leaves_nothing_behind() {
         let slots = Slots::new(128, 2);
-        let from = |host| Occupant::new(Ipv4Addr::new(192, 0, 2, host).into());
+        let from = |host| ConnectionHandle::new(Ipv4Addr::new(192, 0, 2, host).into());
         let (early, late) = (from(1), from(2));
         let flood = || Vec::from_iter((0..1000).map(|_| slots.take(&from(66))));
         let held = (flood(), slots.take(&early), flood(), slots.take(&late), flood());
@@ -255,7 +255,7 @@ mod tests {
     async fn nobody_within_its_share_is_evicted_before_it_has_had_its_time() {
         const AGE: Duration = Duration::from_millis(50);
         let (slots, began) = (Slots::new(4, 2), Instant::now());
-        let take = |host| slots.take(&Occupant::new(Ipv4Addr::new(192, 0, 2, host).into()));
+        let take = |host| slots.take(&ConnectionHandle::new(Ipv4Addr::new(192, 0, 2, host).into()));
         let has_room = || slots.until_room(Duration::from_secs(3600)).now_or_never().is_some();
         let mut held = Vec::from([1, 2, 2].map(take));
         assert!(has_room());
@@ -270,7 +270,7 @@ mod tests {
     #[test]
     fn a_set_stays_bounded_after_an_eviction_from_outside() {
         let slots = Slots::new(2, 1);
-        let take = || slots.take(&Occupant::new(Ipv4Addr::LOCALHOST.into()));
+        let take = || slots.take(&ConnectionHandle::new(Ipv4Addr::LOCALHOST.into()));
         let _first = [take(), take()];
         slots.evict_oldest();
         let _more = [take(), take(), take()];
@@ -280,9 +280,9 @@ mod tests {
     #[test]
     fn a_full_set_evicts_the_oldest_that_is_still_in_it() {
         let slots = Slots::new(2, 1);
-        let occupants = [(); 4].map(|()| Occupant::new(Ipv4Addr::LOCALHOST.into()));
-        drop(slots.take(&occupants[0]));
-        let _held = [1, 2, 3].map(|nth| slots.take(&occupants[nth]));
-        assert_eq!(occupants.map(|one| one.is_evicted()), [false, true, false, false]);
+        let handles = [(); 4].map(|()| ConnectionHandle::new(Ipv4Addr::LOCALHOST.into()));
+        drop(slots.take(&handles[0]));
+        let _held = [1, 2, 3].map(|nth| slots.take(&handles[nth]));
+        assert_eq!(handles.map(|one| one.is_evicted()), [false, true, false, false]);
     }
 }

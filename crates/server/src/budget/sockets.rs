@@ -22,7 +22,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Budgets, Occupant, Slots};
+use super::{Budgets, ConnectionHandle, Slots};
 use crate::tcp::{self, Queued};
 
 /// For all the port's connections together.
@@ -37,9 +37,9 @@ const IDLE_PER_BUSY: u32 = 10;
 pub(crate) struct MeasuredStream(Arc<Mutex<TcpStream>>);
 
 impl MeasuredStream {
-    pub(crate) fn new(stream: TcpStream, occupant: &Occupant) -> Self {
+    pub(crate) fn new(stream: TcpStream, handle: &ConnectionHandle) -> Self {
         let stream = Arc::new(Mutex::new(stream));
-        occupant.socket.get_or_init(|| Arc::downgrade(&stream));
+        handle.socket.get_or_init(|| Arc::downgrade(&stream));
         Self(stream)
     }
 
@@ -48,14 +48,14 @@ impl MeasuredStream {
         tcp::register_here(&mut self.0.lock())
     }
 
-    /// Waits until the caller has acknowledged all that was written, but no longer than `patience`.
-    pub(crate) async fn drain(&self, patience: Duration) {
+    /// Waits until the caller has acknowledged all that was written, but no longer than `time_limit`.
+    pub(crate) async fn drain(&self, time_limit: Duration) {
         let drained = async {
             while self.has_unsent() {
                 sleep(INTERVAL / 10).await;
             }
         };
-        _ = timeout(patience, drained).await;
+        _ = timeout(time_limit, drained).await;
     }
 
     /// Closes it, with a reset if the kernel would otherwise keep anything. No budget counts closed sockets.
@@ -82,12 +82,12 @@ pub(crate) async fn keep_sockets_bounded(budgets: Arc<Budgets>) {
 }
 
 /// One payer's connections, each with what the kernel holds for it, and the sum of that.
-type Holdings = (usize, Vec<(usize, Arc<Occupant>)>);
+type Holdings = (usize, Vec<(usize, Arc<ConnectionHandle>)>);
 
 fn measure(payer: &Slots) -> Holdings {
-    let sockets = Vec::from_iter(payer.occupants().into_iter().filter_map(|occupant| {
-        let Queued { unread, unsent } = tcp::queued(&occupant.socket.get()?.upgrade()?.lock());
-        Some((unread + unsent, occupant))
+    let sockets = Vec::from_iter(payer.handles().into_iter().filter_map(|handle| {
+        let Queued { unread, unsent } = tcp::queued(&handle.socket.get()?.upgrade()?.lock());
+        Some((unread + unsent, handle))
     }));
     (sockets.iter().map(|(bytes, _)| bytes).sum(), sockets)
 }
@@ -100,9 +100,9 @@ fn shed(mut payers: Vec<Holdings>) {
     }
     while total > BYTES_MAX
         && let Some((held, sockets)) = payers.iter_mut().min_by_key(|(held, _)| Reverse(*held))
-        && let Some((bytes, occupant)) = sockets.pop()
+        && let Some((bytes, handle)) = sockets.pop()
     {
-        occupant.evict("holds_too_much_socket_memory");
+        handle.evict("holds_too_much_socket_memory");
         (*held, total) = (*held - bytes, total - bytes);
     }
 }
@@ -156,7 +156,8 @@ mod tests {
     #[test]
     fn only_the_payer_that_holds_the_most_loses_connections_and_only_as_many_as_it_must() {
         let payer = |mibs: &[usize]| -> Holdings {
-            let socket = |mib: &usize| (mib << 20, Occupant::new(Ipv4Addr::LOCALHOST.into()));
+            let socket =
+                |mib: &usize| (mib << 20, ConnectionHandle::new(Ipv4Addr::LOCALHOST.into()));
             (mibs.iter().sum::<usize>() << 20, mibs.iter().map(socket).collect())
         };
         let payers = vec![payer(&[50]), payer(&[20, 30, 10, 25, 20, 25])];

@@ -32,16 +32,16 @@ pub const CLUSTER_SIZES: [usize; 4] = [1, 3, 5, 7];
 
 /// What is wrong with a key, and what to do about it.
 #[derive(Debug, thiserror::Error)]
-#[error("`{key}`: {problem}. To mend it, {mend}")]
+#[error("`{key}`: {problem}. To mend it, {remedy}")]
 pub struct ConfigError {
     key: String,
     problem: String,
-    mend: String,
+    remedy: String,
 }
 
 impl ConfigError {
-    pub(crate) fn new(key: &str, problem: impl Display, mend: impl Display) -> Self {
-        Self { key: key.into(), problem: problem.to_string(), mend: mend.to_string() }
+    pub(crate) fn new(key: &str, problem: impl Display, remedy: impl Display) -> Self {
+        Self { key: key.into(), problem: problem.to_string(), remedy: remedy.to_string() }
     }
 }
 
@@ -213,8 +213,8 @@ impl Config {
         })?;
         overrides.iter().try_for_each(|one| one.apply(&mut table))?;
         let mut config: Self = serde_path_to_error::deserialize(table).map_err(|error| {
-            let mend = format!("edit {}; docs/reference.md lists the keys", path.display());
-            ConfigError::new(&error.path().to_string(), error.inner().message(), mend)
+            let remedy = format!("edit {}; docs/reference.md lists the keys", path.display());
+            ConfigError::new(&error.path().to_string(), error.inner().message(), remedy)
         })?;
         let home = path::absolute(path.with_file_name("."));
         let home = home.map_err(|error| ConfigError::new("--config", error, "give a full path"))?;
@@ -229,7 +229,7 @@ impl Config {
 
     fn check(&self) -> Result<(), ConfigError> {
         let replicas = self.public_keys.len();
-        let fail = |key, problem: String, mend: &str| Err(ConfigError::new(key, problem, mend));
+        let fail = |key, problem: String, remedy: &str| Err(ConfigError::new(key, problem, remedy));
         if !CLUSTER_SIZES.contains(&replicas) {
             let problem = format!("a cluster has 1, 3, 5 or 7 replicas, not {replicas}");
             return fail("public_keys", problem, "copy the list from another replica's file");
@@ -273,10 +273,10 @@ impl Config {
             }
         }
         let tuning = self.tuning();
-        if tuning.election_timeout < 3 * tuning.pulse_interval {
+        if tuning.election_timeout < 3 * tuning.heartbeat_interval {
             let problem = "it is shorter than three heartbeats".into();
-            let mend = format!("give at least {}", 3 * tuning.pulse_interval.as_millis());
-            return fail("tuning.election_timeout_ms", problem, &mend);
+            let remedy = format!("give at least {}", 3 * tuning.heartbeat_interval.as_millis());
+            return fail("tuning.election_timeout_ms", problem, &remedy);
         }
         // One replica's setting holds up the whole cluster once it leads.
         for (key, value, max) in [
@@ -362,8 +362,8 @@ impl Config {
         let is_ours = |key: &SigningKey| key.verifying_key() == self.public_keys[self.id.index()];
         key.ok().filter(is_ours).ok_or_else(|| {
             let problem = format!("it is not the key that public_keys lists for {}", self.id);
-            let mend = format!("use the one that `kestrel init` wrote in replica-{}", self.id);
-            ConfigError::new("signing_key", problem, mend)
+            let remedy = format!("use the one that `kestrel init` wrote in replica-{}", self.id);
+            ConfigError::new("signing_key", problem, remedy)
         })
     }
 
@@ -391,8 +391,8 @@ fn read(key: &str, path: &Path) -> Result<String, ConfigError> {
 
 fn read_secret(key: &str, path: &Path) -> Result<String, ConfigError> {
     if fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o077 != 0) {
-        let mend = format!("run `chmod 600 {}`", path.display());
-        return Err(ConfigError::new(key, "other users can get at this secret", mend));
+        let remedy = format!("run `chmod 600 {}`", path.display());
+        return Err(ConfigError::new(key, "other users can get at this secret", remedy));
     }
     read(key, path)
 }

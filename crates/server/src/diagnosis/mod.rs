@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_replica::Standing;
-use kestrel_types::{Provenance, ReplicaId, Term, Timestamp, quorum};
+use kestrel_types::{DiskState, ReplicaId, Term, Timestamp, quorum};
 use serde::Serialize;
 
 use crate::{Report, host::NO_BOOT_MARKER, tls::in_words, usage::Late};
@@ -105,7 +105,7 @@ fn is_voter(report: &Report) -> bool {
 }
 
 fn has_lost_its_disk(report: &Report) -> bool {
-    report.standing == Standing::Suspect && report.provenance == Provenance::WentBack
+    report.standing == Standing::Recovering && report.disk_state == DiskState::Stale
 }
 
 fn is_stuck(report: &Report) -> bool {
@@ -181,7 +181,7 @@ impl Cluster<'_> {
         let needed = quorum(self.0.len());
         if self.reached().any(|report| report.timeline != Term::default()) {
             ""
-        } else if self.those(|report| report.standing != Standing::Suspect).len() >= needed {
+        } else if self.those(|report| report.standing != Standing::Recovering).len() >= needed {
             " Nothing acknowledged is lost."
         } else if self.those(has_lost_its_disk).len() < needed {
             " What was acknowledged is safe, unless a majority of the disks are lost or out of date."
@@ -190,10 +190,10 @@ impl Cluster<'_> {
         }
     }
 
-    /// The replicas that a roll call waits for in vain: those that are down, those whose disk
+    /// The replicas that a recovery round waits for in vain: those that are down, those whose disk
     /// hangs, and those that most of the others do not hear.
     fn holding_up(&self) -> Vec<ReplicaId> {
-        let suspects = self.those(|report| report.standing == Standing::Suspect);
+        let suspects = self.those(|report| report.standing == Standing::Recovering);
         let is_unheard = |id: ReplicaId| {
             let callers = suspects.iter().filter(|caller| **caller != id).count();
             2 * self.those(|report| report.waiting_for.contains(&id)).len() > callers
@@ -208,7 +208,7 @@ impl Cluster<'_> {
     fn stall(&self) -> (String, String) {
         let (needed, reached, missing) =
             (quorum(self.0.len()), self.reached().count(), self.missing());
-        let suspects = self.those(|report| report.standing == Standing::Suspect);
+        let suspects = self.those(|report| report.standing == Standing::Recovering);
         let trusted = reached - suspects.len();
         let lost = self.those(has_lost_its_disk);
         if !self.strays().is_empty() {
@@ -281,8 +281,8 @@ impl Cluster<'_> {
             " If that is lost for good, a majority of the disks is: see `kestrel recover --help`."
         };
         let intact = self.those(|report| {
-            report.standing == Standing::Suspect
-                && report.provenance != Provenance::WentBack
+            report.standing == Standing::Recovering
+                && report.disk_state != DiskState::Stale
                 && !awaited.contains(&report.id)
         });
         if intact.len() >= lacking {
@@ -406,16 +406,16 @@ impl Cluster<'_> {
                 "has waited {} s for its disk to sync. Is that failing?",
                 report.sync_wait_ms / 1000
             ),
-            Standing::Suspect if report.provenance == Provenance::WentBack => {
+            Standing::Recovering if report.disk_state == DiskState::Stale => {
                 "has an empty disk, or one that is out of date. Once enough others are up, it \
                  copies what it lacks from them, and then votes."
                     .into()
             }
-            Standing::Suspect if report.provenance == Provenance::Witnessed => {
+            Standing::Recovering if report.disk_state == DiskState::Current => {
                 "has restarted. It votes once it is in touch with a majority that has not rebooted."
                     .into()
             }
-            Standing::Suspect => {
+            Standing::Recovering => {
                 "has no witness, as after a reboot. It votes once the others confirm its disk."
                     .into()
             }

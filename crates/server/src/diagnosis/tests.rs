@@ -7,19 +7,19 @@ use super::*;
 fn cluster(sketch: &str) -> Vec<Option<Report>> {
     let leader = sketch.find('L').map(|id| ReplicaId(id as u8));
     let report = |(id, letter)| {
-        let (standing, provenance) = match letter {
+        let (standing, disk_state) = match letter {
             '-' => return None,
-            'C' => (Standing::CatchingUp, Provenance::Witnessed),
-            'R' | 'J' | 'T' => (Standing::Suspect, Provenance::Unknown),
-            'W' | 'N' => (Standing::Suspect, Provenance::WentBack),
-            _ => (Standing::Active, Provenance::Witnessed),
+            'C' => (Standing::CatchingUp, DiskState::Current),
+            'R' | 'J' | 'T' => (Standing::Recovering, DiskState::Unknown),
+            'W' | 'N' => (Standing::Recovering, DiskState::Stale),
+            _ => (Standing::Active, DiskState::Current),
         };
         let height = Height(if letter == 'C' { 400 } else { 1000 });
         Some(Report {
             id: ReplicaId(id),
             at: Default::default(),
             standing,
-            provenance,
+            disk_state,
             timeline: Term(u64::from(letter == 'T')),
             awaits_bootstrap: letter == 'N',
             is_closed: false,

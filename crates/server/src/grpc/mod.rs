@@ -86,7 +86,7 @@ async fn reserve_batch(
 }
 
 async fn report_health(service: Arc<Service>, reporter: HealthReporter) {
-    let (mut serving, mut only_key) = (service.serving(), service.gate().watch());
+    let (mut serving, mut only_key) = (service.serving(), service.lockout().watch());
     loop {
         let is_open = only_key.borrow_and_update().is_none();
         let is_serving = *serving.borrow_and_update() && is_open;

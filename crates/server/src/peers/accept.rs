@@ -17,7 +17,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::{
     HANDSHAKE_MAX, Peers,
-    wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, Lane},
+    wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, TrafficClass},
 };
 use crate::{
     Report,
@@ -36,23 +36,23 @@ impl Peers {
         let strangers = listener.strangers.clone();
         let shared =
             Arc::new((listener.cpu.clone(), listener.usage.clone(), listener.known.clone(), links));
-        let serve = move |stream, occupant| {
-            let (peers, shared, slot) = (self.clone(), shared.clone(), strangers.take(&occupant));
+        let serve = move |stream, handle| {
+            let (peers, shared, slot) = (self.clone(), shared.clone(), strangers.take(&handle));
             async move {
                 let ((cpu, usage, known, links), _slot) = (&*shared, slot);
                 let greet = timeout(HANDSHAKE_MAX, cpu.meter(peers.greet(stream)));
-                let greeted = occupant.unless_evicted(greet).await.ok().and_then(Result::ok);
+                let greeted = handle.unless_evicted(greet).await.ok().and_then(Result::ok);
                 match greeted.unwrap_or(Err(Broken::Silent)) {
                     Ok((stream, greeting)) => {
-                        let party = Party::Address(occupant.address);
-                        known.add(occupant.address, Proof { party, revocation: None });
+                        let party = Party::Address(handle.address);
+                        known.add(handle.address, Proof { party, revocation: None });
                         links.spawn(peers.serve(stream, greeting));
                     }
                     // Anyone can cause this as often as they like, so it is counted and not logged.
                     Err(why) => {
                         peers.turned_away.fetch_add(1, Ordering::Relaxed);
-                        usage.refuse(Party::Address(occupant.address), "not_a_peer");
-                        tracing::debug!(address = %occupant.address, %why, "turned away at the peer port");
+                        usage.refuse(Party::Address(handle.address), "not_a_peer");
+                        tracing::debug!(address = %handle.address, %why, "turned away at the peer port");
                     }
                 }
             }
@@ -66,13 +66,13 @@ impl Peers {
         }
         let peer = &self.peers[greeting.replica.index()];
         peer.seen.notify_waiters();
-        let replaced = &peer.replaced[greeting.lane as usize];
+        let replaced = &peer.replaced[greeting.traffic_class as usize];
         replaced.notify_waiters();
-        let (class, key) = (greeting.lane.class(), wire::link_key(stream.get_ref().1));
+        let (class, key) = (greeting.traffic_class.class(), wire::link_key(stream.get_ref().1));
         if let Some(class) = class {
             self.exchange.lock().transport.open_inbound(greeting.replica, class, key);
         }
-        if greeting.lane == Lane::Urgent && greeting.replica < self.id {
+        if greeting.traffic_class == TrafficClass::Urgent && greeting.replica < self.id {
             peer.invitation.send_replace(Some(key.id()));
         }
         let (reader, writer) = tokio::io::split(stream);
@@ -80,12 +80,12 @@ impl Peers {
             biased;
             () = replaced.notified() => return,
             ended = self.read_messages(greeting, &key, reader) => ended,
-            ended = self.write_reports(greeting.lane, writer) => ended,
+            ended = self.write_reports(greeting.traffic_class, writer) => ended,
         };
         if let Some(class) = class {
             self.exchange.lock().transport.close_inbound(greeting.replica, class, &key);
         }
-        if greeting.lane == Lane::Signal {
+        if greeting.traffic_class == TrafficClass::Signal {
             self.inbox.tell(Event::Disconnected(greeting.replica), None);
         }
         if !matches!(why, Broken::Io(_) | Broken::Closed | Broken::Silent) {
@@ -99,8 +99,9 @@ impl Peers {
         let mut stream = self.tls.accept_peer.accept(Capped::failing(stream)).await?;
         let greeting = Greeting::read(&mut stream).await;
         // Answered even if they share no version, so that the other end can say so too.
-        let lane = greeting.as_ref().map_or(Lane::Urgent, |greeting| greeting.lane);
-        wire::write(&mut stream, &Greeting { replica: self.id, lane }.encode()).await?;
+        let traffic_class =
+            greeting.as_ref().map_or(TrafficClass::Urgent, |greeting| greeting.traffic_class);
+        wire::write(&mut stream, &Greeting { replica: self.id, traffic_class }.encode()).await?;
         let greeting = greeting?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let is_proven =
@@ -118,15 +119,15 @@ impl Peers {
 
     async fn read_messages(
         &self,
-        Greeting { replica, lane }: Greeting,
+        Greeting { replica, traffic_class }: Greeting,
         key: &LinkKey,
         reader: impl AsyncRead + Unpin,
     ) -> Result<Infallible, Broken> {
         let mut frames = Frames::new(reader, ENVELOPE_BYTES_MAX);
         loop {
             let (number, message) = wire::split_message(frames.next().await?)?;
-            let charge = self.unhandled[lane as usize].charge(message.len()).await;
-            if let Some(class) = lane.class() {
+            let charge = self.unhandled[traffic_class as usize].charge(message.len()).await;
+            if let Some(class) = traffic_class.class() {
                 self.on_stream((replica, class, key), (number, message), charge)?;
             } else {
                 let envelope = wire::open_envelope(&message, replica)?;
@@ -137,18 +138,18 @@ impl Peers {
 
     async fn write_reports(
         &self,
-        lane: Lane,
+        traffic_class: TrafficClass,
         mut writer: impl AsyncWrite + Unpin,
     ) -> Result<Infallible, Broken> {
         loop {
             // A peer that starts just after `kestrel open` must not be told that this one is closed.
             // While it is, even an old report must go out, for a peer that has yet to close itself.
-            let (own, only_key) = (&self.peers[self.id.index()], self.gate.only_key());
+            let (own, only_key) = (&self.peers[self.id.index()], self.lockout.only_key());
             let old = || only_key.and(own.report.lock().clone()).map(|(_, report)| report);
             let report = own.recent_report().or_else(old).map(|it| Report { only_key, ..it });
             let mut frame = Vec::new();
             wire::put_frame(&mut frame, |frame| {
-                if let (Lane::Urgent, Some(report)) = (lane, report) {
+                if let (TrafficClass::Urgent, Some(report)) = (traffic_class, report) {
                     serde_json::to_writer(frame, &report).expect("a report is plain JSON");
                 }
             });

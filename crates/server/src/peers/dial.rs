@@ -15,7 +15,7 @@ use tokio_rustls::client::TlsStream;
 
 use super::{
     HANDSHAKE_MAX, Peers,
-    wire::{self, Broken, Frames, Greeting, Lane},
+    wire::{self, Broken, Frames, Greeting, TrafficClass},
 };
 use crate::{
     identity::session,
@@ -28,7 +28,7 @@ use crate::{
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// Longer than a full queue of the costliest handshakes takes at the peer's port.
-const PATIENCE_MAX: Duration = Duration::from_secs(16);
+const TIMEOUT_MAX: Duration = Duration::from_secs(16);
 const REPORT_BYTES_MAX: usize = 64 << 10;
 /// Segments of this size fit the packets of 1,280 bytes that IPv6 guarantees, and so nearly any tunnel.
 const SMALL_SEGMENT_BYTES: u32 = 1200;
@@ -36,23 +36,23 @@ const SMALL_SEGMENT_BYTES: u32 = 1200;
 const LEAST_SEGMENT_BYTES: u32 = 536;
 
 impl Peers {
-    pub(super) async fn keep_dialing(self: Arc<Self>, id: ReplicaId, lane: Lane) {
+    pub(super) async fn keep_dialing(self: Arc<Self>, id: ReplicaId, traffic_class: TrafficClass) {
         let peer = &self.peers[id.index()];
         let mut backoff = BACKOFF_MIN;
         loop {
             let seen = peer.seen.notified();
-            let broken = match self.dial(id, lane).await {
+            let broken = match self.dial(id, traffic_class).await {
                 Ok(stream) => {
                     backoff = BACKOFF_MIN;
-                    let broken = self.use_link(id, lane, stream).await;
-                    let tried = *peer.segment_bytes_max[lane as usize].lock();
+                    let broken = self.use_link(id, traffic_class, stream).await;
+                    let tried = *peer.segment_bytes_max[traffic_class as usize].lock();
                     let is_there = peer.outboxes.iter().any(|it| it.queued_bytes().is_some());
-                    self.use_smaller_segments(id, lane, tried.is_some() && is_there);
+                    self.use_smaller_segments(id, traffic_class, tried.is_some() && is_there);
                     broken
                 }
                 Err(broken) => broken,
             };
-            self.note_trouble(id, lane, Some(broken.to_string()));
+            self.note_trouble(id, traffic_class, Some(broken.to_string()));
             peer.lookup_wanted.notify_one();
             sleep(BACKOFF_MIN).await;
             _ = timeout(backoff, seen).await;
@@ -89,16 +89,16 @@ impl Peers {
     pub(super) async fn dial(
         &self,
         id: ReplicaId,
-        lane: Lane,
+        traffic_class: TrafficClass,
     ) -> Result<TlsStream<TcpStream>, Broken> {
         let known = self.peers[id.index()].found_at.lock().clone();
         let addresses = if known.is_empty() { self.look_up(id).await? } else { known };
         let mut failure = Broken::Io(io::Error::other("the name has no address"));
         // A peer that takes no connection is down or cut off, which explains the last failure too.
         let segment_bytes_max =
-            self.peers[id.index()].segment_bytes_max[lane as usize].lock().take();
+            self.peers[id.index()].segment_bytes_max[traffic_class as usize].lock().take();
         for address in addresses {
-            match self.dial_at(address, segment_bytes_max, id, lane).await {
+            match self.dial_at(address, segment_bytes_max, id, traffic_class).await {
                 Ok(stream) => return Ok(stream),
                 Err(broken) => failure = broken,
             }
@@ -113,23 +113,25 @@ impl Peers {
         address: SocketAddr,
         segment_bytes_max: Option<u32>,
         id: ReplicaId,
-        lane: Lane,
+        traffic_class: TrafficClass,
     ) -> Result<TlsStream<TcpStream>, Broken> {
         let connected = timeout(HANDSHAKE_MAX, tcp::connect(address, segment_bytes_max)).await;
         let stream = connected.map_err(|_| Broken::Silent)??;
-        let extra = &self.peers[id.index()].extra_patience[lane as usize];
-        let patience = HANDSHAKE_MAX + mem::take(&mut *extra.lock());
+        let extra = &self.peers[id.index()].extra_timeout[traffic_class as usize];
+        let time_limit = HANDSHAKE_MAX + mem::take(&mut *extra.lock());
         let began = Instant::now();
-        let greeted =
-            timeout(patience, self.shake_hands(stream, id, lane)).await.unwrap_or_else(|_| {
-                *extra.lock() = PATIENCE_MAX.min(2 * patience) - HANDSHAKE_MAX;
+        let greeted = timeout(time_limit, self.shake_hands(stream, id, traffic_class))
+            .await
+            .unwrap_or_else(|_| {
+                *extra.lock() = TIMEOUT_MAX.min(2 * time_limit) - HANDSHAKE_MAX;
                 Err(Broken::Silent)
             });
         if greeted.is_ok() {
-            *self.peers[id.index()].segment_bytes_max[lane as usize].lock() = segment_bytes_max;
+            *self.peers[id.index()].segment_bytes_max[traffic_class as usize].lock() =
+                segment_bytes_max;
         } else if began.elapsed() >= HANDSHAKE_MAX / 2 {
             // It has stalled, whichever end gave up first.
-            self.use_smaller_segments(id, lane, segment_bytes_max.is_some());
+            self.use_smaller_segments(id, traffic_class, segment_bytes_max.is_some());
         }
         greeted
     }
@@ -138,21 +140,21 @@ impl Peers {
     /// word (a path-MTU black hole), so the next dial limits their size. A wrong guess costs little at
     /// first. The least size costs more. It is for a handshake that stalls all the same, and for a limited
     /// link that breaks while another lane shows that the peer is there.
-    fn use_smaller_segments(&self, id: ReplicaId, lane: Lane, is_least_due: bool) {
+    fn use_smaller_segments(&self, id: ReplicaId, traffic_class: TrafficClass, is_least_due: bool) {
         let bytes = if is_least_due { LEAST_SEGMENT_BYTES } else { SMALL_SEGMENT_BYTES };
-        *self.peers[id.index()].segment_bytes_max[lane as usize].lock() = Some(bytes);
+        *self.peers[id.index()].segment_bytes_max[traffic_class as usize].lock() = Some(bytes);
     }
 
     pub(super) async fn shake_hands(
         &self,
         stream: TcpStream,
         id: ReplicaId,
-        lane: Lane,
+        traffic_class: TrafficClass,
     ) -> Result<TlsStream<TcpStream>, Broken> {
         let tls = self.tls.dial_peer.with_alpn(vec![self.identity.token(id, id).protocol_name()]);
         let mut stream = tls.connect(peer_name(self.cluster, id), stream).await?;
         let (session, greeting) =
-            (session(stream.get_ref().1), Greeting { replica: self.id, lane });
+            (session(stream.get_ref().1), Greeting { replica: self.id, traffic_class });
         let opening = [&greeting.encode()[..], &self.identity.prove(&session)].concat();
         wire::write(&mut stream, &opening).await?;
         let Greeting { replica, .. } = Greeting::read(&mut stream).await?;
@@ -163,23 +165,36 @@ impl Peers {
         Ok(stream)
     }
 
-    async fn use_link(&self, id: ReplicaId, lane: Lane, stream: TlsStream<TcpStream>) -> Broken {
+    async fn use_link(
+        &self,
+        id: ReplicaId,
+        traffic_class: TrafficClass,
+        stream: TlsStream<TcpStream>,
+    ) -> Broken {
         let socket = match SockRef::from(stream.get_ref().0).try_clone() {
             Ok(socket) => socket,
             Err(error) => return error.into(),
         };
-        let (outbox, key) = (self.outbox(id, lane), wire::link_key(stream.get_ref().1));
-        if lane == Lane::Urgent {
+        let (outbox, key) = (self.outbox(id, traffic_class), wire::link_key(stream.get_ref().1));
+        if traffic_class == TrafficClass::Urgent {
             *self.peers[id.index()].resolved.lock() = stream.get_ref().0.peer_addr().ok();
         }
         let (reader, writer) = tokio::io::split(stream);
-        outbox.open(writer, (lane == Lane::Bulk).then(|| self.trickle.clone()));
-        self.set_outbound(id, lane, Some(key));
-        self.note_trouble(id, lane, None);
-        if let Some(bytes) = *self.peers[id.index()].segment_bytes_max[lane as usize].lock() {
-            tracing::info!(peer = id.0, ?lane, bytes, "link reopened with small TCP segments");
+        outbox
+            .open(writer, (traffic_class == TrafficClass::Bulk).then(|| self.bulk_limiter.clone()));
+        self.set_outbound(id, traffic_class, Some(key));
+        self.note_trouble(id, traffic_class, None);
+        if let Some(bytes) =
+            *self.peers[id.index()].segment_bytes_max[traffic_class as usize].lock()
+        {
+            tracing::info!(
+                peer = id.0,
+                ?traffic_class,
+                bytes,
+                "link reopened with small TCP segments"
+            );
         }
-        if lane == Lane::Urgent {
+        if traffic_class == TrafficClass::Urgent {
             self.inbox.tell(Event::Reconnected(id), None);
         }
         let Err(broken) = tokio::select! {
@@ -187,21 +202,21 @@ impl Peers {
             ended = outbox.keep_writing() => ended.map_err(Broken::from),
             ended = self.read_reports(id, reader) => ended,
             // Bulk fills its link, and so is what BBR's pauses are for.
-            never = tcp::keep_renewing(socket), if lane != Lane::Bulk => match never {},
+            never = tcp::keep_renewing(socket), if traffic_class != TrafficClass::Bulk => match never {},
         };
-        self.set_outbound(id, lane, None);
+        self.set_outbound(id, traffic_class, None);
         outbox.close();
-        if lane == Lane::Urgent {
+        if traffic_class == TrafficClass::Urgent {
             *self.peers[id.index()].report.lock() = None;
         }
         broken
     }
 
-    fn set_outbound(&self, id: ReplicaId, lane: Lane, key: Option<LinkKey>) {
-        if let Some(class) = lane.class() {
+    fn set_outbound(&self, id: ReplicaId, traffic_class: TrafficClass, key: Option<LinkKey>) {
+        if let Some(class) = traffic_class.class() {
             self.exchange.lock().transport.set_outbound(id, class, key);
         }
-        if lane == Lane::Urgent && self.id < id {
+        if traffic_class == TrafficClass::Urgent && self.id < id {
             self.peers[id.index()].invitation.send_replace(key.map(|key| key.id()));
         }
     }
@@ -222,10 +237,10 @@ impl Peers {
     }
 
     /// Logs a change in the urgent link's state, but not each failed attempt.
-    fn note_trouble(&self, id: ReplicaId, lane: Lane, trouble: Option<String>) {
+    fn note_trouble(&self, id: ReplicaId, traffic_class: TrafficClass, trouble: Option<String>) {
         let peer = &self.peers[id.index()];
         let mut known = peer.trouble.lock();
-        if lane != Lane::Urgent || (trouble.is_some() && *known == trouble) {
+        if traffic_class != TrafficClass::Urgent || (trouble.is_some() && *known == trouble) {
             return;
         }
         match &trouble {

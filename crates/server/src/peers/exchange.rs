@@ -17,7 +17,7 @@ use tokio::time::timeout_at;
 use super::{
     Peers,
     quic::Connection,
-    wire::{self, Broken, Lane},
+    wire::{self, Broken, TrafficClass},
 };
 use crate::mailbox::Charge;
 
@@ -68,9 +68,9 @@ impl Peers {
     /// Runs `act`, which is given the transport's time, and then sends whatever is due.
     pub(super) fn with_exchange(&self, act: impl FnOnce(&mut Exchange, Duration)) {
         let mut exchange = self.exchange.lock();
-        act(&mut exchange, self.epoch.elapsed());
+        act(&mut exchange, self.process_clock.elapsed());
         let (now, mut filled) = (Instant::now(), Vec::new());
-        for output in exchange.transport.poll(now - self.epoch) {
+        for output in exchange.transport.poll(now - self.process_clock) {
             match output {
                 Output::Stream { to, class, number, message } => {
                     let outbox = self.outbox(to, class.into());
@@ -86,7 +86,7 @@ impl Peers {
                 }
             }
         }
-        let mut deadline = exchange.transport.deadline().map(|due| self.epoch + due);
+        let mut deadline = exchange.transport.deadline().map(|due| self.process_clock + due);
         for Driven { connection, due } in exchange.connections.iter_mut().flatten() {
             if due.is_some_and(|due| due <= now) {
                 *due = connection.drive(now);
@@ -117,12 +117,15 @@ impl Peers {
         self.with_exchange(|Exchange { transport, connections, .. }, now| {
             let Some(Driven { connection, due }) = &mut connections[peer.index()] else { return };
             let frames_before = connection.frames_received();
-            packets.iter().for_each(|packet| connection.on_packet(self.epoch + now, packet));
+            packets
+                .iter()
+                .for_each(|packet| connection.on_packet(self.process_clock + now, packet));
             strays = strays.saturating_sub(connection.frames_received() - frames_before);
-            *due = Some(self.epoch + now);
+            *due = Some(self.process_clock + now);
             transport.set_path(peer, connection.estimate());
 
-            let has_room = |class| self.unhandled[Lane::from(class) as usize].is_half_free();
+            let has_room =
+                |class| self.unhandled[TrafficClass::from(class) as usize].is_half_free();
             let mut deliveries = Vec::new();
             while let Some(datagram) = connection.receive() {
                 transport.on_datagram(now, peer, &datagram, has_room, &mut deliveries);
@@ -152,7 +155,7 @@ impl Peers {
     fn deliver(&self, deliveries: Vec<Delivery>, mut charge: Option<Charge>) -> Result<(), Broken> {
         let mut outcome = Ok(());
         for Delivery { from, class, message } in deliveries {
-            let budget = &self.unhandled[Lane::from(class) as usize];
+            let budget = &self.unhandled[TrafficClass::from(class) as usize];
             let charge = charge.take().or_else(|| budget.try_charge(message.len()));
             match wire::open_envelope(&message, from) {
                 Ok(envelope) => self.inbox.tell(Event::Message(envelope), charge),

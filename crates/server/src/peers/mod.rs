@@ -1,6 +1,6 @@
 //! The links between replicas.
 //!
-//! A replica dials every peer once for each [`Lane`], and sends messages only on the links that it
+//! A replica dials every peer once for each [`TrafficClass`], and sends messages only on the links that it
 //! dialed. No two ends ever have to agree on which of two connections to keep, and a link that
 //! works one way is of use that way. [`wire`] draws what travels on them.
 //!
@@ -12,6 +12,7 @@
 //! carries that out.
 
 mod accept;
+mod bulk_limiter;
 mod dial;
 mod exchange;
 mod outbox;
@@ -20,7 +21,6 @@ mod quic;
 #[cfg(test)]
 mod tests;
 mod transcript;
-mod trickle;
 mod wire;
 
 use std::{
@@ -42,11 +42,11 @@ use tokio::{
 
 pub use self::transcript::Transcript;
 use self::{
-    exchange::Exchange, outbox::Outbox, paths::Awaited, quic::Invitation, trickle::Trickle,
-    wire::Lane,
+    bulk_limiter::BulkLimiter, exchange::Exchange, outbox::Outbox, paths::Awaited,
+    quic::Invitation, wire::TrafficClass,
 };
 use crate::{
-    Failure, Report, gate::Gate, identity::Identity, inbox::Inbox, listener::Listener,
+    Failure, Report, identity::Identity, inbox::Inbox, listener::Listener, lockout::MemberLockout,
     mailbox::Budget, tls::Tls, usage::Party,
 };
 
@@ -61,15 +61,15 @@ pub(crate) struct Peers {
     id: ReplicaId,
     identity: Arc<Identity>,
     tls: Arc<Tls>,
-    gate: Arc<Gate>,
+    lockout: Arc<MemberLockout>,
     inbox: Arc<Inbox>,
     /// For each lane, what has been read but not yet handled.
-    unhandled: [Budget; Lane::ALL.len()],
+    unhandled: [Budget; TrafficClass::ALL.len()],
     /// By id. The replica's own entry is used only for its report.
     peers: Vec<Peer>,
-    trickle: Arc<Trickle>,
+    bulk_limiter: Arc<BulkLimiter>,
     /// The transport's time zero.
-    epoch: Instant,
+    process_clock: Instant,
     exchange: Mutex<Exchange>,
     /// Rung when something in the exchange becomes due sooner than its timer's task would wake.
     alarm_moved: Notify,
@@ -85,15 +85,15 @@ struct Peer {
     /// Rung when a link to it fails: it may have moved.
     lookup_wanted: Notify,
     /// For each lane, how much longer than usual the next handshake may take.
-    extra_patience: [Mutex<Duration>; Lane::ALL.len()],
+    extra_timeout: [Mutex<Duration>; TrafficClass::ALL.len()],
     /// For each lane, the limit on the TCP segments of its link, or of the next one if it is down.
-    segment_bytes_max: [Mutex<Option<u32>>; Lane::ALL.len()],
-    outboxes: [Outbox; Lane::ALL.len()],
+    segment_bytes_max: [Mutex<Option<u32>>; TrafficClass::ALL.len()],
+    outboxes: [Outbox; TrafficClass::ALL.len()],
     dropped: AtomicU64,
     /// Rung when the peer dials in: it is up, so there is no point in backing off.
     seen: Notify,
     /// For each lane, rung when the peer dials in: it has given up on any earlier link.
-    replaced: [Notify; Lane::ALL.len()],
+    replaced: [Notify; TrafficClass::ALL.len()],
     /// Why the urgent link to it is down.
     trouble: Mutex<Option<String>>,
     report: Mutex<Option<(Instant, Report)>>,
@@ -123,25 +123,25 @@ impl Peers {
         addresses: &[String],
         link_mbit: u32,
         tls: Arc<Tls>,
-        gate: Arc<Gate>,
+        lockout: Arc<MemberLockout>,
         inbox: Arc<Inbox>,
     ) -> Self {
         let (cluster, id) = (identity.keys.cluster, identity.id);
         let peer = |address: &String| Peer { address: address.clone(), ..Peer::default() };
-        let unhandled = Lane::ALL.map(|_| Budget::new(ENVELOPE_BYTES_MAX));
+        let unhandled = TrafficClass::ALL.map(|_| Budget::new(ENVELOPE_BYTES_MAX));
         let peers = addresses.iter().map(peer).collect();
-        let trickle = Arc::new(Trickle::new(link_mbit));
+        let bulk_limiter = Arc::new(BulkLimiter::new(link_mbit));
         Self {
             cluster,
             id,
             identity,
             tls,
-            gate,
+            lockout,
             inbox,
             unhandled,
             peers,
-            trickle,
-            epoch: Instant::now(),
+            bulk_limiter,
+            process_clock: Instant::now(),
             exchange: Mutex::new(Exchange::new(id, addresses.len(), link_mbit)),
             alarm_moved: Notify::new(),
             turned_away: AtomicU64::new(0),
@@ -165,8 +165,8 @@ impl Peers {
             .tokens
             .replace(self.others().map(|it| (self.identity.token(it, self.id), party(it))));
         for peer in self.others() {
-            for lane in Lane::ALL {
-                tokio::spawn(self.clone().keep_dialing(peer, lane));
+            for traffic_class in TrafficClass::ALL {
+                tokio::spawn(self.clone().keep_dialing(peer, traffic_class));
             }
             tokio::spawn(self.clone().keep_looking_up(peer, listener.known.clone()));
             tokio::spawn(self.clone().keep_path(peer, local));
@@ -180,11 +180,12 @@ impl Peers {
     pub(crate) fn send(&self, envelopes: &[Envelope]) {
         let mut encoded = Vec::with_capacity(envelopes.len());
         for envelope in envelopes {
-            let (to, lane) = (envelope.route.to.replica, Lane::of(&envelope.message));
-            let outbox = self.outbox(to, lane);
+            let (to, traffic_class) =
+                (envelope.route.to.replica, TrafficClass::of(&envelope.message));
+            let outbox = self.outbox(to, traffic_class);
             if outbox.is_full() {
                 self.peers[to.index()].dropped.fetch_add(1, Ordering::Relaxed);
-            } else if let Some(class) = lane.class() {
+            } else if let Some(class) = traffic_class.class() {
                 encoded.push((to, class, codec::encode(envelope)));
             } else {
                 outbox.put(0, |frame| codec::encode_into(envelope, frame));
@@ -205,7 +206,7 @@ impl Peers {
         self.tls.members.set_required_by(replica, report.requires_member_certificates);
         *self.peers[replica.index()].report.lock() = Some((Instant::now(), report));
         let only_keys = self.peers.iter().map(|peer| peer.report.lock().as_ref()?.1.only_key);
-        if let Err(error) = self.gate.follow(&Vec::from_iter(only_keys)) {
+        if let Err(error) = self.lockout.follow(&Vec::from_iter(only_keys)) {
             Failure::from(error).exit();
         }
     }
@@ -221,8 +222,12 @@ impl Peers {
             LinkState {
                 peer: id,
                 address: peer.address.clone(),
-                is_up: peer.outboxes[Lane::Urgent as usize].queued_bytes().is_some(),
-                has_path: self.exchange.lock().transport.is_path_up(self.epoch.elapsed(), id),
+                is_up: peer.outboxes[TrafficClass::Urgent as usize].queued_bytes().is_some(),
+                has_path: self
+                    .exchange
+                    .lock()
+                    .transport
+                    .is_path_up(self.process_clock.elapsed(), id),
                 trouble: peer.trouble.lock().clone(),
                 queued_bytes: peer.outboxes.iter().filter_map(Outbox::queued_bytes).sum(),
                 dropped: peer.dropped.load(Ordering::Relaxed),
@@ -246,11 +251,11 @@ impl Peers {
 
     /// Whether packets have lately been lost, so that messages are sent several times.
     pub(crate) fn is_redundant(&self) -> bool {
-        self.exchange.lock().transport.is_redundant(self.epoch.elapsed())
+        self.exchange.lock().transport.is_redundant(self.process_clock.elapsed())
     }
 
-    fn outbox(&self, peer: ReplicaId, lane: Lane) -> &Outbox {
-        &self.peers[peer.index()].outboxes[lane as usize]
+    fn outbox(&self, peer: ReplicaId, traffic_class: TrafficClass) -> &Outbox {
+        &self.peers[peer.index()].outboxes[traffic_class as usize]
     }
 
     fn others(&self) -> impl Iterator<Item = ReplicaId> + use<> {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::{io::AsyncWrite, sync::Notify, time::timeout};
 
 use super::{
-    trickle::Trickle,
+    bulk_limiter::BulkLimiter,
     wire::{self, KEEP_ALIVE},
 };
 
@@ -43,7 +43,7 @@ struct Link {
     /// `None` while the task writes. An error is one that a sender met.
     stream: Option<io::Result<Stream>>,
     /// The pace that the link must keep, if any. Only the task can wait for that.
-    trickle: Option<Arc<Trickle>>,
+    bulk_limiter: Option<Arc<BulkLimiter>>,
 }
 
 impl Outbox {
@@ -65,7 +65,7 @@ impl Outbox {
         let mut guard = self.link.lock();
         let Some(link) = guard.as_mut().filter(|link| !link.frames.is_empty()) else { return };
         let Some(Ok(stream)) = &mut link.stream else { return };
-        if link.trickle.is_none() && link.frames.len() <= DIRECT_BYTES_MAX {
+        if link.bulk_limiter.is_none() && link.frames.len() <= DIRECT_BYTES_MAX {
             match try_write(stream, &mut link.frames) {
                 Poll::Ready(Ok(())) => return,
                 Poll::Ready(Err(error)) => link.stream = Some(Err(error)),
@@ -79,15 +79,15 @@ impl Outbox {
     pub(super) fn open(
         &self,
         stream: impl AsyncWrite + Send + 'static,
-        trickle: Option<Arc<Trickle>>,
+        bulk_limiter: Option<Arc<BulkLimiter>>,
     ) {
         *self.link.lock() =
-            Some(Link { frames: Vec::new(), stream: Some(Ok(Box::pin(stream))), trickle });
+            Some(Link { frames: Vec::new(), stream: Some(Ok(Box::pin(stream))), bulk_limiter });
     }
 
     /// The task's part, between opening and closing: it writes what senders could not.
     pub(super) async fn keep_writing(&self) -> io::Result<Infallible> {
-        let trickle = self.with_link(|link| link.trickle.clone());
+        let bulk_limiter = self.with_link(|link| link.bulk_limiter.clone());
         loop {
             _ = timeout(KEEP_ALIVE, self.handed_over.notified()).await;
             let (mut frames, stream) =
@@ -96,8 +96,8 @@ impl Outbox {
             if frames.is_empty() {
                 wire::put_frame(&mut frames, |_| {});
             }
-            match &trickle {
-                Some(trickle) => trickle.write(&mut stream, &frames).await?,
+            match &bulk_limiter {
+                Some(bulk_limiter) => bulk_limiter.write(&mut stream, &frames).await?,
                 None => wire::write(&mut stream, &frames).await?,
             }
             self.with_link(|link| link.stream = Some(Ok(stream)));

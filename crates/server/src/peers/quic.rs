@@ -259,13 +259,13 @@ fn transport_config() -> Arc<TransportConfig> {
 /// Our [`Window`], as quinn asks for it.
 #[derive(Clone)]
 struct Congestion {
-    epoch: Instant,
+    process_clock: Instant,
     window: Window,
 }
 
 impl Congestion {
-    fn new(epoch: Instant) -> Self {
-        Self { epoch, window: Window::default() }
+    fn new(process_clock: Instant) -> Self {
+        Self { process_clock, window: Window::default() }
     }
 }
 
@@ -277,7 +277,7 @@ impl ControllerFactory for Congestion {
 
 impl Controller for Congestion {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
-        self.window.on_ack(now - self.epoch, sent - self.epoch, bytes, rtt.get());
+        self.window.on_ack(now - self.process_clock, sent - self.process_clock, bytes, rtt.get());
     }
 
     fn on_congestion_event(&mut self, _: Instant, _: Instant, is_persistent: bool, lost: u64) {

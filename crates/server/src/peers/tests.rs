@@ -64,7 +64,9 @@ impl Rig {
             &addresses,
             1000,
             Arc::new(tls),
-            Arc::new(crate::gate::Gate::load(tempfile::tempdir().unwrap().path()).unwrap()),
+            Arc::new(
+                crate::lockout::MemberLockout::load(tempfile::tempdir().unwrap().path()).unwrap(),
+            ),
             Arc::default(),
         ))
     }
@@ -168,19 +170,19 @@ async fn a_ballot_passes_a_link_that_is_jammed() {
     let rig = Rig::new();
     let (sender, receiver) = (rig.run(0), rig.run(1));
     until_linked(&sender, 1).await;
-    let _jam = receiver.unhandled[Lane::Urgent as usize].charge(ENVELOPE_BYTES_MAX).await;
-    let kind = RaftKind::Ballot(kestrel_replica::Ballot {
+    let _jam = receiver.unhandled[TrafficClass::Urgent as usize].charge(ENVELOPE_BYTES_MAX).await;
+    let kind = RaftKind::ElectionVote(kestrel_replica::ElectionVote {
         candidate: ReplicaId(1),
         end: Default::default(),
     });
-    let ballot = envelope(0, 1, Message::Raft(RaftMessage { term: Term(2), kind }));
-    sender.send(&[envelope(0, 1, Message::Pull(Height(1))), ballot.clone()]);
+    let election_vote = envelope(0, 1, Message::Raft(RaftMessage { term: Term(2), kind }));
+    sender.send(&[envelope(0, 1, Message::Pull(Height(1))), election_vote.clone()]);
     let mut received = Vec::new();
     while received.is_empty() {
         until(|| receiver.inbox.len() > 0).await;
         received = messages(&receiver).await;
     }
-    assert_eq!(received, [ballot]);
+    assert_eq!(received, [election_vote]);
 }
 
 #[tokio::test]
@@ -211,7 +213,7 @@ async fn only_a_replica_of_the_cluster_gets_in_and_only_as_itself() {
     {
         let before = target.turned_away();
         let intruder = rig.replica(id, certified_as, issuer);
-        if let Ok(mut stream) = intruder.dial(ReplicaId(0), Lane::Urgent).await {
+        if let Ok(mut stream) = intruder.dial(ReplicaId(0), TrafficClass::Urgent).await {
             _ = wire::write(&mut stream, &frame(0, &envelope(id, 0, Message::Pull(Height(1)))))
                 .await;
         }
@@ -225,7 +227,7 @@ async fn a_dialer_takes_no_other_replica_for_the_one_it_wants() {
     let rig = Rig::new();
     let impostor = rig.replica(0, 2, &rig.authority);
     tokio::spawn(impostor.keep_accepting(rig.listener(0), Handle::current()));
-    let dialed = rig.replica(1, 1, &rig.authority).dial(ReplicaId(0), Lane::Urgent).await;
+    let dialed = rig.replica(1, 1, &rig.authority).dial(ReplicaId(0), TrafficClass::Urgent).await;
     assert!(dialed.unwrap_err().to_string().contains("not valid for name"));
 }
 
@@ -238,7 +240,7 @@ async fn a_peer_that_breaks_the_rules_loses_its_link() {
     let oversized = (ENVELOPE_BYTES_MAX as u32 + 1).to_le_bytes().to_vec();
     let malformed = [&[10, 0, 0, 0][..], &1u64.to_le_bytes(), &[0xff, 0xff]].concat();
     for offence in [forged, oversized, malformed, vec![2, 0, 0, 0, 0xff, 0xff], frame(2, &honest)] {
-        let mut stream = peer.dial(ReplicaId(0), Lane::Urgent).await.unwrap();
+        let mut stream = peer.dial(ReplicaId(0), TrafficClass::Urgent).await.unwrap();
         wire::write(
             &mut stream,
             &[frame(0, &honest), offence, frame(1, &honest), frame(2, &honest)].concat(),
@@ -252,7 +254,7 @@ async fn a_peer_that_breaks_the_rules_loses_its_link() {
 
 #[tokio::test]
 async fn a_newer_release_that_still_speaks_this_wire_version_is_let_in() {
-    let greeting = Greeting { replica: ReplicaId(1), lane: Lane::Bulk };
+    let greeting = Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Bulk };
     let mut newer = greeting.encode();
     newer[12] += 1;
     assert_eq!(Greeting::read(&mut &newer[..]).await.unwrap(), greeting);
@@ -262,7 +264,8 @@ async fn a_newer_release_that_still_speaks_this_wire_version_is_let_in() {
 async fn both_ends_learn_of_an_unknown_wire_version() {
     let rig = Rig::new();
     let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
-    let mut greeting = Greeting { replica: ReplicaId(1), lane: Lane::Urgent }.encode();
+    let mut greeting =
+        Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Urgent }.encode();
     assert_eq!(greeting, b"KESTREL\0\x04\0\0\0\x04\0\0\0\x01\0");
     (greeting[8], greeting[12]) = (98, 99);
     let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
@@ -337,7 +340,7 @@ async fn paths_come_up_beside_the_links_and_each_signal_arrives_once() {
     until_linked(&replicas[0], 1).await;
     until_linked(&replicas[1], 0).await;
     let signal = |from, term| {
-        let kind = RaftKind::Heartbeat;
+        let kind = RaftKind::LeaderPing;
         envelope(from, 1 - from, Message::Raft(RaftMessage { term: Term(term), kind }))
     };
     let mut sent = 0;
@@ -381,7 +384,7 @@ fn a_slow_name_server_only_delays_the_first_link_and_a_dead_one_delays_no_later_
         spawn_blocking(move || (stuck.send(()), end.recv()));
         is_stuck.await.unwrap();
         let links = dialer.inbox.len();
-        target.peers[0].replaced[Lane::Urgent as usize].notify_waiters();
+        target.peers[0].replaced[TrafficClass::Urgent as usize].notify_waiters();
         until(|| dialer.inbox.len() > links).await;
     });
 }
@@ -398,8 +401,9 @@ async fn a_replica_that_has_just_started_keeps_its_peers_out_of_the_strangers_qu
 
 #[tokio::test]
 async fn a_peer_that_dials_from_an_unlisted_address_keeps_its_place_in_a_flood_from_many() {
-    let as_in_a_dial =
-        async |peer: Arc<Peers>, stream| peer.shake_hands(stream, ReplicaId(0), Lane::Urgent).await;
+    let as_in_a_dial = async |peer: Arc<Peers>, stream| {
+        peer.shake_hands(stream, ReplicaId(0), TrafficClass::Urgent).await
+    };
     dial_in_a_flood([127, 77, 0, 1], as_in_a_dial).await;
 }
 
@@ -459,11 +463,11 @@ async fn a_peer_that_has_to_wait_among_strangers_outlasts_their_queue() {
 async fn a_certificate_without_the_signing_key_opens_no_link_in_either_direction() {
     let rig = Rig::new();
     let (target, thief) = (rig.run(0), rig.thief(1));
-    assert!(thief.dial(ReplicaId(0), Lane::Urgent).await.is_err());
+    assert!(thief.dial(ReplicaId(0), TrafficClass::Urgent).await.is_err());
     until(|| target.turned_away() == 1).await;
 
     tokio::spawn(rig.thief(2).keep_accepting(rig.listener(2), Handle::current()));
-    let dialed = target.dial(ReplicaId(2), Lane::Urgent).await;
+    let dialed = target.dial(ReplicaId(2), TrafficClass::Urgent).await;
     assert!(matches!(dialed, Err(Broken::Unproven(ReplicaId(2)))), "{dialed:?}");
 }
 
@@ -474,9 +478,10 @@ async fn a_proof_is_of_no_use_in_another_session() {
     let (target, dialer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     *dialer.peers[0].found_at.lock() = vec![listener.local_addr().unwrap()];
-    tokio::spawn(async move { dialer.dial(ReplicaId(0), Lane::Urgent).await });
+    tokio::spawn(async move { dialer.dial(ReplicaId(0), TrafficClass::Urgent).await });
     let accepted = rig.thief(0).tls.accept_peer.accept(listener.accept().await.unwrap().0).await;
-    let mut opening = Greeting { replica: ReplicaId(1), lane: Lane::Urgent }.encode();
+    let mut opening =
+        Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Urgent }.encode();
     opening.extend([0; size_of::<kestrel_types::SessionProof>()]);
     accepted.unwrap().read_exact(&mut opening).await.unwrap();
 

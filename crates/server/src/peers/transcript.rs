@@ -5,7 +5,7 @@ use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope};
 use kestrel_types::{ReplicaId, codec};
 use tokio::io::AsyncWriteExt;
 
-use super::wire::{self, Frames, Greeting, Lane};
+use super::wire::{self, Frames, Greeting, TrafficClass};
 use crate::Report;
 
 /// What one end of a link said.
@@ -22,7 +22,8 @@ pub struct Transcript {
 impl Transcript {
     /// The bytes that say this.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Greeting { replica: self.from, lane: Lane::Urgent }.encode();
+        let mut bytes =
+            Greeting { replica: self.from, traffic_class: TrafficClass::Urgent }.encode();
         for (envelope, number) in self.envelopes.iter().zip(0..) {
             wire::put_message(&mut bytes, number, |frame| codec::encode_into(envelope, frame));
         }

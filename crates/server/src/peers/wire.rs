@@ -40,15 +40,15 @@ pub(super) const SILENCE_MAX: Duration = Duration::from_secs(2);
 const SLICE_BYTES: usize = 128 << 10;
 
 /// Each peer is reached by three connections, so that a vote never waits behind a snapshot, nor a
-/// ballot or a pulse behind the megabytes of parcels and blocks that follow an outage.
+/// election vote or a heartbeat behind the megabytes of parcels and blocks that follow an outage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub(crate) enum TrafficClass {
     Urgent,
     Bulk,
     Signal,
 }
 
-impl Lane {
+impl TrafficClass {
     pub(crate) const ALL: [Self; 3] = [Self::Urgent, Self::Bulk, Self::Signal];
 
     pub(super) fn of(message: &Message) -> Self {
@@ -69,7 +69,7 @@ impl Lane {
     }
 }
 
-impl From<Class> for Lane {
+impl From<Class> for TrafficClass {
     fn from(class: Class) -> Self {
         match class {
             Class::Ordered => Self::Urgent,
@@ -120,13 +120,13 @@ impl From<io::Error> for Broken {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Greeting {
     pub(super) replica: ReplicaId,
-    pub(super) lane: Lane,
+    pub(super) traffic_class: TrafficClass,
 }
 
 impl Greeting {
     pub(super) fn encode(self) -> Vec<u8> {
         let versions = [VERSIONS.start(), VERSIONS.end()].map(|version| version.to_le_bytes());
-        [&MAGIC[..], versions.as_flattened(), &[self.replica.0, self.lane as u8]].concat()
+        [&MAGIC[..], versions.as_flattened(), &[self.replica.0, self.traffic_class as u8]].concat()
     }
 
     pub(super) async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Self, Broken> {
@@ -138,8 +138,8 @@ impl Greeting {
             return Err(Broken::NoCommonVersion(theirs));
         }
         let replica = ReplicaId(stream.read_u8().await?);
-        let lane = Lane::ALL.get(usize::from(stream.read_u8().await?));
-        Ok(Self { replica, lane: *lane.ok_or(Broken::Malformed)? })
+        let traffic_class = TrafficClass::ALL.get(usize::from(stream.read_u8().await?));
+        Ok(Self { replica, traffic_class: *traffic_class.ok_or(Broken::Malformed)? })
     }
 }
 

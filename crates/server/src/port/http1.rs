@@ -59,6 +59,6 @@ async fn answer(
     };
     // Dropping the set ends the call.
     let mut task = JoinSet::new();
-    task.spawn_on(arrival::scope(connection.valve.input.since(), work), &runtime);
+    task.spawn_on(arrival::scope(connection.read_quota.input.since(), work), &runtime);
     task.join_next().await?.ok()?
 }

@@ -125,7 +125,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        budget::{Budgets, Capacity, CpuBudget, Meter, Occupant, Slots},
+        budget::{Budgets, Capacity, ConnectionHandle, CpuBudget, Meter, Slots},
         usage::Usage,
     };
 
@@ -147,8 +147,11 @@ mod tests {
         let capacity = Capacity { members_connections: 1, settling_threads: 1 };
         let cpu = Arc::new(CpuBudget::new(1.0, Duration::ZERO));
         let budgets = Budgets::new(capacity, Slots::new(1, 1), cpu);
-        let meter =
-            Meter::open(&budgets, Usage::default(), Occupant::new(Ipv4Addr::LOCALHOST.into()));
+        let meter = Meter::open(
+            &budgets,
+            Usage::default(),
+            ConnectionHandle::new(Ipv4Addr::LOCALHOST.into()),
+        );
         let (mut sender, stream) = open_stream().await;
         let (mut body, pump) = split(stream, meter.lease(0));
         let dates = [1, 2, 3].map(|seconds| Instant::now() + Duration::from_secs(seconds));

@@ -42,7 +42,7 @@ use tokio::{
 use self::{call::Api, connection::Connection, socket::Socket};
 pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
-    budget::{Capacity, MeasuredStream, Meter, Occupant, Work},
+    budget::{Capacity, ConnectionHandle, MeasuredStream, Meter, Work},
     capped::Capped,
     identity::{Identity, session},
     listener::{KnownAddresses, Limits, Listener},
@@ -87,14 +87,19 @@ impl ClientPort {
         let api = Arc::new(Api::new(self.routes.clone(), self.runtimes.clone(), Handle::current()));
         tokio::spawn(self.service.clone().keep_tokens(self.identity.id, listener.tokens.clone()));
         let port = Arc::new(self);
-        listener.run(move |stream, occupant| port.clone().open(api.clone(), stream, occupant)).await
+        listener.run(move |stream, handle| port.clone().open(api.clone(), stream, handle)).await
     }
 
     /// A connection's whole life. This task only watches over it, so that the task that wakes for
     /// every message has nothing else to poll.
-    async fn open(self: Arc<Self>, api: Arc<Api>, stream: TcpStream, occupant: Arc<Occupant>) {
-        let stream = MeasuredStream::new(stream, &occupant);
-        let meter = Meter::open(self.service.budgets(), self.service.usage().clone(), occupant);
+    async fn open(
+        self: Arc<Self>,
+        api: Arc<Api>,
+        stream: TcpStream,
+        handle: Arc<ConnectionHandle>,
+    ) {
+        let stream = MeasuredStream::new(stream, &handle);
+        let meter = Meter::open(self.service.budgets(), self.service.usage().clone(), handle);
         let connection =
             Arc::new(Connection::new(self.service.clone(), self.tls.clone(), self.cluster, meter));
         self.connections.inc();
@@ -103,7 +108,7 @@ impl ClientPort {
             stream.drain(if ended.is_ok() { crate::tcp::UNREAD_MAX } else { FAREWELL_MAX }).await;
             ended
         };
-        if let Err(reason) = connection.meter.occupant.unless_evicted(life).await.flatten() {
+        if let Err(reason) = connection.meter.handle.unless_evicted(life).await.flatten() {
             connection.meter.refused(reason);
         }
         stream.close();
@@ -125,11 +130,11 @@ impl ClientPort {
         tokio::select! {
             biased;
             ended = &mut conversation => return ended,
-            () = connection.identified.notified() => connection.valve.has_moved.store(true, Relaxed),
+            () = connection.identified.notified() => connection.read_quota.has_moved.store(true, Relaxed),
             () = sleep(STRANGER_LIFE_MAX) => return Err("no_key_in_time"),
         }
         let proof = connection.proof.get().expect("it is set before the bell rings");
-        self.known.add(connection.meter.occupant.address, proof.clone());
+        self.known.add(connection.meter.handle.address, proof.clone());
         // Dropping the set ends the conversation.
         let mut moved = JoinSet::new();
         moved.spawn_on(conversation, &self.runtimes.settling);
@@ -171,7 +176,7 @@ impl ClientPort {
         };
         let socket = Socket {
             tls,
-            valve: connection.valve.clone(),
+            read_quota: connection.read_quota.clone(),
             frames: is_http2.then(hpack::Frames::new),
         };
         if is_http2 {

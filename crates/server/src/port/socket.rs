@@ -28,7 +28,7 @@ use crate::{
 const READ_BYTES_MIN: usize = 64;
 
 /// What a connection's task and its socket tell each other, past the library that owns the socket.
-pub(super) struct Valve {
+pub(super) struct ReadQuota {
     /// What may still be read before the task must yield.
     pub(super) quantum_left: AtomicUsize,
     /// Whether the last write found the socket full.
@@ -40,7 +40,7 @@ pub(super) struct Valve {
     pub(super) input: InputClock,
 }
 
-impl Valve {
+impl ReadQuota {
     pub(super) fn new(lag: Lag) -> Self {
         let (quantum_left, is_blocked, has_moved, bytes) = Default::default();
         Self { quantum_left, is_blocked, has_moved, bytes, input: InputClock::new(lag) }
@@ -49,16 +49,16 @@ impl Valve {
 
 pub(super) struct Socket {
     pub(super) tls: TlsStream<Capped<MeasuredStream>>,
-    pub(super) valve: Arc<Valve>,
+    pub(super) read_quota: Arc<ReadQuota>,
     /// If it carries HTTP/2.
     pub(super) frames: Option<Frames>,
 }
 
 impl Socket {
     fn note_write(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        self.valve.is_blocked.store(written.is_pending(), Relaxed);
+        self.read_quota.is_blocked.store(written.is_pending(), Relaxed);
         written.map_ok(|bytes| {
-            self.valve.bytes.fetch_add(bytes, Relaxed);
+            self.read_quota.bytes.fetch_add(bytes, Relaxed);
             bytes
         })
     }
@@ -70,19 +70,19 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.valve.has_moved.load(Relaxed) {
-            self.valve.has_moved.store(false, Relaxed);
+        if self.read_quota.has_moved.load(Relaxed) {
+            self.read_quota.has_moved.store(false, Relaxed);
             self.tls.get_mut().0.adopt()?;
         }
-        let Self { tls, valve, frames } = &mut *self;
+        let Self { tls, read_quota, frames } = &mut *self;
         while frames.as_ref().is_none_or(|frames| frames.output.is_empty()) {
-            let left = valve.quantum_left.load(Relaxed);
+            let left = read_quota.quantum_left.load(Relaxed);
             if left == 0 {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
             let input = Pin::new(&mut *tls).poll_fill_buf(context);
-            valve.input.note_read(input.is_ready());
+            read_quota.input.note_read(input.is_ready());
             let input = ready!(input)?;
             let bytes = input.len().min(buffer.remaining()).min(left);
             match frames {
@@ -90,8 +90,8 @@ impl AsyncRead for Socket {
                 None => buffer.put_slice(&input[..bytes]),
             }
             Pin::new(&mut *tls).consume(bytes);
-            valve.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
-            valve.bytes.fetch_add(bytes, Relaxed);
+            read_quota.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
+            read_quota.bytes.fetch_add(bytes, Relaxed);
             if bytes == 0 || frames.is_none() {
                 break;
             }
@@ -130,7 +130,7 @@ impl AsyncWrite for Socket {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let flushed = Pin::new(&mut self.tls).poll_flush(context);
-        self.valve.is_blocked.store(flushed.is_pending(), Relaxed);
+        self.read_quota.is_blocked.store(flushed.is_pending(), Relaxed);
         flushed
     }
 

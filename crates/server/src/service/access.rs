@@ -13,7 +13,7 @@ use kestrel_replica::{Freshness, Retry, Standing};
 use kestrel_types::{Finality, Height, MemberId, MemberKey};
 use tokio::time::sleep;
 
-use super::{Service, lookout::Revocation, turned_away};
+use super::{Service, stream_watcher::Revocation, turned_away};
 use crate::budget::MEMBER_CORES;
 
 /// The oldest state that a key may be checked against, and so the longest that a revoked key can
@@ -102,12 +102,12 @@ impl Service {
     ///
     /// It is free to the budget for reads. Transfers do not wait for that, so its debt would have no bound.
     /// So it looks at the state only if the operator has revoked a key or changed limits since the
-    /// lookout's last tick. That look also waits until admission control has the new limits.
+    /// stream watcher's last tick. That look also waits until admission control has the new limits.
     pub(super) async fn authenticate(&self, key: &MemberKey) -> Result<(), Problem> {
         let revoked = self.screen(key).await?;
         // A tick marks the revoked before it clears a height, so `revoked` must come second.
-        if self.lookout.has_cleared(self.gateway.access_changed_at()) && !*revoked.borrow() {
-            return self.gateway.gate().admit(key.identity);
+        if self.stream_watcher.has_cleared(self.gateway.access_changed_at()) && !*revoked.borrow() {
+            return self.gateway.lockout().admit(key.identity);
         }
         self.inspect(key, 0, |_| Ok(())).await
     }
@@ -125,7 +125,7 @@ impl Service {
 
     /// Likewise, with no second look, and so with no wait for any other replica.
     pub(crate) async fn screen_locally(&self, key: &MemberKey) -> Result<Revocation, Problem> {
-        self.gateway.gate().admit(key.identity)?;
+        self.gateway.lockout().admit(key.identity)?;
         match self.keys_in_use.find(key) {
             Some(revocation) => Ok(revocation),
             None => self.local_checks.check(key).await,
@@ -174,7 +174,7 @@ impl Service {
             match status.standing {
                 Standing::Active => {}
                 Standing::Draining => return Err(Retry::Draining),
-                Standing::Suspect | Standing::CatchingUp => return Err(Retry::CatchingUp),
+                Standing::Recovering | Standing::CatchingUp => return Err(Retry::CatchingUp),
             }
             if status.final_header.height > height {
                 (height, moved_at) = (status.final_header.height, now);
@@ -203,7 +203,7 @@ impl Service {
 
     /// Whether this replica holds a block at `height`, final or not.
     fn is_near(&self, height: Height) -> bool {
-        self.lookout.archived() >= height || self.gateway.status().borrow().ordered >= height
+        self.stream_watcher.archived() >= height || self.gateway.status().borrow().ordered >= height
     }
 
     /// Waits until the final state and the history reach `height`.
@@ -211,7 +211,7 @@ impl Service {
     /// The archive reports a height only after the execution worker was told to make it final, so
     /// any look at the state that is queued afterwards finds it there too.
     pub(super) async fn reach(&self, height: Height) -> Result<(), Problem> {
-        if self.lookout.is_serving() && self.lookout.archived() >= height {
+        if self.stream_watcher.is_serving() && self.stream_watcher.archived() >= height {
             return Ok(());
         }
         self.gateway.read(Freshness::AtLeast(height)).await.map(drop).map_err(turned_away)
@@ -225,7 +225,7 @@ impl Service {
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         // The replica may have been closed, and recovered, while the call waited.
-        self.gateway.gate().admit(key.identity)?;
+        self.gateway.lockout().admit(key.identity)?;
         let (presented, budget) = (key.clone(), self.budgets.of(key.identity.member));
         let turn = budget.looks.charge(0).await;
         let seen = self.gateway.inspect(move |state, finality| {

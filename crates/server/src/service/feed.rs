@@ -19,8 +19,9 @@ use super::{
     access::{View, bad_key, is_recent},
     cursor::place_of,
     history::{History, unavailable},
-    lookout::Pass,
-    retryable, turned_away,
+    retryable,
+    stream_watcher::Pass,
+    turned_away,
 };
 
 /// Keeps a page to about 200 KiB.
@@ -35,7 +36,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 pub(crate) struct Feed {
     service: Arc<Service>,
     key: MemberKey,
-    /// The key was not revoked before this, if it is known. The lookout sees only what gets here.
+    /// The key was not revoked before this, if it is known. The stream watcher sees only what gets here.
     confirmed_at: Option<std::time::Instant>,
     member: MemberId,
     next: Place,
@@ -67,7 +68,7 @@ impl Service {
             next: from.unwrap_or(Place { height: earliest.unwrap_or(now.next()), index: 0 }),
             timeline,
             owes_cursor: from.is_none(),
-            cleared: self.lookout.cleared(),
+            cleared: self.stream_watcher.cleared(),
             pass,
         })
     }
@@ -104,7 +105,7 @@ impl Feed {
             let detail = "the cluster has been recovered: resume from the last cursor";
             return Err(retryable(ProblemCode::Stalled, detail));
         }
-        if entries.is_empty() && !self.service.lookout.is_serving() {
+        if entries.is_empty() && !self.service.stream_watcher.is_serving() {
             let detail = "this replica is out of touch with a majority: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
         }

@@ -15,8 +15,9 @@ use tokio::{
 
 use super::{
     access::bad_key,
-    lookout::{KeysInUse, Revocation},
-    retryable, turned_away,
+    retryable,
+    stream_watcher::{KeysInUse, Revocation},
+    turned_away,
 };
 use crate::Gateway;
 
@@ -97,7 +98,7 @@ async fn until_current(gateway: &Gateway) -> Result<(), Retry> {
             Standing::Active if asked.elapsed() < CURRENT_WITHIN => {}
             Standing::Active => return Err(Retry::Stalled),
             Standing::Draining => return Err(Retry::Draining),
-            Standing::Suspect | Standing::CatchingUp => return Err(Retry::CatchingUp),
+            Standing::Recovering | Standing::CatchingUp => return Err(Retry::CatchingUp),
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -13,7 +13,7 @@
 //! feed      the history as it grows
 //! cursor    where a feed or a statement goes on, and in which timeline
 //! backup    snapshots and blocks as they are stored, for the operator
-//! lookout   one coarse tick for all long-lived streams, which also tells who uses a revoked key
+//! stream watcher   one coarse tick for all long-lived streams, which also tells who uses a revoked key
 //! status    the replica's view of itself
 //! ```
 
@@ -23,9 +23,9 @@ mod cursor;
 mod feed;
 mod history;
 mod keys;
-mod lookout;
 mod state;
 mod status;
+mod stream_watcher;
 mod submit;
 
 use std::sync::Arc;
@@ -34,11 +34,11 @@ use kestrel_admission::{Quota, retryable, turned_away};
 use kestrel_api::{Problem, ProblemCode};
 use kestrel_types::MemberKey;
 
-pub(crate) use self::{access::bearer, backup::SnapshotFiles, lookout::Revocation};
+pub(crate) use self::{access::bearer, backup::SnapshotFiles, stream_watcher::Revocation};
 use self::{
     feed::LiveFeeds,
     keys::{Against, KeyChecker},
-    lookout::{KeysInUse, Lookout},
+    stream_watcher::{KeysInUse, StreamWatcher},
 };
 use crate::{Gateway, admission::Permit, arrival::Lag, budget::Budgets, usage::Usage};
 
@@ -51,7 +51,7 @@ pub(crate) const CALL_BYTES_MAX: usize = 4 << 10;
 pub(crate) struct Service {
     gateway: Gateway,
     keys_in_use: KeysInUse,
-    lookout: Arc<Lookout>,
+    stream_watcher: Arc<StreamWatcher>,
     live_feeds: LiveFeeds,
     local_checks: KeyChecker,
     current_checks: KeyChecker,
@@ -63,7 +63,7 @@ impl Service {
     pub(crate) fn start(gateway: Gateway, budgets: Arc<Budgets>) -> Arc<Self> {
         let keys = KeysInUse::default();
         Arc::new(Self {
-            lookout: Lookout::start(&gateway, keys.clone()),
+            stream_watcher: StreamWatcher::start(&gateway, keys.clone()),
             live_feeds: LiveFeeds::start(gateway.history().clone()),
             local_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Local),
             current_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Current),

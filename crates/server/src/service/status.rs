@@ -5,27 +5,27 @@ use std::time::Duration;
 use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
-use kestrel_types::{Incarnation, MemberKey, Provenance, RecoveryOrder, Signature, Support};
+use kestrel_types::{DiskState, Incarnation, MemberKey, RecoveryOrder, Signature, Support};
 use tokio::sync::watch;
 
 use super::Service;
-use crate::{Versions, gate::Gate};
+use crate::{Versions, lockout::MemberLockout};
 
 impl Service {
     /// Whether the replica is active and in touch with a majority.
     pub(crate) fn serving(&self) -> watch::Receiver<bool> {
-        self.lookout.serving()
+        self.stream_watcher.serving()
     }
 
-    pub(crate) fn gate(&self) -> &Gate {
-        self.gateway.gate()
+    pub(crate) fn lockout(&self) -> &MemberLockout {
+        self.gateway.lockout()
     }
 
     pub(crate) fn ping(&self) -> pb::PingResponse {
         let status = self.gateway.status().borrow().clone();
         pb::PingResponse {
             replica: status.id.0.into(),
-            serving: status.serving && !self.gate().is_closed(),
+            serving: status.serving && !self.lockout().is_closed(),
             cluster: self.gateway.keys().cluster.0.0.into(),
             final_height: status.final_header.height.0,
         }
@@ -75,7 +75,8 @@ impl Service {
         request: &pb::SetClosedRequest,
     ) -> Result<pb::SetClosedResponse, Problem> {
         let (id, keys) = (self.gateway.status().borrow().id, self.gateway.keys());
-        let challenge = self.gateway.gate().obey(request, keys.cluster, &keys.keys[id.index()])?;
+        let challenge =
+            self.gateway.lockout().obey(request, keys.cluster, &keys.keys[id.index()])?;
         Ok(pb::SetClosedResponse { challenge })
     }
 
@@ -90,16 +91,16 @@ impl Service {
 }
 
 fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus {
-    let provenance = match status.provenance {
-        Provenance::Witnessed => pb::Provenance::Witnessed,
-        Provenance::Unknown => pb::Provenance::Unknown,
-        Provenance::WentBack => pb::Provenance::WentBack,
+    let disk_state = match status.disk_state {
+        DiskState::Current => pb::Provenance::Witnessed,
+        DiskState::Unknown => pb::Provenance::Unknown,
+        DiskState::Stale => pb::Provenance::WentBack,
     };
     let Versions { release, supported_rules, .. } = Versions::of(status);
     pb::ReplicaStatus {
         replica: status.id.0.into(),
         standing: standing(status.standing).into(),
-        provenance: provenance.into(),
+        provenance: disk_state.into(),
         serving: status.serving,
         term: status.term.0,
         leader: status.leader.map(|leader| leader.0.into()),
@@ -138,7 +139,7 @@ fn peer(peer: &PeerStatus, support: &Support) -> pb::PeerStatus {
 
 fn standing(standing: Standing) -> pb::Standing {
     match standing {
-        Standing::Suspect => pb::Standing::Suspect,
+        Standing::Recovering => pb::Standing::Suspect,
         Standing::CatchingUp => pb::Standing::CatchingUp,
         Standing::Active => pb::Standing::Active,
         Standing::Draining => pb::Standing::Draining,

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use super::{Service, access::bad_key, lookout::Pass, retired, retryable};
+use super::{Service, access::bad_key, retired, retryable, stream_watcher::Pass};
 use crate::{
     arrival,
     budget::{Lease, Meter},
@@ -100,7 +100,7 @@ impl Service {
             self.screen(key).await?;
         }
         // The replica may have been closed while the key was checked.
-        self.gateway.gate().admit(key.identity)?;
+        self.gateway.lockout().admit(key.identity)?;
         let submitted = self.gateway.submit(&batch?);
         let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
             // The cause is not known here: it may be an outage, a long queue or a slow history.
@@ -120,8 +120,8 @@ impl Service {
     ) -> Result<SubmitStream<I>, Problem> {
         let pass = self.issue_pass(key).await?;
         let (done, finished) = mpsc::unbounded_channel();
-        let mut routing = self.lookout.routing();
-        if !self.lookout.is_serving() {
+        let mut routing = self.stream_watcher.routing();
+        if !self.stream_watcher.is_serving() {
             routing.mark_changed();
         }
         Ok(SubmitStream {
@@ -217,7 +217,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     /// Fails if the stream is from before the replica was closed, or recovered. Its end sends the client
     /// to another. The replica itself fails the batches that it holds when it enters a new timeline.
     fn may_go_on(&self) -> Result<(), Problem> {
-        self.service.gateway.gate().admit(self.sender)?;
+        self.service.gateway.lockout().admit(self.sender)?;
         self.session.fence().map_or(Ok(()), |timeline| self.service.ensure_timeline(timeline))
     }
 

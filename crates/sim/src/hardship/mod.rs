@@ -11,11 +11,11 @@ use kestrel_types::{ReplicaId, codec, quorum};
 
 pub(crate) use self::rescue::Rescue;
 use crate::{
-    agenda::NEVER,
-    dice::{Dice, ms},
+    event_queue::NEVER,
     machine::Death,
     nemesis::{Fault, Mischief},
-    process::Lane,
+    process::WorkerThread,
+    rng::{Rng, ms},
     scenario::Scenario,
     world::{Happening, World},
 };
@@ -37,7 +37,7 @@ pub enum Hardship {
     HostileBytes,
 }
 
-/// An entry of the agenda.
+/// An entry of the event queue.
 pub(crate) enum Blow {
     HoldUp,
     Pause,
@@ -59,16 +59,16 @@ pub(crate) struct SizeLimit {
 impl Hardship {
     /// Changes a scenario so that this hardship can do its harm.
     pub(crate) fn shape(self, scenario: &mut Scenario, seed: u64) {
-        let mut dice = Dice::new(seed ^ u64::from_be_bytes(*b"hardship"));
+        let mut rng = Rng::new(seed ^ u64::from_be_bytes(*b"hardship"));
         match self {
             Self::Star => {
                 // Of three, any majority is a star already.
-                scenario.resize(dice.pick(&[5, 7]));
+                scenario.resize(rng.pick(&[5, 7]));
                 scenario.swarm.extend([Mischief::DeepRollback, Mischief::FigureEight]);
             }
-            Self::SizeLimit => scenario.resize(dice.pick(&[3, 5, 7])),
+            Self::SizeLimit => scenario.resize(rng.pick(&[3, 5, 7])),
             Self::LostMajority => {
-                scenario.resize(dice.pick(&[3, 3, 5, 5, 7]));
+                scenario.resize(rng.pick(&[3, 3, 5, 5, 7]));
                 scenario.keep_all_history();
                 // After these, an operator would have to salvage disks or choose between results.
                 scenario.swarm.retain(|it| {
@@ -97,8 +97,8 @@ impl World {
             Some(Hardship::FailedSyncs) => Blow::FailSyncs,
             _ => return,
         };
-        let delay = ms(1000) + self.dice.up_to(self.scenario.storm - ms(1000));
-        self.agenda.after(delay, Happening::Blow(blow));
+        let delay = ms(1000) + self.rng.up_to(self.scenario.storm - ms(1000));
+        self.event_queue.after(delay, Happening::Blow(blow));
     }
 
     pub(crate) fn deal(&mut self, blow: Blow) {
@@ -117,23 +117,23 @@ impl World {
     /// replicas no better measure of their speed.
     fn hold_up_a_block(&mut self) {
         let pause =
-            self.now() + 3 * self.scenario.delay_max + self.dice.pick(&[ms(30), ms(600), ms(600)]);
+            self.now() + 3 * self.scenario.delay_max + self.rng.pick(&[ms(30), ms(600), ms(600)]);
         for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
-            process.stall(Lane::Execution, pause + ms(1));
+            process.stall(WorkerThread::Execution, pause + ms(1));
         }
         self.nemesis.leader().into_iter().for_each(|leader| self.press(leader));
-        self.agenda.at(pause, Happening::Blow(Blow::Pause));
+        self.event_queue.at(pause, Happening::Blow(Blow::Pause));
         self.scenario.storm = self.scenario.storm.max(pause + ms(1));
         self.nemesis.wait_until(pause);
     }
 
     /// Much work is waiting when it ends.
     fn pause_for_long(&mut self) {
-        let until = self.now() + Duration::from_secs(self.dice.pick(&[5, 12, 40, 90]));
-        let share = self.dice.pick(&[0.6, 1.0]);
+        let until = self.now() + Duration::from_secs(self.rng.pick(&[5, 12, 40, 90]));
+        let share = self.rng.pick(&[0.6, 1.0]);
         for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
-            if self.dice.chance(share) {
-                Lane::ALL.into_iter().for_each(|lane| process.stall(lane, until));
+            if self.rng.chance(share) {
+                WorkerThread::ALL.into_iter().for_each(|thread| process.stall(thread, until));
                 let is_reading = |it: &_| matches!(it, ArchiveWork::Job(ArchiveJob::AgeUntil(..)));
                 process.paused_with_a_reading = process.queues.archive.iter().any(is_reading);
             }
@@ -141,24 +141,29 @@ impl World {
         self.long_pause = Some(self.now()..until);
         self.trace.note(self.now(), format_args!("LONG PAUSE until {until:?}"));
         for _ in 0..60 {
-            let gateway = ReplicaId(self.dice.index(self.scenario.replicas) as u8);
-            self.agenda.at(until - self.dice.up_to(ms(300)), Happening::Press(gateway));
+            let gateway = ReplicaId(self.rng.index(self.scenario.replicas) as u8);
+            self.event_queue.at(until - self.rng.up_to(ms(300)), Happening::Press(gateway));
         }
-        self.scenario.storm = self.scenario.storm.max(until + self.dice.up_to(ms(1500)));
+        self.scenario.storm = self.scenario.storm.max(until + self.rng.up_to(ms(1500)));
         self.nemesis.wait_until(until);
     }
 
     /// The log syncs far more often than the others, so it alone would meet a fault of the whole disk.
     /// The pages stay in memory while the replicas go on and compact their logs.
     fn fail_syncs_of_a_worker(&mut self) {
-        let lane = self.dice.pick(&[Lane::Archive, Lane::Archive, Lane::Snapshot, Lane::Log]);
+        let thread = self.rng.pick(&[
+            WorkerThread::Archive,
+            WorkerThread::Archive,
+            WorkerThread::Snapshot,
+            WorkerThread::Log,
+        ]);
         for machine in self.machines.iter_mut().filter(|it| it.failing.is_none()) {
             machine.failing = Some((Fault::FailedSync, Death::Process));
-            machine.failing_lane = Some(lane);
+            machine.failing_thread = Some(thread);
         }
-        let blackout = self.now() + ms(2000) + self.dice.up_to(ms(4000));
-        self.trace.note(self.now(), format_args!("FAILING SYNCS in {lane:?}"));
-        self.agenda.at(blackout, Happening::Blow(Blow::Blackout));
+        let blackout = self.now() + ms(2000) + self.rng.up_to(ms(4000));
+        self.trace.note(self.now(), format_args!("FAILING SYNCS in {thread:?}"));
+        self.event_queue.at(blackout, Happening::Blow(Blow::Blackout));
         self.scenario.storm = self.scenario.storm.max(blackout + ms(100));
         self.nemesis.wait_until(blackout);
     }
@@ -171,8 +176,8 @@ impl World {
         if others.count() < quorum(self.scenario.replicas) {
             return None;
         }
-        let (inbound, outbound) = self.dice.pick(&[(true, false), (false, true), (true, true)]);
-        let bytes_max = self.dice.pick(&[40, 80, 160]);
+        let (inbound, outbound) = self.rng.pick(&[(true, false), (false, true), (true, true)]);
+        let bytes_max = self.rng.pick(&[40, 80, 160]);
         self.size_limit = Some(SizeLimit { site, inbound, outbound, bytes_max });
         self.trace.note(self.now(), format_args!("{:?}", self.size_limit));
         Some(site)
@@ -192,9 +197,9 @@ impl World {
         if self.hardship != Some(Hardship::Star) || healed.len() == self.scenario.replicas {
             return;
         }
-        let (hub, share) = (healed[0], self.dice.pick(&[0.2, 0.5, 1.0]));
+        let (hub, share) = (healed[0], self.rng.pick(&[0.2, 0.5, 1.0]));
         for (from, to) in self.links() {
-            if from != hub && to != hub && self.dice.chance(share) {
+            if from != hub && to != hub && self.rng.chance(share) {
                 self.trace.note(self.now(), format_args!("cut {from}>{to} for good"));
                 self.network.cut(from, to, NEVER);
             }

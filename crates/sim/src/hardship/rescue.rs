@@ -3,12 +3,12 @@
 
 use kestrel_replica::{Event, Standing, Status};
 use kestrel_store::SimDisk;
-use kestrel_types::{BlockId, Provenance, RecoveryOrder, ReplicaId, Timeline, quorum};
+use kestrel_types::{BlockId, DiskState, RecoveryOrder, ReplicaId, Timeline, quorum};
 
 use super::Blow;
 use crate::{
-    dice::ms,
     machine::{Death, Loss, Machine},
+    rng::ms,
     world::{Happening, World},
 };
 
@@ -28,13 +28,13 @@ fn last_block(status: &Status) -> BlockId {
 }
 
 fn is_lost(status: &Status) -> bool {
-    status.standing == Standing::Suspect && status.provenance == Provenance::WentBack
+    status.standing == Standing::Recovering && status.disk_state == DiskState::Stale
 }
 
 impl World {
     /// It spares a disk that holds all that is final. No answer is then void, and every promise holds.
     pub(super) fn lose_majority(&mut self) {
-        let soon = self.dice.up_to(ms(300));
+        let soon = self.rng.up_to(ms(300));
         let holds_all = |id: &ReplicaId| {
             let machine = &self.machines[id.index()];
             let is_whole = machine.process.as_ref().is_some_and(|it| {
@@ -49,12 +49,12 @@ impl World {
         };
         let keepers = Vec::from_iter(self.replicas().filter(holds_all));
         if keepers.is_empty() || !self.machines.iter().all(Machine::was_ever_trusted) {
-            return self.agenda.after(soon, Happening::Blow(Blow::LoseMajority));
+            return self.event_queue.after(soon, Happening::Blow(Blow::LoseMajority));
         }
-        let (keeper, replicas) = (self.dice.pick(&keepers), self.scenario.replicas);
+        let (keeper, replicas) = (self.rng.pick(&keepers), self.scenario.replicas);
         self.trace.note(self.now(), format_args!("MAJORITY LOST, but not r{keeper}"));
-        let others = self.dice.shuffled(self.replicas().filter(|id| *id != keeper));
-        let lost = self.dice.within(quorum(replicas) as u64..=others.len() as u64) as usize;
+        let others = self.rng.shuffled(self.replicas().filter(|id| *id != keeper));
+        let lost = self.rng.within(quorum(replicas) as u64..=others.len() as u64) as usize;
         for (nth, id) in others.into_iter().enumerate() {
             if nth < lost || !self.machines[id.index()].is_intact() {
                 self.empty_disk(id);
@@ -63,21 +63,21 @@ impl World {
         self.machines.iter_mut().for_each(|it| (it.backup, it.former_host) = (None, None));
         self.rescue = Some(Rescue::default());
         self.scenario.storm = self.scenario.storm.max(self.now() + ms(3000));
-        self.agenda.after(soon, Happening::Blow(Blow::Rescue));
+        self.event_queue.after(soon, Happening::Blow(Blow::Rescue));
     }
 
     /// During the storm its calls are lost now and then, and it is interrupted and run again.
     pub(super) fn rescue(&mut self) {
-        self.agenda.after(self.dice.spread(ms(20), ms(400)), Happening::Blow(Blow::Rescue));
+        self.event_queue.after(self.rng.spread(ms(20), ms(400)), Happening::Blow(Blow::Rescue));
         let all = Vec::from_iter(self.replicas().filter_map(|id| self.status(id)));
         let is_stormy = !self.nemesis.is_retired();
         let order = match self.rescue.take().and_then(|it| it.order) {
-            Some(_) if is_stormy && self.dice.chance(0.03) => None,
+            Some(_) if is_stormy && self.rng.chance(0.03) => None,
             Some(order) => Some(order).filter(|it| !self.is_over(it, &all)),
             None => self.plan_recovery(&all),
         };
         for (id, order) in self.replicas().zip(order.iter().cycle()) {
-            if !is_stormy || self.dice.chance(0.6) {
+            if !is_stormy || self.rng.chance(0.6) {
                 self.tell(id, Event::Recover(Box::new(order.clone())));
             }
         }
@@ -107,7 +107,7 @@ impl World {
     fn plan_recovery(&mut self, all: &[Status]) -> Option<RecoveryOrder> {
         let used = Vec::from_iter(all.iter().filter(|it| !it.is_blank));
         let first = used.first().filter(|_| all.len() == self.scenario.replicas)?;
-        let (term_max, random) = (all.iter().map(|it| it.term_max).max()?, self.dice.any());
+        let (term_max, random) = (all.iter().map(|it| it.term_max).max()?, self.rng.any());
         let branch = |it: &Status| it.timeline.branch(last_block(it), term_max, random);
 
         let furthest = all.iter().max_by_key(|it| last_block(it))?;
@@ -136,7 +136,7 @@ impl World {
     }
 
     fn empty_disk(&mut self, id: ReplicaId) {
-        let death = self.dice.pick(&[Death::Process, Death::Machine]);
+        let death = self.rng.pick(&[Death::Process, Death::Machine]);
         self.kill(id, death);
         self.machines[id.index()].replace_disk(SimDisk::new(), Loss::Emptied);
     }

@@ -7,8 +7,8 @@ use kestrel_transport::{Class, Delivery};
 use kestrel_types::ReplicaId;
 
 use crate::{
-    agenda::Moment,
-    dice::ms,
+    event_queue::Moment,
+    rng::ms,
     violation::{Checked, ensure},
 };
 

@@ -23,11 +23,11 @@ use self::{
 };
 use crate::{
     Marks,
-    agenda::{Agenda, Moment, NEVER},
-    dice::{Dice, ms},
+    event_queue::{EventQueue, Moment, NEVER},
     machine::Machine,
     network::Network,
-    process::Lane,
+    process::WorkerThread,
+    rng::{Rng, ms},
     violation::Checked,
     world::{Happening, World},
 };
@@ -39,7 +39,7 @@ const REVIEW_INTERVAL_MAX: Duration = ms(100);
 /// The server gives up on a connection that is silent for this long.
 const SILENCE_MAX: Duration = ms(2000);
 
-/// An entry of the agenda.
+/// An entry of the event queue.
 pub(crate) enum LinkStep {
     Review,
     Poll(ReplicaId),
@@ -49,7 +49,7 @@ pub(crate) enum LinkStep {
 
 /// Every replica's transport, and the connections between them.
 pub(crate) struct Links {
-    dice: Dice,
+    rng: Rng,
     /// The chance of each of the carriers' own faults, at each review during the storm.
     fault_chance: f64,
     uplink_bytes_per_second: u64,
@@ -85,7 +85,7 @@ struct Surroundings<'a> {
     now: Moment,
     is_stormy: bool,
     network: &'a mut Network,
-    agenda: &'a mut Agenda<Happening>,
+    event_queue: &'a mut EventQueue<Happening>,
     marks: &'a mut Marks,
     /// For the replicas.
     events: Vec<(ReplicaId, Event)>,
@@ -99,17 +99,17 @@ impl World {
 
     pub(crate) fn send_by_transport(&mut self, envelope: &Envelope) {
         let links = self.transports.as_mut().expect("this seed runs the transport");
-        links.follow(&self.machines, self.agenda.now());
-        links.send(envelope, &mut self.agenda);
+        links.follow(&self.machines, self.event_queue.now());
+        links.send(envelope, &mut self.event_queue);
     }
 
     pub(crate) fn step_links(&mut self, step: LinkStep) -> Checked {
         let Some(links) = &mut self.transports else { return Ok(()) };
         let mut around = Surroundings {
-            now: self.agenda.now(),
+            now: self.event_queue.now(),
             is_stormy: !self.nemesis.is_retired(),
             network: &mut self.network,
-            agenda: &mut self.agenda,
+            event_queue: &mut self.event_queue,
             marks: &mut self.marks,
             events: Vec::new(),
         };
@@ -124,18 +124,18 @@ impl Links {
     /// `None` if this seed sends its messages as they are. The dice are the links' own, so that such
     /// a seed is the same with or without this module.
     pub(crate) fn draw(seed: u64, replicas: usize) -> Option<Self> {
-        let mut dice = Dice::new(seed ^ u64::from_le_bytes(*b"datagram"));
-        let is_chosen = dice.chance(SEEDS_SHARE);
-        let blocked_share = dice.pick(&[0.0, 0.0, 0.0, 0.2, 1.0]);
-        let mut block = || if dice.chance(blocked_share) { NEVER } else { Moment::ZERO };
+        let mut rng = Rng::new(seed ^ u64::from_le_bytes(*b"datagram"));
+        let is_chosen = rng.chance(SEEDS_SHARE);
+        let blocked_share = rng.pick(&[0.0, 0.0, 0.0, 0.2, 1.0]);
+        let mut block = || if rng.chance(blocked_share) { NEVER } else { Moment::ZERO };
         is_chosen.then(|| [(); _].map(|()| [(); _].map(|()| block()))).map(|blocked| Self {
             udp_blocked_until: blocked,
-            fault_chance: dice.pick(&[0.0, 0.002, 0.01]),
-            uplink_bytes_per_second: dice.pick(&[125_000_000, 125_000_000, 500_000]),
+            fault_chance: rng.pick(&[0.0, 0.002, 0.01]),
+            uplink_bytes_per_second: rng.pick(&[125_000_000, 125_000_000, 500_000]),
             hosts: (0..replicas).map(|_| None).collect(),
             streams: BTreeMap::new(),
             opened: 0,
-            dice,
+            rng,
         })
     }
 
@@ -159,21 +159,21 @@ impl Links {
                 paths: Default::default(),
             });
             // Only a pause of the whole process stalls that lane.
-            host.paused_until = process.paces[Lane::Replica as usize].stalled_until;
+            host.paused_until = process.paces[WorkerThread::Replica as usize].stalled_until;
         }
     }
 
     /// The message leaves with the others of this moment.
-    fn send(&mut self, envelope: &Envelope, agenda: &mut Agenda<Happening>) {
+    fn send(&mut self, envelope: &Envelope, event_queue: &mut EventQueue<Happening>) {
         let (from, to) = (envelope.route.from.replica, envelope.route.to.replica);
         let class = if envelope.message.is_signal() { Class::Signal } else { Class::Ordered };
-        let (now, message) = (agenda.now(), codec::encode(envelope));
+        let (now, message) = (event_queue.now(), codec::encode(envelope));
         let host = self.hosts[from.index()].as_mut().expect("only a running replica sends");
         if let Some(id) = host.outbound[to.index()][class as usize] {
             self.streams.get_mut(&id).expect("an end is open").audit.sent(now, message.clone());
         }
         host.transport.send(now - host.started, to, class, message.into());
-        host.poll_by(from, now, agenda);
+        host.poll_by(from, now, event_queue);
     }
 
     fn step(&mut self, step: LinkStep, around: &mut Surroundings<'_>) -> Checked {
@@ -192,8 +192,8 @@ impl Links {
     }
 
     fn review(&mut self, around: &mut Surroundings<'_>) -> Checked {
-        let interval = self.dice.up_to(REVIEW_INTERVAL_MAX);
-        around.agenda.after(interval, Happening::Links(LinkStep::Review));
+        let interval = self.rng.up_to(REVIEW_INTERVAL_MAX);
+        around.event_queue.after(interval, Happening::Links(LinkStep::Review));
         let ids = (0..self.hosts.len() as u8).map(ReplicaId);
         for id in ids.clone() {
             // The server never changes a stream while the transport holds output for it.
@@ -220,7 +220,7 @@ impl Links {
         let Some(host) = self.awake(id, around.now) else { return };
         let outputs = host.transport.poll(around.now - host.started);
         if let Some(deadline) = host.transport.deadline() {
-            host.poll_by(id, (host.started + deadline).max(around.now), around.agenda);
+            host.poll_by(id, (host.started + deadline).max(around.now), around.event_queue);
         }
         for output in outputs {
             match output {
@@ -246,16 +246,16 @@ impl Links {
 
     /// The end of a fault that begins now, if one does.
     fn draw_fault(&mut self, around: &Surroundings<'_>) -> Option<Moment> {
-        let begins = around.is_stormy && self.dice.chance(self.fault_chance);
-        begins.then(|| around.now + self.dice.spread(ms(50), 2 * SILENCE_MAX))
+        let begins = around.is_stormy && self.rng.chance(self.fault_chance);
+        begins.then(|| around.now + self.rng.spread(ms(50), 2 * SILENCE_MAX))
     }
 }
 
 impl Host {
-    fn poll_by(&mut self, id: ReplicaId, moment: Moment, agenda: &mut Agenda<Happening>) {
+    fn poll_by(&mut self, id: ReplicaId, moment: Moment, event_queue: &mut EventQueue<Happening>) {
         if self.due.is_none_or(|due| moment < due) {
             self.due = Some(moment);
-            agenda.at(moment, Happening::Links(LinkStep::Poll(id)));
+            event_queue.at(moment, Happening::Links(LinkStep::Poll(id)));
         }
     }
 }

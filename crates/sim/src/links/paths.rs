@@ -8,7 +8,7 @@ use kestrel_types::ReplicaId;
 use super::{Host, LinkStep, Links, SILENCE_MAX, Surroundings, streams::StreamId};
 use crate::{
     Mark,
-    agenda::Moment,
+    event_queue::Moment,
     violation::{Checked, ensure},
     world::Happening,
 };
@@ -56,7 +56,7 @@ impl Links {
             let blocked_until = &mut self.udp_blocked_until[id.index()][peer.index()];
             *blocked_until = until.max(*blocked_until);
         }
-        let estimate = self.dice.chance(0.1).then(|| self.draw_estimate(id, peer, around));
+        let estimate = self.rng.chance(0.1).then(|| self.draw_estimate(id, peer, around));
         let Some(host) = self.awake(id, around.now) else { return };
         let invitation = host.invitation(id, peer);
         match &mut host.paths[peer.index()] {
@@ -104,8 +104,8 @@ impl Links {
         around: &Surroundings<'_>,
     ) -> Estimate {
         Estimate {
-            round_trip: around.network.round_trip(id, peer) * self.dice.pick(&[1, 2, 2, 2, 6]) / 2,
-            window_bytes: self.dice.pick(&[16 << 10, 128 << 10, 2 << 20]),
+            round_trip: around.network.round_trip(id, peer) * self.rng.pick(&[1, 2, 2, 2, 6]) / 2,
+            window_bytes: self.rng.pick(&[16 << 10, 128 << 10, 2 << 20]),
         }
     }
 
@@ -123,10 +123,10 @@ impl Links {
             return;
         }
         let datagram = Datagram { from, to, connection, bytes };
-        let arrivals = around.network.arrivals((from, to), around.now, &mut self.dice);
+        let arrivals = around.network.arrivals((from, to), around.now, &mut self.rng);
         for arrival in arrivals.into_iter().flatten() {
             around
-                .agenda
+                .event_queue
                 .at(arrival, Happening::Links(LinkStep::Datagram(datagram.clone().into())));
         }
     }
@@ -144,7 +144,9 @@ impl Links {
         };
         if now < host.paused_until {
             // It waits in the socket.
-            around.agenda.at(host.paused_until, Happening::Links(LinkStep::Datagram(datagram)));
+            around
+                .event_queue
+                .at(host.paused_until, Happening::Links(LinkStep::Datagram(datagram)));
             return Ok(());
         }
         end.heard_at = now;

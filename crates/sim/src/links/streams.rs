@@ -11,7 +11,7 @@ use kestrel_types::{ReplicaId, codec};
 use super::{LinkStep, Links, SILENCE_MAX, Surroundings, audit::Audit};
 use crate::{
     Mark,
-    agenda::Moment,
+    event_queue::Moment,
     violation::{Checked, ensure},
     world::Happening,
 };
@@ -56,11 +56,11 @@ impl Links {
             let host = self.hosts[from.index()].as_ref();
             let is_lacking =
                 host.is_some_and(|it| it.outbound[to.index()][class as usize].is_none());
-            if !is_lacking || !self.can_talk(from, to, around) || self.dice.chance(0.4) {
+            if !is_lacking || !self.can_talk(from, to, around) || self.rng.chance(0.4) {
                 continue;
             }
             self.opened += 1;
-            let (id, key) = (StreamId(self.opened), LinkKey::new(self.dice.bytes()));
+            let (id, key) = (StreamId(self.opened), LinkKey::new(self.rng.bytes()));
             let stream = Stream {
                 from,
                 to,
@@ -68,7 +68,7 @@ impl Links {
                 key,
                 is_written: true,
                 is_read: true,
-                resets: self.dice.chance(0.5),
+                resets: self.rng.chance(0.5),
                 heard_at: around.now,
                 frames: VecDeque::new(),
                 audit: Audit::default(),
@@ -101,9 +101,9 @@ impl Links {
     fn put(&mut self, id: StreamId, frame: Frame, around: &mut Surroundings<'_>) {
         let stream = self.streams.get_mut(&id).expect("it is written to");
         let link = (stream.from, stream.to);
-        let arrival = around.network.arrival_with_repair(link, around.now, &mut self.dice);
+        let arrival = around.network.arrival_with_repair(link, around.now, &mut self.rng);
         stream.frames.push_back((arrival, frame));
-        around.agenda.at(arrival, Happening::Links(LinkStep::Read(id)));
+        around.event_queue.at(arrival, Happening::Links(LinkStep::Read(id)));
     }
 
     /// Gives the receiver what has arrived. What it cannot take now, it takes at a later review.
@@ -178,7 +178,7 @@ impl Links {
         let is_broken = is_reset || is_silent || (!is_whole && (can_talk || resets));
         let mut notices = |end: ReplicaId| {
             let host = self.hosts[end.index()].as_ref();
-            is_broken && host.is_some_and(|it| it.paused_until <= now) && self.dice.chance(0.5)
+            is_broken && host.is_some_and(|it| it.paused_until <= now) && self.rng.chance(0.5)
         };
         let (writer_notices, reader_notices) = (notices(from), notices(to));
         if let Some(host) =

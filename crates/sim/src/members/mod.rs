@@ -2,7 +2,7 @@
 //! stream, and the gateway's real [`Session`](kestrel_admission::Session) at the other. This module
 //! stands in for what lies between: connections, handshakes and the thread that serves members.
 //!
-//! Its host carries the [`Step`]s on its own agenda, takes the [`Submitted`] batches to its
+//! Its host carries the [`Step`]s on its own event queue, takes the [`Submitted`] batches to its
 //! replicas, and brings back their replies and their statuses.
 
 mod port;
@@ -22,14 +22,14 @@ use kestrel_types::{ClientId, ReplicaId, Request};
 use self::port::StreamId;
 pub(crate) use self::port::{Port, Submitted};
 use crate::{
-    agenda::{Agenda, Moment},
     cpu::{Costs, Cpu},
+    event_queue::{EventQueue, Moment},
 };
 
 /// TCP's, TLS's and HTTP/2's, before the gateway begins to work on a connection.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
-/// An entry of the host's agenda.
+/// An entry of the host's event queue.
 pub(crate) struct Step(StepKind);
 
 enum StepKind {
@@ -84,7 +84,7 @@ struct Client {
 
 /// The members' clients, and the client port of each replica.
 pub(crate) struct Members {
-    clock: Epoch,
+    clock: ProcessClock,
     clients: Vec<Client>,
     pub(crate) ports: Vec<Port>,
     streams_opened: u64,
@@ -98,7 +98,7 @@ pub(crate) struct Members {
 
 /// Turns moments into the instants that the client counts in.
 #[derive(Clone, Copy)]
-struct Epoch(Instant);
+struct ProcessClock(Instant);
 
 impl Members {
     pub(crate) fn new(replicas: usize, costs: Costs) -> Self {
@@ -106,7 +106,7 @@ impl Members {
             clippy::disallowed_methods,
             reason = "only differences of instants have an effect"
         )]
-        let clock = Epoch(Instant::now());
+        let clock = ProcessClock(Instant::now());
         let (ended, completions) = mpsc::channel();
         let sink = move |all: &[Completion]| all.iter().for_each(|one| _ = ended.send(one.clone()));
         Self {
@@ -128,28 +128,28 @@ impl Members {
         id: ClientId,
         delays: Vec<Duration>,
         (spread, deadline): (f64, Option<Duration>),
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) {
         let deadline = deadline.unwrap_or(Duration::from_hours(24));
         let options = Options { deadline, queued_max: usize::MAX, ..Options::default() };
         let shared = Arc::new(Shared::new(options, Arc::default()));
-        let now = self.clock.at(agenda.now());
+        let now = self.clock.at(event_queue.now());
         let protocol = Protocol::new(now, shared.clone(), &vec![true; delays.len()], spread);
         let streams = vec![None; delays.len()];
         self.clients.push(Client { id, delays, shared, protocol, streams, wake_at: None });
-        self.wake(self.clients.len() - 1, agenda.now(), agenda);
+        self.wake(self.clients.len() - 1, event_queue.now(), event_queue);
     }
 
     pub(crate) fn submit<H: From<Step>>(
         &mut self,
         client: usize,
         (request, tag): (Request, u64),
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) {
-        let (Client { id, shared, .. }, now) = (&self.clients[client], agenda.now());
+        let (Client { id, shared, .. }, now) = (&self.clients[client], event_queue.now());
         let is_news = shared.enqueue(self.clock.at(now), &self.sink, id.number, request, tag);
         if is_news.expect("the queue has no bound") {
-            self.wake(client, now, agenda);
+            self.wake(client, now, event_queue);
         }
     }
 
@@ -172,43 +172,44 @@ impl Members {
         &mut self,
         Step(step): Step,
         cpus: &mut [Cpu],
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) {
-        let now = agenda.now();
+        let now = event_queue.now();
         match step {
             StepKind::Wake { client } => {
                 if self.clients[client].wake_at.take_if(|at| *at == now).is_some() {
-                    self.poll(client, agenda);
+                    self.poll(client, event_queue);
                 }
             }
             StepKind::ToClient { client, gateway, stream, event } => {
                 let Client { protocol, streams, .. } = &mut self.clients[client];
                 if streams[gateway.index()] == Some(stream) {
                     protocol.handle(self.clock.at(now), gateway, *event);
-                    self.poll(client, agenda);
+                    self.poll(client, event_queue);
                 }
             }
             StepKind::ToGateway { gateway, stream, packet } => {
-                self.port(gateway).receive(stream, packet, &mut cpus[gateway.index()], agenda);
+                self.port(gateway).receive(stream, packet, &mut cpus[gateway.index()], event_queue);
             }
             StepKind::KeepAlive { gateway, stream } => {
-                self.port(gateway).keep_alive(stream, agenda)
+                self.port(gateway).keep_alive(stream, event_queue)
             }
             StepKind::Turn { gateway } => {
                 let (port, cpu) = (&mut self.ports[gateway.index()], &mut cpus[gateway.index()]);
-                port.take_turn(cpu, &mut self.submitted, agenda);
+                port.take_turn(cpu, &mut self.submitted, event_queue);
             }
         }
     }
 
-    fn poll<H: From<Step>>(&mut self, client: usize, agenda: &mut Agenda<H>) {
+    fn poll<H: From<Step>>(&mut self, client: usize, event_queue: &mut EventQueue<H>) {
         let Client { id, delays, protocol, streams, .. } = &mut self.clients[client];
         let mut commands = Vec::new();
-        let wake_at = protocol.poll(self.clock.at(agenda.now()), &mut commands);
+        let wake_at = protocol.poll(self.clock.at(event_queue.now()), &mut commands);
         for (gateway, command) in commands {
             let (slot, delay) = (&mut streams[gateway.index()], delays[gateway.index()]);
             let mut send = |stream, delay, packet| {
-                agenda.after(delay, Step(StepKind::ToGateway { gateway, stream, packet }).into());
+                event_queue
+                    .after(delay, Step(StepKind::ToGateway { gateway, stream, packet }).into());
             };
             match (command, *slot) {
                 (Command::Send(message), Some(open)) => send(open, delay, Packet::Message(message)),
@@ -232,15 +233,15 @@ impl Members {
         }
         if let Some(at) = wake_at {
             // The instant that it names must have passed by then.
-            self.wake(client, self.clock.moment(at) + Duration::from_nanos(1), agenda);
+            self.wake(client, self.clock.moment(at) + Duration::from_nanos(1), event_queue);
         }
     }
 
-    fn wake<H: From<Step>>(&mut self, client: usize, at: Moment, agenda: &mut Agenda<H>) {
-        let (wake_at, at) = (&mut self.clients[client].wake_at, at.max(agenda.now()));
+    fn wake<H: From<Step>>(&mut self, client: usize, at: Moment, event_queue: &mut EventQueue<H>) {
+        let (wake_at, at) = (&mut self.clients[client].wake_at, at.max(event_queue.now()));
         if wake_at.is_none_or(|planned| at < planned) {
             *wake_at = Some(at);
-            agenda.at(at, Step(StepKind::Wake { client }).into());
+            event_queue.at(at, Step(StepKind::Wake { client }).into());
         }
     }
 }
@@ -257,7 +258,7 @@ impl Step {
     }
 }
 
-impl Epoch {
+impl ProcessClock {
     fn at(self, moment: Moment) -> Instant {
         self.0 + moment
     }

@@ -15,8 +15,8 @@ use kestrel_types::{Answer, Batch, ClientId, FinalBlock, Identity, KeyId, Replic
 
 use super::{Packet, Step, StepKind, reset};
 use crate::{
-    agenda::{Agenda, Moment},
     cpu::{Costs, Cpu, Thread},
+    event_queue::{EventQueue, Moment},
 };
 
 /// The ids of members' calls start here, clear of those that a host makes itself.
@@ -39,7 +39,7 @@ pub(crate) struct Port {
     /// `None` while the process is down.
     pub(crate) admission: Option<AdmissionControl>,
     streams: BTreeMap<StreamId, Stream>,
-    /// The streams that wait for the thread. A turn is on the agenda while there are any.
+    /// The streams that wait for the thread. A turn is on the event queue while there are any.
     ready: VecDeque<StreamId>,
     calls: BTreeMap<CallId, (StreamId, Taken)>,
     next_call: u64,
@@ -76,7 +76,7 @@ impl Port {
         &mut self,
         status: Status,
         tuning: &Tuning,
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) {
         let (serving, status) = (status.serving_set(), Arc::new(status));
         let admission =
@@ -85,7 +85,7 @@ impl Port {
         admission.on_status(status);
         if is_news {
             for id in Vec::from_iter(self.streams.keys().copied()) {
-                self.rouse(id, agenda, |stream| stream.has_news = true);
+                self.rouse(id, event_queue, |stream| stream.has_news = true);
             }
         }
     }
@@ -115,14 +115,19 @@ impl Port {
 
     /// The replica's process is gone. Its clients hear of that only if the machine `resets` their
     /// connections.
-    pub(crate) fn close<H: From<Step>>(&mut self, resets: bool, agenda: &mut Agenda<H>) {
+    pub(crate) fn close<H: From<Step>>(&mut self, resets: bool, event_queue: &mut EventQueue<H>) {
         let gone = std::mem::replace(self, Self::new(self.id, self.costs));
         self.half_open = gone.half_open;
         for (id, stream) in gone.streams {
             if resets {
-                self.tell((id, stream.client), agenda.now() + stream.delay, reset(), agenda);
+                self.tell(
+                    (id, stream.client),
+                    event_queue.now() + stream.delay,
+                    reset(),
+                    event_queue,
+                );
             } else if !stream.has_responded {
-                self.half_open.push((id, stream, agenda.now()));
+                self.half_open.push((id, stream, event_queue.now()));
             }
         }
     }
@@ -130,11 +135,11 @@ impl Port {
     /// The machine is back, and resets each half-open connection when its next packet comes. That is
     /// a TCP keep-alive, or a retransmission, whose pauses double and so may be as long as the outage.
     /// This waits for both. A connection that has had a response is left to the client's own time-out.
-    pub(crate) fn reset_half_open<H: From<Step>>(&mut self, agenda: &mut Agenda<H>) {
-        let now = agenda.now();
+    pub(crate) fn reset_half_open<H: From<Step>>(&mut self, event_queue: &mut EventQueue<H>) {
+        let now = event_queue.now();
         for (id, stream, cut_at) in std::mem::take(&mut self.half_open) {
             let arrival = now + (now - cut_at) + PROBE_INTERVAL + 2 * stream.delay;
-            self.tell((id, stream.client), arrival, reset(), agenda);
+            self.tell((id, stream.client), arrival, reset(), event_queue);
         }
     }
 
@@ -142,7 +147,7 @@ impl Port {
     pub(crate) fn reply<H: From<Step>>(
         &mut self,
         reply: Reply,
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) -> Option<Reply> {
         self.admission.iter_mut().for_each(|admission| admission.on_reply(reply.call()));
         if reply.call().0 < FIRST_CALL {
@@ -156,7 +161,7 @@ impl Port {
         };
         let (id, taken) = self.calls.remove(&call).expect("a call gets one reply");
         assert!(!is_abandoned || !self.streams.contains_key(&id), "its caller still waits");
-        self.rouse(id, agenda, |stream| stream.finished.push_back((taken, end)));
+        self.rouse(id, event_queue, |stream| stream.finished.push_back((taken, end)));
         None
     }
 
@@ -165,18 +170,19 @@ impl Port {
         id: StreamId,
         packet: Packet,
         cpu: &mut Cpu,
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) {
-        let now = agenda.now();
+        let now = event_queue.now();
         match packet {
             Packet::Connect { client, delay, .. } if self.admission.is_none() => {
-                self.tell((id, client), now + delay, reset(), agenda);
+                self.tell((id, client), now + delay, reset(), event_queue);
             }
             Packet::Connect { client, id: owner, delay } => {
                 self.streams.insert(id, Stream::new(client, owner, delay));
                 let done = cpu.charge(now, Thread::Handshakes, self.costs.handshake);
                 let (gateway, packet) = (self.id, Packet::HandshakeDone);
-                agenda.at(done, Step(StepKind::ToGateway { gateway, stream: id, packet }).into());
+                event_queue
+                    .at(done, Step(StepKind::ToGateway { gateway, stream: id, packet }).into());
             }
             Packet::Reopen { old } => {
                 let Some(&Stream { client, id: owner, delay, has_responded, .. }) =
@@ -184,25 +190,31 @@ impl Port {
                 else {
                     return;
                 };
-                self.rouse(old, agenda, |stream| stream.is_cancelled = true);
+                self.rouse(old, event_queue, |stream| stream.is_cancelled = true);
                 self.streams.insert(
                     id,
                     Stream { is_open: true, has_responded, ..Stream::new(client, owner, delay) },
                 );
             }
-            Packet::HandshakeDone => self.rouse(id, agenda, |_| {}),
-            Packet::Message(message) => self.rouse(id, agenda, |it| it.unread.push_back(message)),
+            Packet::HandshakeDone => self.rouse(id, event_queue, |_| {}),
+            Packet::Message(message) => {
+                self.rouse(id, event_queue, |it| it.unread.push_back(message))
+            }
             Packet::Close => _ = self.streams.remove(&id),
         }
     }
 
-    pub(super) fn keep_alive<H: From<Step>>(&mut self, id: StreamId, agenda: &mut Agenda<H>) {
-        let (now, Some(stream)) = (agenda.now(), self.streams.get_mut(&id)) else { return };
+    pub(super) fn keep_alive<H: From<Step>>(
+        &mut self,
+        id: StreamId,
+        event_queue: &mut EventQueue<H>,
+    ) {
+        let (now, Some(stream)) = (event_queue.now(), self.streams.get_mut(&id)) else { return };
         stream.keep_alive_at = None;
         if stream.session.keep_alive_at().is_some_and(|at| at <= now) {
-            self.rouse(id, agenda, |stream| stream.has_news = true);
+            self.rouse(id, event_queue, |stream| stream.has_news = true);
         } else {
-            self.plan_keep_alive(id, agenda);
+            self.plan_keep_alive(id, event_queue);
         }
     }
 
@@ -211,20 +223,20 @@ impl Port {
         &mut self,
         cpu: &mut Cpu,
         submitted: &mut Vec<Submitted>,
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) {
-        if cpu.free_at(Thread::Members) <= agenda.now()
+        if cpu.free_at(Thread::Members) <= event_queue.now()
             && let Some(id) = self.ready.pop_front()
             && self.streams.contains_key(&id)
         {
             let is_queued_again = !self.ready.is_empty();
-            self.serve(id, cpu, submitted, agenda);
+            self.serve(id, cpu, submitted, event_queue);
             if !is_queued_again {
                 return;
             }
         }
         if !self.ready.is_empty() {
-            agenda
+            event_queue
                 .at(cpu.free_at(Thread::Members), Step(StepKind::Turn { gateway: self.id }).into());
         }
     }
@@ -234,9 +246,9 @@ impl Port {
         id: StreamId,
         cpu: &mut Cpu,
         submitted: &mut Vec<Submitted>,
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) {
-        let (now, costs) = (agenda.now(), self.costs);
+        let (now, costs) = (event_queue.now(), self.costs);
         let connections = self.streams.len() as u32;
         let stream = self.streams.get_mut(&id).expect("only an open stream is served");
         let (mut cost, mut events) = (Duration::ZERO, Vec::new());
@@ -273,7 +285,7 @@ impl Port {
             is_over = stream.session.end_turn();
         }
         if stream.is_cancelled && (stream.unread.is_empty() || stream.session.is_waiting()) {
-            cpu.charge(agenda.now(), Thread::Members, cost);
+            cpu.charge(event_queue.now(), Thread::Members, cost);
             self.streams.remove(&id);
             return;
         }
@@ -294,15 +306,15 @@ impl Port {
             stream.session.end_turn();
             stream.has_responded = true;
         }
-        let arrival = cpu.charge(agenda.now(), Thread::Members, cost) + stream.delay;
+        let arrival = cpu.charge(event_queue.now(), Thread::Members, cost) + stream.delay;
         let (client, has_more) = (
             stream.client,
             !stream.finished.is_empty() || !stream.unread.is_empty() && stream.session.has_room(),
         );
-        events.into_iter().for_each(|event| self.tell((id, client), arrival, event, agenda));
-        self.plan_keep_alive(id, agenda);
+        events.into_iter().for_each(|event| self.tell((id, client), arrival, event, event_queue));
+        self.plan_keep_alive(id, event_queue);
         if has_more {
-            self.rouse(id, agenda, |_| {});
+            self.rouse(id, event_queue, |_| {});
         }
     }
 
@@ -310,24 +322,24 @@ impl Port {
     fn rouse<H: From<Step>>(
         &mut self,
         id: StreamId,
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
         change: impl FnOnce(&mut Stream),
     ) {
         let Some(stream) = self.streams.get_mut(&id) else { return };
         change(stream);
         if !std::mem::replace(&mut stream.is_ready, true) {
             if self.ready.is_empty() {
-                agenda.after(Duration::ZERO, Step(StepKind::Turn { gateway: self.id }).into());
+                event_queue.after(Duration::ZERO, Step(StepKind::Turn { gateway: self.id }).into());
             }
             self.ready.push_back(id);
         }
     }
 
-    fn plan_keep_alive<H: From<Step>>(&mut self, id: StreamId, agenda: &mut Agenda<H>) {
+    fn plan_keep_alive<H: From<Step>>(&mut self, id: StreamId, event_queue: &mut EventQueue<H>) {
         let stream = self.streams.get_mut(&id).expect("the stream is open");
         if let (None, Some(at)) = (stream.keep_alive_at, stream.session.keep_alive_at()) {
             let at = *stream.keep_alive_at.insert(at);
-            agenda.at(at, Step(StepKind::KeepAlive { gateway: self.id, stream: id }).into());
+            event_queue.at(at, Step(StepKind::KeepAlive { gateway: self.id, stream: id }).into());
         }
     }
 
@@ -336,10 +348,10 @@ impl Port {
         (stream, client): (StreamId, usize),
         arrival: Moment,
         event: Event,
-        agenda: &mut Agenda<H>,
+        event_queue: &mut EventQueue<H>,
     ) {
         let step = StepKind::ToClient { client, gateway: self.id, stream, event: Box::new(event) };
-        agenda.at(arrival, Step(step).into());
+        event_queue.at(arrival, Step(step).into());
     }
 }
 

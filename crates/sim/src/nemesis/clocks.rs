@@ -4,7 +4,7 @@ use kestrel_types::{ReplicaId, quorum};
 
 use super::Fault;
 use crate::{
-    dice::ms,
+    rng::ms,
     world::{Happening, World},
 };
 
@@ -15,10 +15,10 @@ impl World {
             |id: &ReplicaId| *id == victim || self.machines[id.index()].wall.was_ever_wrong();
         let may_err = self.replicas().filter(counts).count() <= self.scenario.wrong_clocks_max;
         let clock = &mut self.machines[victim.index()].wall;
-        if may_err && self.dice.chance(0.8) {
-            clock.set_wrong(&mut self.dice);
+        if may_err && self.rng.chance(0.8) {
+            clock.set_wrong(&mut self.rng);
         } else {
-            clock.set_right(&mut self.dice);
+            clock.set_right(&mut self.rng);
         }
     }
 
@@ -32,8 +32,9 @@ impl World {
         self.set_clock(first);
         for replica in majority {
             for fault in [Fault::ClockJump, Fault::Kill] {
-                if self.dice.chance(0.4) {
-                    self.agenda.after(self.dice.up_to(ms(1000)), Happening::Strike(replica, fault));
+                if self.rng.chance(0.4) {
+                    self.event_queue
+                        .after(self.rng.up_to(ms(1000)), Happening::Strike(replica, fault));
                 }
             }
         }

@@ -2,20 +2,20 @@
 
 use kestrel_replica::{Event, Standing};
 use kestrel_store::SimDisk;
-use kestrel_types::{Provenance, ReplicaId};
+use kestrel_types::{DiskState, ReplicaId};
 
 use crate::{
-    dice::ms,
     machine::{Death, Loss},
-    process::Lane,
+    process::WorkerThread,
+    rng::ms,
     world::{Happening, World},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
-    /// The process dies. The page cache and the witness survive.
+    /// The process dies. The page cache and the boot marker survive.
     Kill,
-    /// Unsynced writes are lost or torn, and the witness is gone.
+    /// Unsynced writes are lost or torn, and the boot marker is gone.
     PowerLoss,
     /// One of those two, a few disk operations from now.
     CrashInJob,
@@ -90,26 +90,26 @@ impl World {
     pub(crate) fn strike(&mut self, victim: ReplicaId, fault: Fault) {
         let until = self.now() + self.outage();
         self.trace.note(self.now(), format_args!("r{victim} FAULT {fault:?} until {until:?}"));
-        let death = self.dice.pick(&[Death::Process, Death::Machine]);
+        let death = self.rng.pick(&[Death::Process, Death::Machine]);
         let machine = &mut self.machines[victim.index()];
         match fault {
             Fault::Kill => self.kill(victim, Death::Process),
             Fault::PowerLoss => self.kill(victim, Death::Machine),
             Fault::CrashInJob | Fault::FullDisk | Fault::FailedSync => {
-                let disk = if self.dice.chance(0.85) { &machine.disk } else { &machine.witness };
+                let disk = if self.rng.chance(0.85) { &machine.disk } else { &machine.boot_marker };
                 match fault {
                     Fault::FullDisk => {
-                        disk.limit_capacity(disk.used_bytes() + self.dice.within(0..=2000));
+                        disk.limit_capacity(disk.used_bytes() + self.rng.within(0..=2000));
                     }
                     Fault::FailedSync => disk.fail_syncs(),
-                    _ => disk.fail_after(self.dice.within(0..=12)),
+                    _ => disk.fail_after(self.rng.within(0..=12)),
                 }
                 machine.failing = Some((fault, death));
             }
             Fault::BackUp => machine.back_up(),
             Fault::Restore if machine.backup.is_none() => {
                 machine.back_up();
-                self.agenda.at(until, Happening::Strike(victim, fault));
+                self.event_queue.at(until, Happening::Strike(victim, fault));
             }
             Fault::MoveAway => {
                 self.kill(victim, Death::Process);
@@ -118,14 +118,14 @@ impl World {
             Fault::MoveBack if machine.former_host.is_none() => {
                 self.strike(victim, Fault::MoveAway);
                 let stay = self.outage();
-                self.agenda.at(until + stay, Happening::Strike(victim, fault));
+                self.event_queue.at(until + stay, Happening::Strike(victim, fault));
             }
             Fault::Wipe | Fault::Restore | Fault::MoveBack | Fault::FlipBit | Fault::LoseFile => {
                 self.set_back(victim, fault, death)
             }
             Fault::Isolate => self.partition(&[victim], until),
             Fault::Clog => {
-                let inbound = self.dice.chance(0.5);
+                let inbound = self.rng.chance(0.5);
                 for other in self.replicas() {
                     let (from, to) = if inbound { (other, victim) } else { (victim, other) };
                     self.network.clog(from, to, until);
@@ -135,7 +135,7 @@ impl World {
             Fault::Vouch => self.replicas().for_each(|replica| self.vouch_for(replica)),
             Fault::Drain => {
                 let (replica, life, death) = (victim, machine.lives, Death::Process);
-                self.agenda.after(ms(1000), Happening::Die { replica, life, death });
+                self.event_queue.after(ms(1000), Happening::Die { replica, life, death });
                 self.tell(victim, Event::Drain);
             }
             Fault::Miscompute => {
@@ -145,11 +145,13 @@ impl World {
             }
             Fault::Pause | Fault::StallWorker | Fault::SlowWorker => {
                 let Some(process) = &mut machine.process else { return };
-                let worker = self.dice.pick(&Lane::WORKERS);
+                let worker = self.rng.pick(&WorkerThread::WORKERS);
                 match fault {
-                    Fault::Pause => Lane::ALL.into_iter().for_each(|it| process.stall(it, until)),
+                    Fault::Pause => {
+                        WorkerThread::ALL.into_iter().for_each(|it| process.stall(it, until))
+                    }
                     Fault::StallWorker => process.stall(worker, until),
-                    _ => process.slow(worker, until + ms(500), self.dice.spread(ms(2), ms(100))),
+                    _ => process.slow(worker, until + ms(500), self.rng.spread(ms(2), ms(100))),
                 }
             }
         }
@@ -159,11 +161,11 @@ impl World {
     pub(crate) fn vouch_for(&mut self, replica: ReplicaId) {
         let Some(status) = self.status(replica) else { return };
         let machine = &mut self.machines[replica.index()];
-        if machine.is_intact() && status.standing == Standing::Suspect {
+        if machine.is_intact() && status.standing == Standing::Recovering {
             // That includes making sure that any host which the replica has left is off.
             machine.former_host = None;
         }
-        if machine.is_intact() || status.provenance == Provenance::WentBack {
+        if machine.is_intact() || status.disk_state == DiskState::Stale {
             self.tell(replica, Event::Vouch);
         }
     }
@@ -180,17 +182,18 @@ impl World {
             return;
         }
         // A flipped bit may also lie in wait under a running process.
-        if fault != Fault::FlipBit || self.dice.chance(0.7) {
+        if fault != Fault::FlipBit || self.rng.chance(0.7) {
             self.kill(victim, death);
         }
         let machine = &mut self.machines[victim.index()];
         match fault {
             Fault::Wipe => machine.replace_disk(SimDisk::new(), Loss::Emptied),
-            Fault::Restore => machine.restore(death == Death::Machine && self.dice.chance(0.5)),
+            Fault::Restore => machine.restore(death == Death::Machine && self.rng.chance(0.5)),
             Fault::MoveBack => machine.move_back(),
             _ => {
-                let file = machine.damage(fault, &mut self.dice);
-                self.trace.note(self.agenda.now(), format_args!("r{victim} damage in {file:?}"));
+                let file = machine.damage(fault, &mut self.rng);
+                self.trace
+                    .note(self.event_queue.now(), format_args!("r{victim} damage in {file:?}"));
             }
         }
     }

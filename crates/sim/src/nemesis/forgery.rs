@@ -8,7 +8,7 @@ use kestrel_types::{Certificate, Vote, quorum};
 
 use crate::{
     Mark,
-    dice::us,
+    rng::us,
     world::{Happening, World},
 };
 
@@ -18,17 +18,17 @@ impl World {
         self.nemesis.senders.insert(route.from.replica, route.from.incarnation);
         let forgeries = match message {
             _ if self.nemesis.retired => return,
-            Message::Vote(vote) if self.dice.chance(0.02) => self.impersonate(route.to, *vote),
-            Message::Pulse(pulse) if pulse.vote.is_some() && self.dice.chance(0.02) => {
-                let mut pulse = pulse.clone();
-                pulse.certificate = pulse.vote.map(|vote| self.pad(route.from, vote));
-                vec![route.carry(Message::Pulse(pulse))]
+            Message::Vote(vote) if self.rng.chance(0.02) => self.impersonate(route.to, *vote),
+            Message::Heartbeat(heartbeat) if heartbeat.vote.is_some() && self.rng.chance(0.02) => {
+                let mut heartbeat = heartbeat.clone();
+                heartbeat.certificate = heartbeat.vote.map(|vote| self.pad(route.from, vote));
+                vec![route.carry(Message::Heartbeat(heartbeat))]
             }
             _ => return,
         };
         self.marks.hit(Mark::Forgery);
         for forgery in forgeries {
-            self.agenda.after(us(1), Happening::Deliver(Box::new(forgery)));
+            self.event_queue.after(us(1), Happening::Deliver(Box::new(forgery)));
         }
     }
 
@@ -43,7 +43,7 @@ impl World {
 
     /// A certificate with one true signature: alone, repeated, or under every replica's name.
     fn pad(&mut self, voter: Endpoint, Vote { claim, signature }: Vote) -> Certificate {
-        let signers = match self.dice.index(3) {
+        let signers = match self.rng.index(3) {
             0 => vec![voter.replica],
             1 => vec![voter.replica; quorum(self.scenario.replicas)],
             _ => self.band_around(voter.replica, quorum(self.scenario.replicas)),

@@ -17,8 +17,8 @@ use kestrel_types::{Incarnation, ReplicaId};
 use plots::{FigureEight, Forgetting};
 
 use crate::{
-    agenda::Moment,
-    dice::{Dice, ms, us},
+    event_queue::Moment,
+    rng::{Rng, ms, us},
     world::{Happening, World},
 };
 
@@ -45,7 +45,7 @@ pub(crate) enum Mischief {
 impl Mischief {
     /// A random part of all kinds. With every kind in every run, each would mask the others: a
     /// cluster that is always being wiped never builds up a long speculative tail.
-    pub(crate) fn draw_swarm(dice: &mut Dice, tuning: &Tuning) -> Vec<Self> {
+    pub(crate) fn draw_swarm(rng: &mut Rng, tuning: &Tuning) -> Vec<Self> {
         let plots = [
             Self::DeepRollback,
             Self::FigureEight,
@@ -58,17 +58,17 @@ impl Mischief {
         ];
         let broad = [Self::Partition, Self::OneWayPartition, Self::RandomCuts, Self::Blackout];
         let all = Fault::ALL.iter().copied().map(Self::Strike).chain(broad).chain(plots);
-        let mut swarm = dice.shuffled(all);
-        let size = dice.pick(&[1, 2, 3, 5, 8, 12, swarm.len()]);
+        let mut swarm = rng.shuffled(all);
+        let size = rng.pick(&[1, 2, 3, 5, 8, 12, swarm.len()]);
         swarm.truncate(size);
         // Undoing a guess is this system's own risk, and little else leaves much to undo.
-        swarm.extend(dice.chance(0.4).then_some(Self::DeepRollback));
+        swarm.extend(rng.chance(0.4).then_some(Self::DeepRollback));
         // These need several steps to go their way, so few attempts get to their ends.
         let long_plots = [Self::FigureEight, Self::StaleTail, Self::LastCopy];
-        swarm.extend(long_plots.into_iter().filter(|_| dice.chance(0.2)));
+        swarm.extend(long_plots.into_iter().filter(|_| rng.chance(0.2)));
         // The last ends only where a replica that is a little behind takes a snapshot.
         let skips_soon = tuning.snapshot_gap_blocks <= 16 && tuning.retained_blocks_max <= 32;
-        swarm.extend([Self::LastCopy; 2].into_iter().filter(|_| skips_soon && dice.chance(0.6)));
+        swarm.extend([Self::LastCopy; 2].into_iter().filter(|_| skips_soon && rng.chance(0.6)));
         swarm
     }
 }
@@ -112,29 +112,29 @@ impl Nemesis {
 impl World {
     /// Does one piece of mischief, and plans the next.
     pub(crate) fn make_mischief(&mut self) {
-        let pause = self.dice.spread(ms(10), self.scenario.mischief_pause_max);
-        self.agenda.after(pause, Happening::Mischief);
+        let pause = self.rng.spread(ms(10), self.scenario.mischief_pause_max);
+        self.event_queue.after(pause, Happening::Mischief);
         if self.now() < self.nemesis.plotting_until {
             return;
         }
-        let mischief = self.dice.pick(&self.scenario.swarm);
+        let mischief = self.rng.pick(&self.scenario.swarm);
         self.trace.note(self.now(), format_args!("nemesis: {mischief:?}"));
         let (victim, until) = (self.victim(), self.now() + self.outage());
         match mischief {
             Mischief::Strike(fault) => self.strike(victim, fault),
             Mischief::Partition => {
-                let size = self.dice.index(self.scenario.replicas / 2 + 1);
+                let size = self.rng.index(self.scenario.replicas / 2 + 1);
                 let side = self.band_around(victim, size);
                 self.partition(&side, until);
             }
             Mischief::OneWayPartition => {
-                let (size, deaf) = (self.dice.index(self.scenario.replicas), self.dice.chance(0.5));
+                let (size, deaf) = (self.rng.index(self.scenario.replicas), self.rng.chance(0.5));
                 let side = self.band_around(victim, size);
                 self.cut_links(until, |from, to, _| {
                     side.contains(&from) != deaf && side.contains(&to) == deaf
                 });
             }
-            Mischief::RandomCuts => self.cut_links(until, |_, _, dice| dice.chance(0.3)),
+            Mischief::RandomCuts => self.cut_links(until, |_, _, rng| rng.chance(0.3)),
             Mischief::Blackout => self.blackout(),
             Mischief::DeepRollback => self.plot_deep_rollback(),
             Mischief::FigureEight => self.plot_figure_eight(),
@@ -153,10 +153,10 @@ impl World {
     }
 
     pub(crate) fn ambush_with(&mut self, replica: ReplicaId, chance: f64) {
-        if self.now() >= self.nemesis.plotting_until && self.dice.chance(chance) {
-            let fault = self.dice.pick(Fault::SUDDEN);
-            let delay = self.dice.spread(us(20), ms(100));
-            self.agenda.after(delay, Happening::Strike(replica, fault));
+        if self.now() >= self.nemesis.plotting_until && self.rng.chance(chance) {
+            let fault = self.rng.pick(Fault::SUDDEN);
+            let delay = self.rng.spread(us(20), ms(100));
+            self.event_queue.after(delay, Happening::Strike(replica, fault));
         }
     }
 
@@ -164,14 +164,14 @@ impl World {
     pub(crate) fn overhear(&mut self, envelope: &Envelope) {
         self.forge(envelope);
         let weighty = match &envelope.message {
-            Message::RollCall(_) | Message::Welcome(_) => true,
-            Message::Raft(raft) => matches!(raft.kind, RaftKind::Ballot(_)),
+            Message::RecoveryRound(_) | Message::Welcome(_) => true,
+            Message::Raft(raft) => matches!(raft.kind, RaftKind::ElectionVote(_)),
             _ => false,
         };
-        if self.scenario.haunted && (weighty || self.dice.chance(0.01)) {
+        if self.scenario.haunted && (weighty || self.rng.chance(0.01)) {
             let ghosts = &mut self.nemesis.ghosts;
             if ghosts.len() == GHOSTS_MAX {
-                ghosts.remove(self.dice.index(GHOSTS_MAX));
+                ghosts.remove(self.rng.index(GHOSTS_MAX));
             }
             ghosts.push(envelope.clone());
         }
@@ -180,14 +180,14 @@ impl World {
     /// A replica has asked a question. The answers to its earlier ones, in whatever life, come
     /// again, and ahead of the real ones.
     pub(crate) fn haunt(&mut self, replica: ReplicaId) {
-        if self.nemesis.retired || !self.dice.chance(0.5) {
+        if self.nemesis.retired || !self.rng.chance(0.5) {
             return;
         }
         let ghosts = self.nemesis.ghosts.iter().filter(|it| it.route.to.replica == replica);
         let mut delay = Duration::ZERO;
         for ghost in ghosts {
-            delay += self.dice.up_to(us(100));
-            self.agenda.after(delay, Happening::Deliver(Box::new(ghost.clone())));
+            delay += self.rng.up_to(us(100));
+            self.event_queue.after(delay, Happening::Deliver(Box::new(ghost.clone())));
         }
     }
 
@@ -206,18 +206,18 @@ impl World {
     }
 
     fn victim(&mut self) -> ReplicaId {
-        let leader = self.nemesis.leader.filter(|_| self.dice.chance(0.35));
-        leader.unwrap_or_else(|| ReplicaId(self.dice.index(self.scenario.replicas) as u8))
+        let leader = self.nemesis.leader.filter(|_| self.rng.chance(0.35));
+        leader.unwrap_or_else(|| ReplicaId(self.rng.index(self.scenario.replicas) as u8))
     }
 
     /// How long a fault lasts.
     pub(crate) fn outage(&mut self) -> Duration {
-        self.dice.spread(ms(10), self.scenario.outage_max)
+        self.rng.spread(ms(10), self.scenario.outage_max)
     }
 
     /// `centre`, then random others up to this size.
     fn band_around(&mut self, centre: ReplicaId, size: usize) -> Vec<ReplicaId> {
-        let others = self.dice.shuffled(self.replicas().filter(|other| *other != centre));
+        let others = self.rng.shuffled(self.replicas().filter(|other| *other != centre));
         [centre].into_iter().chain(others).take(size.max(1)).collect()
     }
 
@@ -228,22 +228,22 @@ impl World {
     fn cut_links(
         &mut self,
         until: Moment,
-        mut chosen: impl FnMut(ReplicaId, ReplicaId, &mut Dice) -> bool,
+        mut chosen: impl FnMut(ReplicaId, ReplicaId, &mut Rng) -> bool,
     ) {
         // Not every loss is followed by a new connection: a full queue drops messages too.
-        let reconnects = self.dice.chance(0.7);
+        let reconnects = self.rng.chance(0.7);
         for (from, to) in self.links() {
-            if chosen(from, to, &mut self.dice) {
+            if chosen(from, to, &mut self.rng) {
                 self.trace.note(self.now(), format_args!("cut {from}>{to} until {until:?}"));
                 self.network.cut(from, to, until);
                 if reconnects {
-                    self.agenda.at(until, Happening::Reconnect { from, to });
+                    self.event_queue.at(until, Happening::Reconnect { from, to });
                 }
             }
         }
     }
 
-    fn mend_links(&mut self) {
+    fn repair_links(&mut self) {
         self.cut_links(self.now(), |_, _, _| true);
     }
 }

@@ -5,8 +5,8 @@ use kestrel_types::{ReplicaId, quorum};
 use super::Fault;
 use crate::{
     Mark,
-    dice::{ms, us},
-    process::Lane,
+    process::WorkerThread,
+    rng::{ms, us},
     world::{Happening, World},
 };
 
@@ -42,16 +42,16 @@ impl World {
     /// Cuts the leader off with a minority and keeps it busy, so that it builds a long tail.
     pub(super) fn plot_deep_rollback(&mut self) {
         let Some(leader) = self.nemesis.leader else { return };
-        let size = self.dice.index(quorum(self.scenario.replicas));
+        let size = self.rng.index(quorum(self.scenario.replicas));
         let camp = self.band_around(leader, size);
         self.nemesis.plotting_until = self.now() + ms(1500);
         self.partition(&camp, self.now() + ms(1200));
-        if self.dice.chance(0.3) {
+        if self.rng.chance(0.3) {
             // The results of replaced blocks then arrive after their replacements.
-            let process = self.machines[self.dice.pick(&camp).index()].process.as_mut();
+            let process = self.machines[self.rng.pick(&camp).index()].process.as_mut();
             process
                 .into_iter()
-                .for_each(|it| it.stall(Lane::Execution, self.nemesis.plotting_until));
+                .for_each(|it| it.stall(WorkerThread::Execution, self.nemesis.plotting_until));
         }
         self.keep_busy(leader);
     }
@@ -59,16 +59,16 @@ impl World {
     /// The leader logs wrong headers for blocks that nobody can certify, and restarts on a sound build.
     pub(super) fn plot_dispute(&mut self) {
         let Some(leader) = self.nemesis.leader else { return };
-        let restart = self.now() + self.dice.spread(ms(10), ms(100));
+        let restart = self.now() + self.rng.spread(ms(10), ms(100));
         self.partition(&[leader], restart);
         self.strike(leader, Fault::Miscompute);
         self.keep_busy(leader);
-        self.agenda.at(restart, Happening::Strike(leader, Fault::Kill));
+        self.event_queue.at(restart, Happening::Strike(leader, Fault::Kill));
     }
 
     fn keep_busy(&mut self, leader: ReplicaId) {
-        for step in 0..self.dice.within(40..=80) {
-            self.agenda.after(us(2100 * step), Happening::Press(leader));
+        for step in 0..self.rng.within(40..=80) {
+            self.event_queue.after(us(2100 * step), Happening::Press(leader));
         }
     }
 
@@ -85,7 +85,7 @@ impl World {
         let until = self.now() + ms(2000);
         match self.nemesis.figure_eight.take() {
             Some(FigureEight::AwaitingRival { camp }) if !camp.contains(&elected) => {
-                self.mend_links();
+                self.repair_links();
                 self.partition(&[elected], until);
                 self.nemesis.figure_eight =
                     Some(FigureEight::AwaitingHeir { camp, rival: elected });
@@ -94,7 +94,7 @@ impl World {
                 let convert = self.replicas().find(|id| *id != rival && !camp.contains(id));
                 let escort = camp.iter().copied().filter(|id| *id != elected).skip(1);
                 let side: Vec<_> = [elected].into_iter().chain(convert).chain(escort).collect();
-                self.mend_links();
+                self.repair_links();
                 self.partition(&side, until);
             }
             _ => return,
@@ -107,7 +107,7 @@ impl World {
     pub(super) fn plot_amnesia(&mut self) {
         let Some(leader) = self.nemesis.leader else { return };
         let majority = self.band_around(leader, quorum(self.scenario.replicas));
-        let (forgetful, fault) = (self.dice.pick(&majority), self.dice.pick(Fault::FORGETTING));
+        let (forgetful, fault) = (self.rng.pick(&majority), self.rng.pick(Fault::FORGETTING));
         self.strike(forgetful, Fault::BackUp);
         self.settle_and_forget(&majority, forgetful, fault);
     }
@@ -117,12 +117,12 @@ impl World {
         let mut ignorant: Vec<_> = self.replicas().filter(|id| !majority.contains(id)).collect();
         ignorant.push(forgetful);
 
-        let turn = self.now() + self.dice.spread(ms(100), ms(600));
+        let turn = self.now() + self.rng.spread(ms(100), ms(600));
         self.nemesis.plotting_until = turn + ms(1200);
         self.partition(majority, turn);
         self.press(majority[0]);
-        self.agenda.at(turn, Happening::Strike(forgetful, fault));
-        self.agenda.at(turn, Happening::Partition(ignorant));
+        self.event_queue.at(turn, Happening::Strike(forgetful, fault));
+        self.event_queue.at(turn, Happening::Partition(ignorant));
     }
 
     /// As [amnesia](Self::plot_amnesia), by a return to a host whose boot marker is still valid.
@@ -154,13 +154,13 @@ impl World {
         }
         let camp = camp.clone();
         let voters: Vec<_> = self.replicas().filter(|id| !camp.contains(id)).collect();
-        let forgetful = self.dice.pick(&voters);
+        let forgetful = self.rng.pick(&voters);
         // Soon after the first certificate, which is then on no disk yet.
-        let blackout = self.now() + self.dice.up_to(3 * self.scenario.delay_max + ms(20));
+        let blackout = self.now() + self.rng.up_to(3 * self.scenario.delay_max + ms(20));
         for replica in self.replicas() {
-            self.agenda.at(blackout, Happening::Strike(replica, Fault::PowerLoss));
+            self.event_queue.at(blackout, Happening::Strike(replica, Fault::PowerLoss));
         }
-        self.agenda.at(blackout, Happening::Strike(forgetful, Fault::Wipe));
+        self.event_queue.at(blackout, Happening::Strike(forgetful, Fault::Wipe));
         self.nemesis.plotting_until = blackout + ms(4000);
         self.nemesis.forgetting = Some(Forgetting::Recovering { camp, forgetful });
     }
@@ -173,13 +173,14 @@ impl World {
         let signers = self.band_around(leader, quorum(self.scenario.replicas));
         let keeper = *signers.last().expect("a majority is not empty");
         // Long enough for the leader to have let go of what the minority lacks.
-        let turn = self.now() + self.dice.spread(ms(100), ms(400)) + 2 * self.scenario.delay_max;
+        let turn = self.now() + self.rng.spread(ms(100), ms(400)) + 2 * self.scenario.delay_max;
         self.nemesis.plotting_until = turn + ms(3000);
         self.partition(&signers, turn);
         let presses = (turn - self.now()).as_millis() as u64 / 4;
-        (0..presses).for_each(|step| self.agenda.after(ms(4 * step), Happening::Press(leader)));
-        self.agenda.at(turn, Happening::Strike(keeper, Fault::PowerLoss));
-        self.agenda.at(turn, Happening::Partition(vec![keeper]));
+        (0..presses)
+            .for_each(|step| self.event_queue.after(ms(4 * step), Happening::Press(leader)));
+        self.event_queue.at(turn, Happening::Strike(keeper, Fault::PowerLoss));
+        self.event_queue.at(turn, Happening::Partition(vec![keeper]));
         self.nemesis.forgetting = Some(Forgetting::Skipping { signers, keeper });
     }
 
@@ -192,11 +193,11 @@ impl World {
             return;
         }
         for signer in signers.iter().filter(|signer| *signer != keeper) {
-            self.agenda.at(self.agenda.now(), Happening::Strike(*signer, Fault::Wipe));
+            self.event_queue.at(self.event_queue.now(), Happening::Strike(*signer, Fault::Wipe));
         }
         self.marks.hit(Mark::LastCopy);
         self.nemesis.forgetting = None;
-        self.mend_links();
+        self.repair_links();
     }
 
     pub(super) fn advance_forgetting(&mut self, trusted: ReplicaId) {
@@ -208,7 +209,7 @@ impl World {
                 if !majority.contains(&mover) {
                     *majority.last_mut().expect("a majority is not empty") = mover;
                 }
-                self.mend_links();
+                self.repair_links();
                 self.settle_and_forget(&majority, mover, Fault::MoveBack);
             }
             Some(Forgetting::Recovering { mut camp, forgetful }) if forgetful == trusted => {

@@ -7,7 +7,7 @@ use kestrel_types::{Answer, Batch, ClientId, Height, Request};
 use super::Chain;
 use crate::{
     Mark, Marks,
-    agenda::Moment,
+    event_queue::Moment,
     violation::{Checked, ensure},
 };
 

@@ -5,7 +5,7 @@ use kestrel_store::{
     Disk,
     snapshot::{self, SnapshotFile},
 };
-use kestrel_types::{BlockId, Promise, Provenance, Record, ReplicaId, Term, codec};
+use kestrel_types::{BlockId, DiskState, HardState, Record, ReplicaId, Term, codec};
 
 use crate::{
     Mark,
@@ -21,17 +21,17 @@ impl World {
         let term = self.process(replica).sealed_in;
         let machine = &mut self.machines[replica.index()];
         match by {
-            TrustedBy::Witness => self.marks.hit(Mark::TrustedByWitness),
+            TrustedBy::BootMarker => self.marks.hit(Mark::TrustedByWitness),
             TrustedBy::Barrier => self.marks.hit(Mark::TrustedByBarrier),
             TrustedBy::Operator => self.marks.hit(Mark::TrustedByOperator),
-            TrustedBy::RollCall if machine.was_ever_trusted() => {
+            TrustedBy::RecoveryRound if machine.was_ever_trusted() => {
                 self.marks.hit(Mark::TrustedByRollCall)
             }
-            TrustedBy::RollCall => {}
+            TrustedBy::RecoveryRound => {}
         }
-        if matches!(by, TrustedBy::Barrier | TrustedBy::RollCall) {
-            // Either has made its earlier ballots worthless.
-            machine.word.ballots.clear();
+        if matches!(by, TrustedBy::Barrier | TrustedBy::RecoveryRound) {
+            // Either has made its earlier election votes worthless.
+            machine.word.election_votes.clear();
             machine.word.pre_voted = Default::default();
             let is_spent = machine.word.spent.contains(&term);
             ensure!(
@@ -47,7 +47,7 @@ impl World {
             Some(Loss::LeftBehind { .. }) => self.marks.hit(Mark::BackFromFormerHost),
             None => {}
         }
-        if by == TrustedBy::RollCall {
+        if by == TrustedBy::RecoveryRound {
             self.check_fence(replica)?;
         }
         self.on_trusted(replica);
@@ -57,17 +57,17 @@ impl World {
     /// A replica is about to mark its disk as current. It must not be going by a boot marker that
     /// it left behind before it was trusted on another host.
     pub(super) fn check_seal(&mut self, replica: ReplicaId) -> Checked {
-        let provenance = self.status(replica).expect("it is running").provenance;
+        let disk_state = self.status(replica).expect("it is running").disk_state;
         let was_superseded = self.machines[replica.index()].take_superseded();
         ensure!(
-            !was_superseded || provenance != Provenance::Witnessed,
+            !was_superseded || disk_state != DiskState::Current,
             ComingBack,
             "replica {replica} believes a boot marker that it left behind"
         );
         Ok(())
     }
 
-    /// After a roll call, no vote that the caller gave before may gain company: every replica whose
+    /// After a recovery round, no vote that the caller gave before may gain company: every replica whose
     /// disk is sound must have left that term.
     fn check_fence(&self, caller: ReplicaId) -> Checked {
         let fenced = self.machines[caller.index()].word.votes.iter().map(|it| it.block.term).max();
@@ -89,7 +89,7 @@ impl World {
         self.check_custody(replica)?;
         let machine = &mut self.machines[replica.index()];
         // A start writes this by itself, if it finds blocks of a term that it never entered.
-        let spent = Record::Promise(Promise { term: status.term, voted_for: Some(replica) });
+        let spent = Record::HardState(HardState { term: status.term, voted_for: Some(replica) });
         if machine.disk.holds_durably(&codec::encode(&spent)) {
             machine.word.spent.insert(status.term);
         }
@@ -101,7 +101,8 @@ impl World {
                 Durable,
                 "replica {replica} forgot term {pre_voted}, in which it gave a pre-vote"
             );
-            let backed = machine.word.ballots.keys().next_back().copied().unwrap_or_default();
+            let backed =
+                machine.word.election_votes.keys().next_back().copied().unwrap_or_default();
             ensure!(
                 status.term >= backed,
                 Durable,

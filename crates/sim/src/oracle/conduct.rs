@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
-    Ballot, Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage,
-    RollCall, SnapshotJob, Standing, Status,
+    ElectionVote, Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage,
+    RecoveryRound, SnapshotJob, Standing, Status,
 };
 use kestrel_types::{BlockId, Claim, Height, Record, ReplicaId, Term, codec, quorum};
 
@@ -27,8 +27,8 @@ pub(crate) struct Word {
     /// Signed blocks that it rolled back, each with the term that it was in then.
     pub(super) dropped: Vec<(BlockId, Term)>,
     /// Whom it backed in each election since its disk last went back.
-    pub(super) ballots: BTreeMap<Term, ReplicaId>,
-    /// The terms in which it has ever written down that it has no ballot left.
+    pub(super) election_votes: BTreeMap<Term, ReplicaId>,
+    /// The terms in which it has ever written down that it has no election vote left.
     pub(super) spent: BTreeSet<Term>,
     /// The last term in which it gave a pre-vote since its disk last went back.
     pub(super) pre_voted: Term,
@@ -178,17 +178,17 @@ impl World {
         }
         let process = self.process(replica);
         match record {
-            Record::Promise(promise) => {
-                let before = std::mem::replace(&mut process.term, promise.term);
+            Record::HardState(hard_state) => {
+                let before = std::mem::replace(&mut process.term, hard_state.term);
                 ensure!(
-                    promise.term >= before,
+                    hard_state.term >= before,
                     OneOrder,
                     "the term of {replica} fell from {before}"
                 );
-                let spent = promise.voted_for.map(|_| promise.term);
+                let spent = hard_state.voted_for.map(|_| hard_state.term);
                 let word = &mut self.machines[replica.index()].word;
                 word.spent.extend(spent);
-                word.term_max = word.term_max.max(promise.term);
+                word.term_max = word.term_max.max(hard_state.term);
             }
             Record::Block(block)
                 if process.led == Some(block.id.term) && !block.bytes.is_empty() =>
@@ -207,12 +207,12 @@ impl World {
     }
 
     fn check_message(&mut self, replica: ReplicaId, envelope: &Envelope) -> Checked {
-        if matches!(envelope.message, Message::RollCall(RollCall::Raise { .. }))
-            && self.dice.chance(0.5)
+        if matches!(envelope.message, Message::RecoveryRound(RecoveryRound::Raise { .. }))
+            && self.rng.chance(0.5)
         {
             self.haunt(replica);
         }
-        if let Message::Pulse(heartbeat) = &envelope.message
+        if let Message::Heartbeat(heartbeat) = &envelope.message
             && let Some(pre_vote) = heartbeat.pre_vote
         {
             ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} gave a pre-vote");
@@ -220,7 +220,9 @@ impl World {
         }
         let Message::Raft(RaftMessage { term, kind }) = &envelope.message else { return Ok(()) };
         ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} sent {kind:?}");
-        let RaftKind::Ballot(Ballot { candidate: backed, .. }) = *kind else { return Ok(()) };
+        let RaftKind::ElectionVote(ElectionVote { candidate: backed, .. }) = *kind else {
+            return Ok(());
+        };
         // A recovery round voids a forgotten vote only up to the term after the highest that it finds.
         let near = self.machines.iter().filter(|it| it.word.term_max.next() >= *term).count();
         ensure!(
@@ -228,7 +230,7 @@ impl World {
             OneOrder,
             "replica {replica} voted in term {term}, and only {near} had reached the one before"
         );
-        let before = self.machines[replica.index()].word.ballots.insert(*term, backed);
+        let before = self.machines[replica.index()].word.election_votes.insert(*term, backed);
         ensure!(
             before.is_none_or(|before| before == backed),
             OneOrder,
@@ -236,7 +238,7 @@ impl World {
         );
         if backed == replica && before.is_none() {
             self.haunt(replica);
-        } else if self.dice.chance(0.2) {
+        } else if self.rng.chance(0.2) {
             self.ambush(replica);
         }
         Ok(())
@@ -249,7 +251,7 @@ impl World {
                 self.on_elected(leader);
                 return self.check_election(leader, term);
             }
-            Notice::RollCall => {
+            Notice::RecoveryRound => {
                 self.haunt(replica);
                 self.ambush(replica);
                 return Ok(());
@@ -286,7 +288,7 @@ impl World {
     }
 
     /// A term has one leader, in one life, and that leader holds all that was made final in
-    /// earlier terms. A ballot that comes late can elect it after a later leader has made more final.
+    /// earlier terms. An election vote that comes late can elect it after a later leader has made more final.
     fn check_election(&mut self, leader: ReplicaId, term: Term) -> Checked {
         let first = self.machines.iter().all(|machine| !machine.word.terms_led.contains(&term));
         ensure!(first, OneOrder, "replica {leader} is not the first to lead term {term}");
@@ -315,7 +317,7 @@ impl World {
             self.marks.hit(Mark::Drained);
         }
         ensure!(
-            !status.serving || status.standing != Standing::Suspect,
+            !status.serving || status.standing != Standing::Recovering,
             ComingBack,
             "suspect {replica} says that it serves"
         );

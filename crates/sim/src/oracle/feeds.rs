@@ -90,7 +90,7 @@ impl World {
         from: Place,
         floor: Height,
     ) -> Checked<Option<Place>> {
-        let limit = self.dice.pick(&[1, 7, 1000]);
+        let limit = self.rng.pick(&[1, 7, 1000]);
         let page = match self.process(replica).node.history.feed(member, from, limit) {
             Ok(page) => page,
             Err(why) => {
@@ -128,7 +128,7 @@ impl World {
                 Ok(found) => found,
                 Err(why) => return self.check_excuse(replica, height, &why),
             };
-        let nth = self.dice.index(truth.effects.len());
+        let nth = self.rng.index(truth.effects.len());
         let place = Place { height, index: nth as u32 };
         let (client, request) = truth.body.requests().nth(nth).expect("each request has an effect");
         let receipt = Receipt::build(&block.executed, place.index, finality);
@@ -152,7 +152,7 @@ impl World {
     /// A receipt verifies, also as a payee gets it, but not with another outcome.
     fn check_proof(&mut self, whole: Receipt) -> Checked {
         let redacted = whole.clone().redacted(|transfer| transfer.amount.0.is_multiple_of(2));
-        let mut receipt = if self.dice.chance(0.5) { whole } else { redacted };
+        let mut receipt = if self.rng.chance(0.5) { whole } else { redacted };
         let verdict = receipt.verify(&*self.keys).map(drop);
         ensure!(verdict.is_ok(), Durable, "{verdict:?} for {receipt:?}");
         receipt.outcome = match receipt.outcome {

@@ -43,10 +43,10 @@ impl World {
             "{floor} is readable, but the history ends at {newest}"
         );
         self.follow_feed(replica, client.member, floor)?;
-        let earlier = Height(self.dice.within(0..=floor.0));
-        let height = self.dice.pick(&[floor, earlier]);
+        let earlier = Height(self.rng.within(0..=floor.0));
+        let height = self.rng.pick(&[floor, earlier]);
         self.check_receipt(replica, height)?;
-        let seq = Seq(self.dice.within(0..=self.clients.last_seq(client).0));
+        let seq = Seq(self.rng.within(0..=self.clients.last_seq(client).0));
         self.check_status_read(replica, floor, client, seq)
     }
 
@@ -108,10 +108,10 @@ impl World {
                 }
             }
         }
-        let member = MemberId(self.dice.within(0..=MEMBERS));
+        let member = MemberId(self.rng.within(0..=MEMBERS));
         self.check_whole_feed(replica, member)?;
         let numbers: Vec<_> = self.chain.fates().map(|(client, seq, _)| (client, seq)).collect();
-        for (client, seq) in self.dice.shuffled(numbers).into_iter().take(20) {
+        for (client, seq) in self.rng.shuffled(numbers).into_iter().take(20) {
             self.check_status_read(replica, history.newest(), client, seq)?;
         }
         Ok(())

@@ -103,7 +103,7 @@ impl World {
         self.scenario.retention(replica).age_max.is_some()
             && process.is_some_and(|it| it.paused_with_a_reading)
             && self
-                .pause_beyond_patience()
+                .pause_beyond_timeout()
                 .is_some_and(|it| self.now() < it.end + (it.end - it.start))
     }
 

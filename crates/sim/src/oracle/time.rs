@@ -9,8 +9,8 @@ use kestrel_types::{Block, BlockId, Header, Height, Record, ReplicaId, Timestamp
 
 use crate::{
     Mark,
-    agenda::Moment,
-    dice::ms,
+    event_queue::Moment,
+    rng::ms,
     violation::{Checked, ensure},
     world::World,
 };

@@ -11,10 +11,10 @@ use kestrel_types::{Block, Digest, Height, Record, ReplicaId};
 
 use super::{Cluster, packets::Fate};
 use crate::{
-    agenda::Moment,
     cpu::Thread,
-    dice::ms,
+    event_queue::Moment,
     members::{Step, Submitted},
+    rng::ms,
 };
 
 /// How often the server looks at its replica's status.
@@ -68,7 +68,7 @@ impl Cluster {
             Happening::Transmit(site) => self.transmit(site),
             Happening::Packets(site, from, output) => self.receive_packets(site, from, output),
             Happening::Members(step) => {
-                self.members.step(step, &mut self.cpus, &mut self.agenda);
+                self.members.step(step, &mut self.cpus, &mut self.event_queue);
                 for Submitted { gateway, submission } in std::mem::take(&mut self.members.submitted)
                 {
                     self.tell(gateway.index(), Event::Submit(submission));
@@ -79,14 +79,14 @@ impl Cluster {
     }
 
     pub(super) fn deliver_at(&mut self, moment: Moment, site: usize, event: Event) {
-        self.agenda.at(moment, Happening::Event(site, Box::new(event)));
+        self.event_queue.at(moment, Happening::Event(site, Box::new(event)));
     }
 
     pub(super) fn wake(&mut self, site: usize, moment: Moment) {
         let moment = moment.max(self.now).max(self.cpus[site].free_at(Thread::Protocol));
         if self.sites[site].due.is_none_or(|due| moment < due) {
             self.sites[site].due = Some(moment);
-            self.agenda.at(moment, Happening::Run(site));
+            self.event_queue.at(moment, Happening::Run(site));
         }
     }
 
@@ -111,12 +111,12 @@ impl Cluster {
         let done =
             self.cpus[id].charge(now, Thread::Protocol, cost + costs.peer_message * sends as u32);
         if !commands.is_empty() {
-            self.agenda.at(done, Happening::Obey(id, commands));
+            self.event_queue.at(done, Happening::Obey(id, commands));
         }
         if site.status_due <= now {
             site.status_due = now + STATUS_INTERVAL;
             let port = self.members.port(ReplicaId(id as u8));
-            port.publish(site.replica.status(clock), &self.setup.tuning, &mut self.agenda);
+            port.publish(site.replica.status(clock), &self.setup.tuning, &mut self.event_queue);
         }
         let deadline = site.replica.deadline();
         if deadline < Duration::MAX {
@@ -203,7 +203,7 @@ impl Cluster {
 
     fn reply(&mut self, id: usize, reply: Reply) {
         let port = self.members.port(ReplicaId(id as u8));
-        let Some(reply) = port.reply(reply, &mut self.agenda) else { return };
+        let Some(reply) = port.reply(reply, &mut self.event_queue) else { return };
         let earlier = self.calls[reply.call().0 as usize].reply.replace((reply, self.now));
         assert!(earlier.is_none(), "a call gets one reply");
     }

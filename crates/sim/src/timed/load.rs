@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_types::{ClientId, MemberId, MemberLimits, Operation, ReplicaId, Request, Seq};
 
 use super::{Cluster, transfer};
-use crate::dice::ms;
+use crate::rng::ms;
 
 /// A transfer that a member sent through its client.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +47,7 @@ impl Cluster {
     pub fn offer(&mut self, rate: u64) {
         let total = *self.banks.shares.last().expect("the cluster has members");
         for _ in 0..self.one_ms_of(rate) {
-            let point = self.dice.fraction() * total;
+            let point = self.rng.fraction() * total;
             self.pay(self.banks.shares.partition_point(|sum| *sum < point) as u64 + 1, 1);
         }
     }
@@ -64,7 +64,11 @@ impl Cluster {
             let seq = Seq(self.banks.next_seqs[client]);
             self.banks.next_seqs[client] += 1;
             let request = Request { seq, operation: Operation::Transfer(transfer()) };
-            self.members.submit(client, (request, self.payments.len() as u64), &mut self.agenda);
+            self.members.submit(
+                client,
+                (request, self.payments.len() as u64),
+                &mut self.event_queue,
+            );
             self.payments.push(Payment { member, due_at: self.now, latency: None });
         }
     }
@@ -121,7 +125,12 @@ impl Cluster {
             let site = self.site_of(member);
             let delays = (0..self.sites.len()).map(|to| self.setup.delays.one_way(site, to));
             let id = ClientId { member: MemberId(member), number: 1 };
-            self.members.join(id, delays.collect(), (self.dice.fraction(), None), &mut self.agenda);
+            self.members.join(
+                id,
+                delays.collect(),
+                (self.rng.fraction(), None),
+                &mut self.event_queue,
+            );
             self.run(ms(1), |_| {});
         }
         if self.setup.members > 0 {

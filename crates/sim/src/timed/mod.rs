@@ -30,10 +30,10 @@ use self::{host::Happening, load::Banks, packets::Host, workers::Results};
 pub use self::{load::Payment, packets::Packets, site::Site};
 pub use crate::cpu::Costs;
 use crate::{
-    agenda::Agenda,
     cpu::{Cpu, Thread},
-    dice::{Dice, ms},
+    event_queue::EventQueue,
     members::Members,
+    rng::{Rng, ms},
 };
 
 /// Several periods of a replica's heartbeat and of its tick.
@@ -92,8 +92,8 @@ pub struct Cluster {
     /// What each site has announced.
     pub notices: Vec<(usize, Notice)>,
     setup: Setup,
-    agenda: Agenda<Happening>,
-    dice: Dice,
+    event_queue: EventQueue<Happening>,
+    rng: Rng,
     cpus: Vec<Cpu>,
     /// By site, if the network is one of packets.
     hosts: Vec<Host>,
@@ -132,8 +132,8 @@ impl Cluster {
             calls: Vec::new(),
             payments: Vec::new(),
             notices: Vec::new(),
-            agenda: Agenda::new(),
-            dice: Dice::new(setup.seed),
+            event_queue: EventQueue::new(),
+            rng: Rng::new(setup.seed),
             cpus: (0..replicas).map(|_| Cpu::new(setup.cores)).collect(),
             hosts: (0..replicas)
                 .filter_map(|it| Some(Host::new(it, &setup, setup.packets?)))
@@ -143,8 +143,8 @@ impl Cluster {
             results: Results::default(),
             setup,
         };
-        let mut dice = cluster.setup.start_seed.map(Dice::new);
-        let mut delay = || dice.as_mut().map_or(Duration::ZERO, |it| it.up_to(START_SPREAD));
+        let mut rng = cluster.setup.start_seed.map(Rng::new);
+        let mut delay = || rng.as_mut().map_or(Duration::ZERO, |it| it.up_to(START_SPREAD));
         for site in 0..replicas {
             cluster.pause(site, delay());
             cluster.wake(site, Duration::ZERO);
@@ -159,8 +159,8 @@ impl Cluster {
         for _ in 0..time.as_millis() {
             each_ms(self);
             let until = self.now + ms(1);
-            while let Some(happening) = self.agenda.advance_before(until) {
-                self.now = self.agenda.now();
+            while let Some(happening) = self.event_queue.advance_before(until) {
+                self.now = self.event_queue.now();
                 self.step(happening);
             }
             self.now = until;
@@ -226,7 +226,7 @@ impl Cluster {
             let at = self.now + self.setup.delays.one_way(site, peer);
             self.deliver_at(at, peer, Event::Disconnected(ReplicaId(site as u8)));
         }
-        self.members.port(ReplicaId(site as u8)).close(true, &mut self.agenda);
+        self.members.port(ReplicaId(site as u8)).close(true, &mut self.event_queue);
     }
 
     /// Stops a replica's process for a while. Its connections stay open.

@@ -16,7 +16,7 @@ use kestrel_replica::Notice;
 use super::{Cluster, Costs, Payment, Setup};
 use crate::{
     Failure, Tally,
-    dice::{Dice, ms, us},
+    rng::{Rng, ms, us},
     violation::{Violation, ensure},
 };
 
@@ -49,7 +49,7 @@ pub struct Overload {
     pub fault: Option<Fault>,
 }
 
-/// Something that goes wrong, and mends itself after a while.
+/// Something that goes wrong, and repairs itself after a while.
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     /// A replica's process is stopped.
@@ -75,21 +75,21 @@ pub fn run_seed(seed: u64) -> Tally {
 impl Overload {
     /// The overload of a seed.
     pub fn draw(seed: u64) -> Self {
-        let mut dice = Dice::new(seed);
+        let mut rng = Rng::new(seed);
         let costs = Costs {
-            member_message: dice.pick(&[us(25), us(25), us(75)]),
-            execute: dice.pick(&[us(3), us(6), us(20)]),
-            lookup: dice.pick(&[us(100), us(100), ms(5)]),
+            member_message: rng.pick(&[us(25), us(25), us(75)]),
+            execute: rng.pick(&[us(3), us(6), us(20)]),
+            lookup: rng.pick(&[us(100), us(100), ms(5)]),
             ..Costs::MEASURED
         };
-        let (cores, members) = (dice.pick(&[2, 2, 4]), dice.pick(&[70, 300, 900]));
+        let (cores, members) = (rng.pick(&[2, 2, 4]), rng.pick(&[70, 300, 900]));
         let setup = Setup { costs, cores, members, seed, ..Setup::default() };
-        let (site, time) = (dice.pick(&[3, 3, 1, 6]), dice.spread(ms(100), ms(2000)));
+        let (site, time) = (rng.pick(&[3, 3, 1, 6]), rng.spread(ms(100), ms(2000)));
         Self {
-            rate: capacity(&setup) * dice.within(2..=6),
-            length: ms(dice.within(400..=1200)),
-            flooders: dice.pick(&[None, None, Some(1), Some(20)]),
-            fault: dice.pick(&[
+            rate: capacity(&setup) * rng.within(2..=6),
+            length: ms(rng.within(400..=1200)),
+            flooders: rng.pick(&[None, None, Some(1), Some(20)]),
+            fault: rng.pick(&[
                 None,
                 Some(Fault::Pause(site, time)),
                 Some(Fault::CutOff(site, time)),

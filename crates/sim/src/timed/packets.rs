@@ -12,7 +12,7 @@ use kestrel_types::{ReplicaId, codec};
 use kestrel_wan::{Loss, LossProcess};
 
 use super::{Cluster, Setup, host::Happening};
-use crate::{agenda::Moment, dice::ms};
+use crate::{event_queue::Moment, rng::ms};
 
 const SEGMENT_BYTES: usize = 1448;
 /// What IP and the carrier add to a packet.
@@ -142,7 +142,7 @@ impl Cluster {
         let (due, deadline) = (&mut self.hosts[site].due, deadline.map(|it| it.max(self.now)));
         if let Some(deadline) = deadline.filter(|it| due.is_none_or(|due| *it < due)) {
             *due = Some(deadline);
-            self.agenda.at(deadline, Happening::Transmit(site));
+            self.event_queue.at(deadline, Happening::Transmit(site));
         }
     }
 
@@ -152,14 +152,14 @@ impl Cluster {
         let bytes = bytes.len() + packets * HEADER_BYTES;
         let sent = self.sites[from].send(self.now, bytes);
         let Host { losses, stream_ends, stream_bytes, .. } = &mut self.hosts[from];
-        let is_lost = (0..packets).any(|_| losses[to].loses(sent, || self.dice.fraction()));
+        let is_lost = (0..packets).any(|_| losses[to].loses(sent, || self.rng.fraction()));
         let (there, back) =
             (self.setup.delays.one_way(from, to), self.setup.delays.one_way(to, from));
         let there = there + self.sites[to].jam;
         let arrival = match output {
             Output::Datagram { to, .. } => {
                 let fate = Fate { to, sent: self.now, bytes: bytes as u64, is_lost };
-                self.agenda.at(sent + there + back, Happening::Fate(from, fate));
+                self.event_queue.at(sent + there + back, Happening::Fate(from, fate));
                 if is_lost {
                     return;
                 }
@@ -173,6 +173,6 @@ impl Cluster {
                 *end
             }
         };
-        self.agenda.at(arrival, Happening::Packets(to, ReplicaId(from as u8), output));
+        self.event_queue.at(arrival, Happening::Packets(to, ReplicaId(from as u8), output));
     }
 }

@@ -4,11 +4,11 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Tuning, Unresolved};
 use kestrel_types::{
-    Claim, FinalBlock, Generations, Header, Incarnation, Promise, Provenance, ReplicaId, Signature,
-    Verifier,
+    Claim, DiskState, FinalBlock, Generations, HardState, Header, Incarnation, ReplicaId,
+    Signature, Verifier,
 };
 
-use crate::{agenda::Moment, dice::us};
+use crate::{event_queue::Moment, rng::us};
 
 /// A replica and its machine.
 pub struct Site {
@@ -42,7 +42,7 @@ pub struct Site {
     pub(super) replica: Replica,
     /// What waits for the protocol's thread.
     pub(super) events: Vec<Event>,
-    /// That thread's next run that is on the agenda.
+    /// That thread's next run that is on the event queue.
     pub(super) due: Option<Moment>,
     pub(super) status_due: Moment,
     pub(super) uplink_free_at: Moment,
@@ -51,7 +51,7 @@ pub struct Site {
     /// Every header from genesis, speculative ones too.
     pub(super) headers: Vec<Header>,
     pub(super) history: Vec<FinalBlock>,
-    /// What waits for the resolver. A lookup is on the agenda while there is any.
+    /// What waits for the resolver. A lookup is on the event queue while there is any.
     pub(super) unresolved: VecDeque<Unresolved>,
 }
 
@@ -90,10 +90,10 @@ impl Site {
             tuning: tuning.clone(),
         };
         let recovered = Recovered {
-            provenance: Provenance::Unknown,
+            disk_state: DiskState::Unknown,
             generations: Generations::default(),
             timeline: Default::default(),
-            promise: Promise::default(),
+            hard_state: HardState::default(),
             final_header: Header::default(),
             certificate: None,
             blocks: Vec::new(),

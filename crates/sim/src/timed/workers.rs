@@ -75,7 +75,7 @@ impl Cluster {
     pub(super) fn queue_lookup(&mut self, site: usize, batch: Unresolved) {
         if self.sites[site].unresolved.is_empty() {
             let free_at = self.cpus[site].free_at(Thread::Resolver).max(self.now);
-            self.agenda.at(free_at, Happening::Lookup(site));
+            self.event_queue.at(free_at, Happening::Lookup(site));
         }
         self.sites[site].unresolved.push_back(batch);
     }
@@ -91,9 +91,9 @@ impl Cluster {
         };
         let done = cpu.charge(self.now, Thread::Resolver, cost);
         if !site.unresolved.is_empty() {
-            self.agenda.at(done, Happening::Lookup(id));
+            self.event_queue.at(done, Happening::Lookup(id));
         }
-        self.agenda.at(done, Happening::Obey(id, vec![Command::Reply(reply)]));
+        self.event_queue.at(done, Happening::Obey(id, vec![Command::Reply(reply)]));
         self.deliver_at(done, id, Event::Resolved(call));
     }
 }

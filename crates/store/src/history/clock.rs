@@ -177,7 +177,7 @@ impl<D: Disk> History<D> {
             return Ok(());
         }
         clock.save_at = Some(next_save(time));
-        let mut bytes = FORMAT.encode(&(self.manifest.keeper.salt, time));
+        let mut bytes = FORMAT.encode(&(self.manifest.owner.salt, time));
         frame::append(&mut bytes, 0, &clock.began_above);
         save(&self.shared.disk, NAME, &bytes)
     }
@@ -201,7 +201,7 @@ impl<D: Disk> History<D> {
         if periods(wait) == before {
             return Ok(());
         }
-        save(&self.shared.disk, WAIT_NAME, &WAIT_FORMAT.encode(&(self.manifest.keeper.salt, *wait)))
+        save(&self.shared.disk, WAIT_NAME, &WAIT_FORMAT.encode(&(self.manifest.owner.salt, *wait)))
     }
 
     /// Gives up the gap that the clock waits for, once the wait alone has lasted as long as the retention. Like
@@ -221,7 +221,7 @@ impl<D: Disk> History<D> {
         if !is_over {
             return Ok(());
         }
-        let bytes = WAIT_FORMAT.encode(&(self.manifest.keeper.salt, wait));
+        let bytes = WAIT_FORMAT.encode(&(self.manifest.owner.salt, wait));
         self.shared.disk.replace(WAIT_NAME, &bytes)?;
         self.clock.wait = wait;
         self.give_up_through(end)

@@ -1,7 +1,7 @@
 //! Whose blocks the history's files hold.
 //!
 //! Opening the history drops any block that two files hold, and retention deletes whole files. So all
-//! files are checked before either, and by reading only. Only a file with a bad sector is mended first, since
+//! files are checked before either, and by reading only. Only a file with a bad sector is repaired first, since
 //! it cannot be checked as it is.
 
 use std::{
@@ -15,7 +15,7 @@ use super::{
     files::{IndexFile, Serial, is_damage},
     index::Head,
     manifest::Manifest,
-    scrub::mend_at_once,
+    scrub::repair_at_once,
     segment::{FileHead, Origin, Salt, Scan, Summary},
 };
 use crate::{
@@ -106,7 +106,7 @@ impl Lineage<'_> {
         let mut survey = Survey { salt: Manifest::salt(disk)?, ..Survey::default() };
         let mut sealed = Vec::new();
         for serial in Serial::all(disk)? {
-            match self.mending(disk, serial, || sound_head(disk, serial))? {
+            match self.repairing(disk, serial, || sound_head(disk, serial))? {
                 Some(Head::Segment(summary, _)) => {
                     self.note_sealed(disk, &summary, &mut survey)?;
                     sealed.push(summary);
@@ -136,7 +136,7 @@ impl Lineage<'_> {
         survey.require_one_chain(self.timeline)
     }
 
-    fn mending<T>(
+    fn repairing<T>(
         &self,
         disk: &impl Disk,
         serial: Serial,
@@ -145,7 +145,7 @@ impl Lineage<'_> {
         match read() {
             Err(error)
                 if error.kind() != io::ErrorKind::Unsupported
-                    && mend_at_once(disk, serial, self.replaces_through)? =>
+                    && repair_at_once(disk, serial, self.replaces_through)? =>
             {
                 read()
             }
@@ -164,7 +164,7 @@ impl Lineage<'_> {
         match FileHead::read(&file, &disk.open(&file)?) {
             Ok(head) => self.require_own(&file, head)?,
             Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
-            // A bad sector here is mended like any other, once the replica runs.
+            // A bad sector here is repaired like any other, once the replica runs.
             Err(_) => {}
         }
         survey.seen.push(Sighting { file, origin: last_origin, height: last });
@@ -207,7 +207,7 @@ impl Lineage<'_> {
         survey: &mut Survey,
     ) -> io::Result<()> {
         let file = serial.blocks_file();
-        let bytes = self.mending(disk, serial, || disk.read(&file))?.unwrap_or_default();
+        let bytes = self.repairing(disk, serial, || disk.read(&file))?.unwrap_or_default();
         let scan = Scan::of(&file, &bytes, survey.salt)?;
         self.require_own(&file, scan.head)?;
         let (mut inherited, mut is_certified) = (None, BTreeMap::new());

@@ -33,7 +33,7 @@ const FLOOR_PREFIX: &str = "history-floor-";
 
 /// Whose history it is. What one leaves open, the next to open it fills in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Keeper {
+pub struct HistoryOwner {
     /// The cluster.
     pub cluster: Option<ClusterId>,
     /// The replica. A restore writes one history for all, and names none.
@@ -43,7 +43,7 @@ pub struct Keeper {
     pub salt: Salt,
 }
 
-impl Keeper {
+impl HistoryOwner {
     /// Takes in the keeper that a file names. Fails if that is another.
     fn join(self, name: &str, found: Self) -> io::Result<Self> {
         let refuse = |owner: String| {
@@ -70,20 +70,20 @@ fn floor_file(floor: Height) -> String {
 /// What one of the files says.
 struct Record {
     name: String,
-    keeper: Keeper,
+    owner: HistoryOwner,
     floor: Height,
 }
 
 /// The sound files, the manifest first. A damaged one may be anybody's, so its name counts for nothing.
 fn records(disk: &impl Disk) -> io::Result<Vec<Record>> {
     let written = FORMAT.read_copy(disk, MANIFEST)?;
-    let written = written.map(|(keeper, floor)| Record { name: MANIFEST.into(), keeper, floor });
+    let written = written.map(|(owner, floor)| Record { name: MANIFEST.into(), owner, floor });
     let mut records = Vec::from_iter(written);
     for name in disk.list()? {
         if let Some(floor) = name.strip_prefix(FLOOR_PREFIX).and_then(|it| it.parse().ok())
-            && let Some(keeper) = FLOOR_FORMAT.read_copy(disk, &name)?
+            && let Some(owner) = FLOOR_FORMAT.read_copy(disk, &name)?
         {
-            records.push(Record { name, keeper, floor: Height(floor) });
+            records.push(Record { name, owner, floor: Height(floor) });
         }
     }
     Ok(records)
@@ -104,7 +104,7 @@ fn salt_of_blocks(disk: &impl Disk) -> io::Result<Option<Salt>> {
 
 /// The writer's hold on the two files.
 pub(super) struct Manifest {
-    pub(super) keeper: Keeper,
+    pub(super) owner: HistoryOwner,
     /// The file whose name records the floor.
     floor_file: String,
 }
@@ -112,23 +112,22 @@ pub(super) struct Manifest {
 impl Manifest {
     /// The salt of this disk's history, if it has one. It changes nothing.
     pub(super) fn salt(disk: &impl Disk) -> io::Result<Option<Salt>> {
-        Ok(records(disk)?.first().map(|record| record.keeper.salt))
+        Ok(records(disk)?.first().map(|record| record.owner.salt))
     }
 
     /// Refuses either file if it is another's. It changes nothing.
-    pub(super) fn check(disk: &impl Disk, keeper: Keeper) -> io::Result<()> {
-        Self::read_own(disk, keeper).map(drop)
+    pub(super) fn check(disk: &impl Disk, owner: HistoryOwner) -> io::Result<()> {
+        Self::read_own(disk, owner).map(drop)
     }
 
-    fn read_own(disk: &impl Disk, keeper: Keeper) -> io::Result<(Vec<Record>, Keeper)> {
+    fn read_own(disk: &impl Disk, owner: HistoryOwner) -> io::Result<(Vec<Record>, HistoryOwner)> {
         let records = records(disk)?;
-        let mut keeper =
-            records.iter().try_fold(keeper, |own, it| own.join(&it.name, it.keeper))?;
+        let mut owner = records.iter().try_fold(owner, |own, it| own.join(&it.name, it.owner))?;
         if records.is_empty() {
-            keeper.salt = salt_of_blocks(disk)?.unwrap_or(keeper.salt);
+            owner.salt = salt_of_blocks(disk)?.unwrap_or(owner.salt);
         }
         if let Some([one, other]) =
-            records.array_windows().find(|[one, other]| one.keeper.salt != other.keeper.salt)
+            records.array_windows().find(|[one, other]| one.owner.salt != other.owner.salt)
         {
             return Err(unsupported(format!(
                 "{} and {} come from different data directories. Nothing was changed. Take out the \
@@ -136,23 +135,23 @@ impl Manifest {
                 one.name, other.name
             )));
         }
-        Ok((records, keeper))
+        Ok((records, owner))
     }
 
     /// Reads both files, and refuses any that is another's before it changes anything. Then it writes
     /// whichever is missing or damaged, or does not name its keeper yet. Returns the floor too.
-    pub(super) fn open(disk: &impl Disk, keeper: Keeper) -> io::Result<(Self, Height)> {
-        let (records, keeper) = Self::read_own(disk, keeper)?;
+    pub(super) fn open(disk: &impl Disk, owner: HistoryOwner) -> io::Result<(Self, Height)> {
+        let (records, owner) = Self::read_own(disk, owner)?;
         let floor = records.iter().map(|it| it.floor).max().unwrap_or_default();
         let written = records.first().filter(|it| it.name == MANIFEST);
         let named = records.iter().filter(|it| it.name != MANIFEST).max_by_key(|it| it.floor);
         let floor_file = named.map_or_else(|| floor_file(floor), |it| it.name.clone());
-        let manifest = Self { keeper, floor_file };
-        if written.is_none_or(|it| it.keeper != keeper) {
+        let manifest = Self { owner, floor_file };
+        if written.is_none_or(|it| it.owner != owner) {
             manifest.write(disk, floor)?;
         }
-        if named.is_none_or(|it| it.keeper != keeper) {
-            disk.replace(&manifest.floor_file, &FLOOR_FORMAT.encode(&keeper))?;
+        if named.is_none_or(|it| it.owner != owner) {
+            disk.replace(&manifest.floor_file, &FLOOR_FORMAT.encode(&owner))?;
         }
         Ok((manifest, floor))
     }
@@ -165,6 +164,6 @@ impl Manifest {
     }
 
     pub(super) fn write(&self, disk: &impl Disk, floor: Height) -> io::Result<()> {
-        disk.replace(MANIFEST, &FORMAT.encode(&(self.keeper, floor)))
+        disk.replace(MANIFEST, &FORMAT.encode(&(self.owner, floor)))
     }
 }

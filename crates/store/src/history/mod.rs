@@ -65,7 +65,7 @@ pub use fill::CopyProgress;
 pub use find::Finder;
 use kestrel_types::Height;
 pub use lineage::Lineage;
-pub use manifest::Keeper;
+pub use manifest::HistoryOwner;
 pub use piece::Attempt;
 pub use reader::HistoryReader;
 pub use segment::Salt;

@@ -8,7 +8,7 @@ use super::{
     History, StoredBlock,
     catalog::Segment,
     files::{Appender, Serial},
-    scrub::mend_at_once,
+    scrub::repair_at_once,
     segment::{FILE_HEAD_BYTES, Scan},
     writer::Unsealed,
 };
@@ -25,11 +25,11 @@ impl<D: Disk> History<D> {
         let (disk, serial, name) =
             (self.shared.disk.clone(), self.take_serial(), old.blocks_file());
         let bytes = match disk.read(&name) {
-            Err(_) if mend_at_once(&disk, old, self.scrub.replaces_through)? => disk.read(&name),
+            Err(_) if repair_at_once(&disk, old, self.scrub.replaces_through)? => disk.read(&name),
             result => result,
         };
         let bytes = bytes?.unwrap_or_default();
-        let scan = Scan::of(&name, &bytes, Some(self.manifest.keeper.salt))?;
+        let scan = Scan::of(&name, &bytes, Some(self.manifest.owner.salt))?;
         if scan.fails_every_checksum() {
             // Without its index it is examined again at each start.
             return disk.remove(&old.index_file());

@@ -7,7 +7,7 @@
 //! only when the same page has failed again a while later. The file itself is kept, and is tried again for
 //! as long as the history has a gap that it may fill.
 //!
-//! A start cannot wait that long, so it goes by failures in a row: see [`mend_at_once`].
+//! A start cannot wait that long, so it goes by failures in a row: see [`repair_at_once`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -157,24 +157,24 @@ impl<D: Disk> History<D> {
             || names.map_or(true, |names| names.iter().any(|name| self.scrub.may_fill(name, &gaps)))
     }
 
-    /// Has [`History::read_mending`] and repairs, which cannot wait, take the blocks in a bad sector for
+    /// Has [`History::read_repairing`] and repairs, which cannot wait, take the blocks in a bad sector for
     /// missing, if their file can hold none above this one, nor of a later term. Otherwise they fail on them.
     pub fn replace_bad_sectors_through(&mut self, last: BlockId) {
         self.scrub.replaces_through = last;
     }
 
     /// Has the next repair take up the files whose reads keep failing. Says whether there was one.
-    pub(super) fn mend_unreadable(&mut self) -> io::Result<bool> {
-        let mut has_mended = false;
+    pub(super) fn repair_unreadable(&mut self) -> io::Result<bool> {
+        let mut has_repaired = false;
         let serials = self.shared.unreadable.lock().clone();
         for serial in serials {
-            if mend_at_once(&self.shared.disk, serial, self.scrub.replaces_through)? {
+            if repair_at_once(&self.shared.disk, serial, self.scrub.replaces_through)? {
                 self.shared.damaged.lock().insert(serial);
                 self.shared.unreadable.lock().remove(&serial);
-                has_mended = true;
+                has_repaired = true;
             }
         }
-        Ok(has_mended)
+        Ok(has_repaired)
     }
 
     /// Returns how many bytes that counts for.
@@ -245,7 +245,7 @@ impl<D: Disk> History<D> {
                 continue;
             }
             let Ok(pages) = Pages::read(&disk, name) else { continue };
-            let salt = self.manifest.keeper.salt;
+            let salt = self.manifest.owner.salt;
             let Ok(scan) = Scan::of(name, &pages.bytes, Some(salt)) else { continue };
             let blocks = scan.blocks().flatten().map(|(block, _)| (block.header.height, block));
             let blocks = BTreeMap::from_iter(blocks);
@@ -290,7 +290,11 @@ impl<D: Disk> History<D> {
 /// Deals with a file that a start or a repair has failed to read, if the same pages then fail twice more. It removes the
 /// index, which can be made again. It also replaces the file of blocks, if that can hold none above `through`.
 /// Says whether it did either.
-pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, through: BlockId) -> io::Result<bool> {
+pub(super) fn repair_at_once(
+    disk: &impl Disk,
+    serial: Serial,
+    through: BlockId,
+) -> io::Result<bool> {
     let name = serial.blocks_file();
     let read = || {
         Ok::<_, io::Error>((Pages::read(disk, &name)?, Pages::read(disk, &serial.index_file())?))
@@ -301,7 +305,7 @@ pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, through: BlockId) -
     }
     let is_within = |it: BlockId| it.term <= through.term && it.height <= through.height;
     let is_device_suspect = blocks.are_all_bad() && blocks.bad.len() > 1;
-    let is_mended = match blocks.bad.is_empty() {
+    let is_repaired = match blocks.bad.is_empty() {
         true => !index.bad.is_empty(),
         false => {
             is_within(highest(disk, serial, &blocks))
@@ -309,12 +313,12 @@ pub(super) fn mend_at_once(disk: &impl Disk, serial: Serial, through: BlockId) -
                 && replace(disk, &name, &blocks.bytes)?
         }
     };
-    if is_mended {
+    if is_repaired {
         tracing::warn!(name, "this file of the history, or its index, cannot be read");
         disk.remove(&serial.index_file())?;
         disk.sync()?;
     }
-    Ok(is_mended)
+    Ok(is_repaired)
 }
 
 /// The highest block that a file may hold. A block that follows a lower one was the highest when it was written.

@@ -66,7 +66,7 @@ impl<D: Disk> History<D> {
             return Ok(());
         }
         let (mut loose, mut height) = (Vec::new(), top);
-        while let Some(block) = self.read_mending(height)?.and_then(|it| it.decode())
+        while let Some(block) = self.read_repairing(height)?.and_then(|it| it.decode())
             && block.certificate.is_none()
             && !known.proves(Origin::of(&block.executed.header), height)
         {

@@ -1,14 +1,14 @@
 //! What a log's records add up to.
 
 use kestrel_types::{
-    Block, BlockId, Certificate, Generations, Header, Height, Promise, Record, Timeline,
+    Block, BlockId, Certificate, Generations, HardState, Header, Height, Record, Timeline,
 };
 
 /// The state that a log holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogContents {
     /// The last promise.
-    pub promise: Promise,
+    pub hard_state: HardState,
     /// The last generations.
     pub generations: Generations,
     /// The last timeline.
@@ -50,7 +50,7 @@ impl LogContents {
     /// Takes in the next record. One about a block that the log does not hold is dropped.
     pub fn apply(&mut self, record: Record) {
         match record {
-            Record::Promise(promise) => self.promise = promise,
+            Record::HardState(hard_state) => self.hard_state = hard_state,
             Record::Generations(generations) => self.generations = generations,
             Record::Timeline(timeline) => self.timeline = timeline,
             Record::Block(block) => {

@@ -3,25 +3,25 @@
 //! Everything appended between two syncs is one *write*: one frame, with the next number. A write
 //! begins only after the last was synced, so at most the final one can be torn, and a sound write
 //! that follows a bad one proves that synced data was lost. See [`segment`] for the bytes,
-//! [`recovery`] for what opening does about damage, and [`witness`] for how an old disk is told
+//! [`recovery`] for what opening does about damage, and [`boot_marker`] for how an old disk is told
 //! from a current one.
 
+mod boot_marker;
 mod contents;
 mod recovery;
 mod segment;
 #[cfg(test)]
 mod tests;
-mod witness;
 
 use std::{collections::VecDeque, io};
 
+pub use boot_marker::Nonce;
+use boot_marker::{BootMarker, Mark, Stamp};
 pub use contents::{LogContents, Logged};
-use kestrel_types::{ClusterId, Height, Provenance, Record, ReplicaId, Timeline};
+use kestrel_types::{ClusterId, DiskState, Height, Record, ReplicaId, Timeline};
 pub(crate) use recovery::unused_name;
 use segment::{Carried, Entry, Head, Segment};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-pub use witness::Nonce;
-use witness::{Mark, Stamp, Witness};
 
 use crate::{
     Disk, File,
@@ -105,17 +105,17 @@ impl ScannedLog {
     }
 
     /// What opening it will find, unless other files show that it has lost records.
-    pub fn provenance<D: Disk>(
+    pub fn disk_state<D: Disk>(
         &self,
         disk: &D,
-        witness: &D,
+        boot_marker: &D,
         life: &Life,
-    ) -> io::Result<Provenance> {
+    ) -> io::Result<DiskState> {
         if self.0.loss.is_some() || disk.read(WENT_BACK)?.is_some() {
-            return Ok(Provenance::WentBack);
+            return Ok(DiskState::Stale);
         }
-        let mark = Witness::new(witness.clone(), life).read()?;
-        Ok(mark.map_or(Provenance::Unknown, |it| it.judge(&self.0.carried, life.owner.replica)))
+        let mark = BootMarker::new(boot_marker.clone(), life).read()?;
+        Ok(mark.map_or(DiskState::Unknown, |it| it.judge(&self.0.carried, life.owner.replica)))
     }
 
     /// Takes up a timeline that the disk's other files show it to have entered. The log has lost that record.
@@ -130,8 +130,8 @@ pub struct Log<D: Disk> {
     disk: D,
     options: LogOptions,
     life: Life,
-    witness: Witness<D>,
-    provenance: Provenance,
+    boot_marker: BootMarker<D>,
+    disk_state: DiskState,
     /// Oldest first. The last is the one being written.
     segments: VecDeque<Segment>,
     file: D::File,
@@ -144,15 +144,15 @@ pub struct Log<D: Disk> {
 }
 
 impl<D: Disk> Log<D> {
-    /// Reads the log, cuts it at its first bad write, syncs it, and judges its [`Provenance`].
-    /// `witness` is a directory off the data disk that does not outlive the machine's boot.
+    /// Reads the log, cuts it at its first bad write, syncs it, and judges its [`DiskState`].
+    /// `boot_marker` is a directory off the data disk that does not outlive the machine's boot.
     pub fn open(
         disk: D,
-        witness: D,
+        boot_marker: D,
         life: Life,
         options: LogOptions,
     ) -> io::Result<(Self, LogContents)> {
-        Self::open_scanned(Self::scan(&disk, &life)?, disk, witness, life, options)
+        Self::open_scanned(Self::scan(&disk, &life)?, disk, boot_marker, life, options)
     }
 
     /// The half of [`Log::open`] that only reads. It fails on a log that is another replica's, or that
@@ -170,24 +170,24 @@ impl<D: Disk> Log<D> {
     pub fn open_scanned(
         ScannedLog(mut scan): ScannedLog,
         disk: D,
-        witness: D,
+        boot_marker: D,
         life: Life,
         options: LogOptions,
     ) -> io::Result<(Self, LogContents)> {
-        let mut witness = Witness::new(witness, &life);
-        let mark = witness.read()?;
+        let mut boot_marker = BootMarker::new(boot_marker, &life);
+        let mark = boot_marker.read()?;
         let verdict = mark.map(|mark| mark.judge(&scan.carried, life.owner.replica));
-        let is_behind = verdict == Some(Provenance::WentBack);
+        let is_behind = verdict == Some(DiskState::Stale);
         if let Some(reason) = scan.loss.or(is_behind.then_some("it is behind its boot marker")) {
             disk.replace(WENT_BACK, reason.as_bytes())?;
         }
-        let provenance = match disk.read(WENT_BACK)? {
-            Some(_) => Provenance::WentBack,
-            None => verdict.unwrap_or(Provenance::Unknown),
+        let disk_state = match disk.read(WENT_BACK)? {
+            Some(_) => DiskState::Stale,
+            None => verdict.unwrap_or(DiskState::Unknown),
         };
-        let inherited = mark.filter(|_| provenance == Provenance::Witnessed);
+        let inherited = mark.filter(|_| disk_state == DiskState::Current);
         if inherited.is_none() {
-            witness.delete()?;
+            boot_marker.delete()?;
         }
         let file = match scan.repair(&disk, life.owner)? {
             Some(file) => file,
@@ -203,8 +203,8 @@ impl<D: Disk> Log<D> {
             disk,
             options,
             life,
-            witness,
-            provenance,
+            boot_marker,
+            disk_state,
             segments,
             file,
             carried,
@@ -228,15 +228,15 @@ impl<D: Disk> Log<D> {
     }
 
     /// What is known of the disk.
-    pub fn provenance(&self) -> Provenance {
-        self.provenance
+    pub fn disk_state(&self) -> DiskState {
+        self.disk_state
     }
 
     /// Remembers, until [`Log::trust`], that the disk has lost something for this reason.
     pub fn went_back(&mut self, reason: &str) -> io::Result<()> {
         self.disk.replace(WENT_BACK, reason.as_bytes())?;
-        self.provenance = Provenance::WentBack;
-        self.witness.delete()
+        self.disk_state = DiskState::Stale;
+        self.boot_marker.delete()
     }
 
     /// Copies the segments to files named `cut-log-*`, before the blocks in them are given up.
@@ -256,10 +256,10 @@ impl<D: Disk> Log<D> {
     /// Syncs, and forgets that the disk has lost anything.
     pub fn accept(&mut self) -> io::Result<()> {
         self.sync()?;
-        if self.provenance == Provenance::WentBack {
+        if self.disk_state == DiskState::Stale {
             self.disk.remove(WENT_BACK)?;
             self.disk.sync()?;
-            self.provenance = Provenance::Unknown;
+            self.disk_state = DiskState::Unknown;
         }
         Ok(())
     }
@@ -277,7 +277,7 @@ impl<D: Disk> Log<D> {
         self.pending.len()
     }
 
-    /// Makes all that was appended durable and then, if the disk is trusted, tells the witness.
+    /// Makes all that was appended durable and then, if the disk is trusted, tells the boot marker.
     pub fn sync(&mut self) -> io::Result<()> {
         if self.pending.is_empty() {
             return Ok(());
@@ -298,19 +298,19 @@ impl<D: Disk> Log<D> {
             self.segments.push_back(segment);
             self.file = file;
         }
-        self.witness.update(self.mark())
+        self.boot_marker.update(self.mark())
     }
 
-    /// Syncs, declares the disk current, and keeps a witness from now on.
+    /// Syncs, declares the disk current, and keeps a boot marker from now on.
     pub fn trust(&mut self) -> io::Result<()> {
         self.accept()?;
-        self.provenance = Provenance::Witnessed;
-        if !self.witness.is_kept()
-            && let Err(error) = self.witness.begin(self.mark())
+        self.disk_state = DiskState::Current;
+        if !self.boot_marker.is_kept()
+            && let Err(error) = self.boot_marker.begin(self.mark())
         {
             // The marker only saves time, but an old one must not stay behind.
             tracing::warn!(%error, "cannot write the boot marker: the next start counts as a reboot");
-            self.witness.delete()?;
+            self.boot_marker.delete()?;
         }
         Ok(())
     }

@@ -71,7 +71,7 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     if scan.headless && scan.contents.start().is_none() {
         scan.loss.get_or_insert("the beginning of its log is missing");
     }
-    scan.contents.promise = scan.carried.promise;
+    scan.contents.hard_state = scan.carried.hard_state;
     scan.contents.generations = scan.carried.generations;
     let copy = copy_of_timeline(disk, life.owner)?.filter(|_| scan.loss.is_some());
     scan.contents.timeline = copy.unwrap_or_else(|| scan.carried.timeline.clone());

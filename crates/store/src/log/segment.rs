@@ -15,10 +15,10 @@
 
 use std::io;
 
-use kestrel_types::{Generations, Height, Promise, Record, Timeline, codec};
+use kestrel_types::{Generations, HardState, Height, Record, Timeline, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Life, Owner, witness::Stamp};
+use super::{Life, Owner, boot_marker::Stamp};
 use crate::{Disk, File, frame, version::Format};
 
 pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 5 };
@@ -37,7 +37,7 @@ pub(super) enum Entry {
 pub(super) struct Carried {
     /// The number of the last write.
     pub(super) writes: u64,
-    pub(super) promise: Promise,
+    pub(super) hard_state: HardState,
     pub(super) generations: Generations,
     pub(super) timeline: Timeline,
     /// That of the last life that wrote anything.
@@ -76,7 +76,7 @@ impl Entry {
 impl Carried {
     pub(super) fn note(&mut self, entry: &Entry) {
         match entry {
-            Entry::Record(Record::Promise(promise)) => self.promise = *promise,
+            Entry::Record(Record::HardState(hard_state)) => self.hard_state = *hard_state,
             Entry::Record(Record::Generations(generations)) => self.generations = *generations,
             Entry::Record(Record::Timeline(timeline)) => self.timeline = timeline.clone(),
             Entry::Stamp(stamp) => self.stamp = *stamp,

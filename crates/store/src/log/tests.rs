@@ -1,17 +1,17 @@
 use kestrel_types::{
-    Block, BlockId, Certificate, Claim, Digest, Generations, Header, Promise,
-    Provenance::{Unknown, WentBack, Witnessed},
-    Term,
+    Block, BlockId, Certificate, Claim, Digest,
+    DiskState::{Current, Stale, Unknown},
+    Generations, HardState, Header, Term,
 };
 
 use super::*;
 use crate::{RealDisk, SimDisk, frame};
 
-/// A data disk, a place for the witness, and a count of the lives that have used them.
+/// A data disk, a place for the boot marker, and a count of the lives that have used them.
 #[derive(Clone, Default)]
 struct Machine {
     disk: SimDisk,
-    witness: SimDisk,
+    boot_marker: SimDisk,
     boots: u64,
     lives: u128,
     /// Whether its segments are large enough to grow in strides of several writes.
@@ -24,15 +24,15 @@ impl Machine {
         let (boot_id, nonce) = (self.boots.to_string(), Nonce(self.lives * 0x9e37_79b9_7f4a_7c15));
         let life = Life { owner: Owner::default(), boot_id, nonce, ..Life::default() };
         let segment_bytes = if self.roomy { 500 * STRIDES_A_SEGMENT } else { 300 };
-        Log::open(self.disk.clone(), self.witness.clone(), life, LogOptions { segment_bytes })
+        Log::open(self.disk.clone(), self.boot_marker.clone(), life, LogOptions { segment_bytes })
     }
 
     fn open(&mut self) -> (Log<SimDisk>, LogContents) {
         self.try_open().unwrap()
     }
 
-    fn provenance(&mut self) -> Provenance {
-        self.open().0.provenance()
+    fn disk_state(&mut self) -> DiskState {
+        self.open().0.disk_state()
     }
 
     /// A trusted life that writes these blocks, one a sync.
@@ -53,7 +53,7 @@ impl Machine {
     }
 
     fn fork(&self) -> Self {
-        Self { disk: self.disk.copy(), witness: self.witness.copy(), ..*self }
+        Self { disk: self.disk.copy(), boot_marker: self.boot_marker.copy(), ..*self }
     }
 
     fn segments(&self) -> Vec<String> {
@@ -69,8 +69,8 @@ fn block(term: u64, height: u64) -> Record {
     Record::Block(Block { id: id(term, height), bytes: vec![height as u8; 40].into() })
 }
 
-fn promise(term: u64) -> Promise {
-    Promise { term: Term(term), voted_for: Some(ReplicaId(2)) }
+fn hard_state(term: u64) -> HardState {
+    HardState { term: Term(term), voted_for: Some(ReplicaId(2)) }
 }
 
 fn header(term: u64, height: u64) -> Header {
@@ -115,18 +115,18 @@ fn a_compacted_log_may_begin_with_blocks_that_were_replaced() {
 #[test]
 fn a_restart_of_the_process_is_witnessed_and_a_reboot_is_not() {
     let mut machine = Machine::default();
-    assert_eq!(machine.provenance(), WentBack);
-    assert_eq!(machine.provenance(), WentBack, "an empty disk is remembered");
+    assert_eq!(machine.disk_state(), Stale);
+    assert_eq!(machine.disk_state(), Stale, "an empty disk is remembered");
     machine.write(1..=10);
-    assert_eq!(machine.provenance(), Witnessed);
+    assert_eq!(machine.disk_state(), Current);
     machine.write(11..=12);
-    assert_eq!(machine.provenance(), Witnessed);
+    assert_eq!(machine.disk_state(), Current);
     machine.reboot(0);
     let (mut log, contents) = machine.open();
-    assert_eq!((log.provenance(), contents.blocks.len()), (Unknown, 12));
+    assert_eq!((log.disk_state(), contents.blocks.len()), (Unknown, 12));
     log.append(block(1, 13));
     log.sync().unwrap();
-    assert_eq!(machine.provenance(), Unknown, "only a trusted life keeps a witness");
+    assert_eq!(machine.disk_state(), Unknown, "only a trusted life keeps a witness");
 }
 
 #[test]
@@ -134,15 +134,15 @@ fn a_disk_that_is_one_sync_behind_went_back_until_it_is_trusted() {
     let mut machine = Machine::default();
     let mut log = machine.write(1..=3);
     let old = machine.disk.copy();
-    log.append(Record::Promise(promise(2)));
+    log.append(Record::HardState(hard_state(2)));
     log.sync().unwrap();
     let current = std::mem::replace(&mut machine.disk, old);
-    assert_eq!(machine.provenance(), WentBack);
-    assert_eq!(Machine { disk: current, ..machine.fork() }.provenance(), Unknown, "no witness");
+    assert_eq!(machine.disk_state(), Stale);
+    assert_eq!(Machine { disk: current, ..machine.fork() }.disk_state(), Unknown, "no witness");
     machine.reboot(0);
-    assert_eq!(machine.provenance(), WentBack);
+    assert_eq!(machine.disk_state(), Stale);
     machine.write([]);
-    assert_eq!(machine.provenance(), Witnessed);
+    assert_eq!(machine.disk_state(), Current);
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn a_log_that_is_cut_back_into_an_earlier_life_went_back() {
     machine.write(4..=6);
     machine.write([]);
     machine.disk.open(&machine.segments()[0]).unwrap().resize(end).unwrap();
-    assert_eq!(machine.provenance(), WentBack);
+    assert_eq!(machine.disk_state(), Stale);
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn a_copy_cannot_pass_by_holding_writes_that_the_original_lost() {
     twin.write(3..=9);
     machine.write([3]);
     machine.disk = twin.disk;
-    assert_eq!(machine.provenance(), Unknown);
+    assert_eq!(machine.disk_state(), Unknown);
 }
 
 #[test]
@@ -172,13 +172,13 @@ fn nor_by_writing_as_much_on_another_host_where_it_is_never_trusted() {
     let mut machine = Machine::default();
     let mut original = machine.write(1..=2);
     let mut elsewhere = Machine { boots: 1, lives: 100, ..machine.fork() };
-    original.append(Record::Promise(promise(2)));
+    original.append(Record::HardState(hard_state(2)));
     original.sync().unwrap();
     let (mut copy, _) = elsewhere.open();
     copy.append(block(1, 3));
     copy.sync().unwrap();
     machine.disk = elsewhere.disk;
-    assert_eq!(machine.provenance(), Unknown);
+    assert_eq!(machine.disk_state(), Unknown);
 }
 
 #[test]
@@ -195,8 +195,8 @@ fn a_disk_of_another_life_went_back_only_if_its_generation_is_older() {
     take_generation(&mut machine, 2);
     let mut elsewhere = Machine { boots: 1, lives: 100, ..machine.fork() };
     take_generation(&mut elsewhere, 3);
-    assert_eq!(Machine { disk: older, ..machine.fork() }.provenance(), WentBack);
-    assert_eq!(Machine { disk: elsewhere.disk, ..machine.fork() }.provenance(), Unknown);
+    assert_eq!(Machine { disk: older, ..machine.fork() }.disk_state(), Stale);
+    assert_eq!(Machine { disk: elsewhere.disk, ..machine.fork() }.disk_state(), Unknown);
 }
 
 #[test]
@@ -220,11 +220,12 @@ fn most_writes_leave_the_size_alone_and_the_zeros_are_no_torn_tail() {
     assert_eq!(machine.disk.list().unwrap(), machine.segments());
     machine.disk.flip_bit(&machine.segments()[0], 8 * 2000);
     machine.reboot(0);
-    assert_eq!(machine.provenance(), WentBack);
+    assert_eq!(machine.disk_state(), Stale);
 }
 
 fn crash_anywhere(roomy: bool) {
-    let write = |n: u64| [Record::Promise(promise(n)), block(n, n.div_ceil(2)), certificate(n, 1)];
+    let write =
+        |n: u64| [Record::HardState(hard_state(n)), block(n, n.div_ceil(2)), certificate(n, 1)];
     for (operations, seed) in (0..80).flat_map(|at| (0..12).map(move |seed| (at, seed))) {
         let mut machine = Machine { roomy, ..Machine::default() };
         machine.write([]);
@@ -238,15 +239,15 @@ fn crash_anywhere(roomy: bool) {
             })
         });
         machine.disk.heal();
-        // Even seeds kill only the process, and its witness must still hold.
-        let expected = if seed % 2 == 0 { Witnessed } else { Unknown };
+        // Even seeds kill only the process, and its boot marker must still hold.
+        let expected = if seed % 2 == 0 { Current } else { Unknown };
         if expected == Unknown {
             machine.reboot(seed);
         }
         let (log, found) = machine.open();
         let after = |n| contents((1..=n).flat_map(write));
         assert!(found == after(synced) || found == after(synced + 1), "{operations} {seed}");
-        assert_eq!(log.provenance(), expected, "{operations} {seed}");
+        assert_eq!(log.disk_state(), expected, "{operations} {seed}");
         machine.reboot(seed);
         assert_eq!(machine.open().1, found, "what opening found is durable");
     }
@@ -258,10 +259,10 @@ fn a_crash_between_the_stamp_and_the_witness_is_witnessed() {
     machine.write(1..=2);
     for _ in 0..3 {
         let (mut log, _) = machine.open();
-        assert_eq!(log.provenance(), Witnessed);
-        machine.witness.fail_after(0);
+        assert_eq!(log.disk_state(), Current);
+        machine.boot_marker.fail_after(0);
         assert!(log.trust().is_err());
-        machine.witness.heal();
+        machine.boot_marker.heal();
     }
 }
 
@@ -270,23 +271,23 @@ fn every_flipped_bit_is_noticed_and_leaves_a_prefix() {
     let mut sound = Machine::default();
     sound.write(1..=11);
     let whole = sound.fork().open().1;
-    let mut unnoticed_without_witness = 0;
+    let mut unnoticed_without_boot_marker = 0;
     for name in sound.segments() {
         for byte in 0..sound.disk.open(&name).unwrap().size().unwrap() {
             let mut machine = sound.fork();
             machine.disk.flip_bit(&name, byte * 8 + byte % 8);
             let mut rebooted = Machine { boots: 1, ..machine.fork() };
             let (log, found) = machine.open();
-            assert_eq!(log.provenance(), WentBack, "{name} {byte}");
+            assert_eq!(log.disk_state(), Stale, "{name} {byte}");
             assert!(whole.blocks.starts_with(&found.blocks));
             assert!(machine.disk.used_bytes() >= sound.disk.used_bytes(), "the bytes are kept");
-            if rebooted.provenance() != WentBack {
+            if rebooted.disk_state() != Stale {
                 assert_eq!(found.blocks.len(), 10, "only the last write can pass for torn");
-                unnoticed_without_witness += 1;
+                unnoticed_without_boot_marker += 1;
             }
         }
     }
-    assert!(unnoticed_without_witness > 0);
+    assert!(unnoticed_without_boot_marker > 0);
 }
 
 #[test]
@@ -302,7 +303,7 @@ fn a_crash_while_cutting_does_not_hide_the_loss() {
         let _ = machine.try_open();
         machine.reboot(seed);
         let (log, found) = machine.open();
-        assert_eq!((log.provenance(), &found), (WentBack, &expected));
+        assert_eq!((log.disk_state(), &found), (Stale, &expected));
     }
 }
 
@@ -312,7 +313,7 @@ fn a_missing_segment_is_a_loss() {
     machine.write(1..=20);
     machine.disk.remove(&machine.segments()[1]).unwrap();
     machine.boots += 1;
-    assert_eq!(machine.provenance(), WentBack);
+    assert_eq!(machine.disk_state(), Stale);
 }
 
 #[test]
@@ -323,7 +324,7 @@ fn a_missing_first_segment_is_a_loss_even_if_no_block_follows_it() {
     log.sync().unwrap();
     drop(log);
     machine.disk.remove(&machine.segments()[0]).unwrap();
-    assert_eq!(machine.provenance(), WentBack);
+    assert_eq!(machine.disk_state(), Stale);
 }
 
 #[test]
@@ -331,14 +332,14 @@ fn compaction_keeps_the_promise_the_witness_and_the_snapshots_own_block() {
     for height in 1..=30 {
         let mut machine = Machine::default();
         let mut log = machine.write([]);
-        log.append(Record::Promise(promise(7)));
+        log.append(Record::HardState(hard_state(7)));
         for height in 1..=30 {
             log.append(block(1, height));
             log.sync().unwrap();
         }
         log.compact(Height(height)).iter().for_each(|name| machine.disk.remove(name).unwrap());
         let (log, found) = machine.open();
-        assert_eq!((log.provenance(), found.promise), (Witnessed, promise(7)));
+        assert_eq!((log.disk_state(), found.hard_state), (Current, hard_state(7)));
         assert!(found.position(id(1, height)).is_some_and(|index| index < 5));
     }
 }
@@ -355,7 +356,7 @@ fn a_failed_sync_or_a_full_disk_is_an_error_and_leaves_the_witness_behind() {
         assert!(log.sync().is_err());
         machine.disk = machine.disk.durable();
         let (log, found) = machine.open();
-        assert_eq!((log.provenance(), found.blocks.len()), (Witnessed, 2));
+        assert_eq!((log.disk_state(), found.blocks.len()), (Current, 2));
     }
 }
 
@@ -379,14 +380,14 @@ fn another_replicas_log_and_an_unknown_version_are_refused_untouched() {
 #[test]
 fn the_format_is_pinned() {
     let directory = tempfile::tempdir().unwrap();
-    let [disk, witness] =
+    let [disk, boot_marker] =
         ["data", "witness"].map(|it| RealDisk::new(directory.path().join(it)).unwrap());
     let life = Life { nonce: Nonce(7), ..Life::default() };
     let (mut log, _) =
-        Log::open(disk.clone(), witness.clone(), life, LogOptions::default()).unwrap();
+        Log::open(disk.clone(), boot_marker.clone(), life, LogOptions::default()).unwrap();
     let header = Record::Header(header(2, 4));
-    let (restart, promise) = (Record::Restart(id(1, 3)), Record::Promise(promise(2)));
-    [restart, promise, block(2, 4), header, certificate(2, 4)]
+    let (restart, hard_state) = (Record::Restart(id(1, 3)), Record::HardState(hard_state(2)));
+    [restart, hard_state, block(2, 4), header, certificate(2, 4)]
         .into_iter()
         .for_each(|it| log.append(it));
     log.trust().unwrap();
@@ -394,6 +395,6 @@ fn the_format_is_pinned() {
         |disk: &RealDisk, name: &str| blake3::hash(&disk.read(name).unwrap().unwrap()).to_hex();
     assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
     let marker = format!("witness-{}-0", Digest::default());
-    let found = [digest(&disk, "log-00000000000000000000"), digest(&witness, &marker)];
+    let found = [digest(&disk, "log-00000000000000000000"), digest(&boot_marker, &marker)];
     assert_eq!(found.map(|hex| hex[..16].to_owned()), ["6820623f04bf3962", "80d7cedf7a36f233"]);
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Why a snapshot's header can be believed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Anchor {
-    /// The cluster was founded on it.
+    /// The cluster was created on it.
     Genesis(Header),
     /// A majority certified it.
     Certified(Finality),

@@ -220,7 +220,7 @@ impl<'a> Assault<'a> {
         let attackers =
             self.attack.kinds.iter().flat_map(|&kind| targets.clone().map(move |id| (kind, id)));
         let attackers = try_join_all(attackers.map(|(kind, id)| self.spawn(kind, id))).await?;
-        let limit = self.attack.length + self.args.load.patience;
+        let limit = self.attack.length + self.args.load.time_limit;
         let aborted = tokio::select! {
             tried = timeout(limit, self.try_cluster(leader)) => tried.unwrap_or(Ok(())).map(|()| None)?,
             Err(why) = self.guard_machine() => Some(why),

@@ -1,7 +1,7 @@
 use proptest::{collection::vec, prelude::*};
 
 use super::*;
-use crate::lanes::Pool;
+use crate::parallelism::Pool;
 
 fn changes(old: &[Node], new: &[Node]) -> Changes {
     let changed = (0..old.len().max(new.len())).filter(|at| old.get(*at) != new.get(*at));
@@ -34,7 +34,7 @@ proptest! {
                 history.push(new);
             }
             let mut blocks: Vec<_> = blocks.iter_mut().collect();
-            let roots = pool.run(3, |lanes| tree.update(&mut blocks, hash, lanes));
+            let roots = pool.run(3, |parallelism| tree.update(&mut blocks, hash, parallelism));
             let expected = history[history.len() - blocks.len()..].iter().cloned().map(merkle::root);
             assert!(expected.eq(roots));
 

@@ -312,7 +312,7 @@ impl Backfill {
 }
 
 /// The peer may give up history for good on the word that this replica lacks it. So a read that merely
-/// failed, damage that has yet to be mended, or a block that an unreadable file may hold, gets no answer.
+/// failed, damage that has yet to be repaired, or a block that an unreadable file may hold, gets no answer.
 fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Option<Note> {
     let (reader, mut blocks, mut bytes) = (history.reader(), Vec::new(), 0);
     for stored in reader.checked((wanted.start().0..=wanted.end().0).rev()) {

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Provenance::Witnessed, *};
+use kestrel_types::{DiskState::Current, *};
 
 use super::replicas::{Machine, SECOND, STEP, disk};
 use crate::*;
@@ -13,7 +13,7 @@ const DELAY: Duration = Duration::from_millis(25);
 /// For twenty seconds, all messages are lost for one or two seconds at a time, and pass for up to a quarter
 /// of a second in between. Returns how long after that the next block becomes final, or a minute.
 fn stall_after_flapping(seed: u64) -> Duration {
-    let start = |id| Machine::one_of(REPLICAS, id, Incarnation(u64::from(id) + 1), disk(Witnessed));
+    let start = |id| Machine::one_of(REPLICAS, id, Incarnation(u64::from(id) + 1), disk(Current));
     let mut machines = Vec::from_iter((0..REPLICAS as u8).map(start));
     let mut random = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
     let mut up_to = |most: Duration| {

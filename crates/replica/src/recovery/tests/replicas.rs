@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kestrel_types::{Provenance::*, *};
+use kestrel_types::{DiskState::*, *};
 
 use crate::*;
 
@@ -133,9 +133,9 @@ impl Machine {
     /// A peer takes each of these for a promise, or answers it with blocks that go into the history.
     fn assert_synced(&self, Envelope { route, message, .. }: &Envelope) {
         let is_synced = match message {
-            Message::Pulse(it) => self.synced.contains(&Record::Generations(it.generations)),
-            Message::RollCall(RollCall::Raised { term, .. }) => {
-                self.synced.iter().any(|it| matches!(it, Record::Promise(it) if it.term >= *term))
+            Message::Heartbeat(it) => self.synced.contains(&Record::Generations(it.generations)),
+            Message::RecoveryRound(RecoveryRound::Raised { term, .. }) => {
+                self.synced.iter().any(|it| matches!(it, Record::HardState(it) if it.term >= *term))
             }
             Message::Pull(_) => self
                 .synced
@@ -208,12 +208,12 @@ fn order(timeline: &Timeline) -> Event {
     )
 }
 
-pub(super) fn disk(provenance: Provenance) -> Recovered {
-    let (promise, generations, timeline, final_header, certificate, blocks) = Default::default();
+pub(super) fn disk(disk_state: DiskState) -> Recovered {
+    let (hard_state, generations, timeline, final_header, certificate, blocks) = Default::default();
     let (headers, last_block) = Default::default();
     Recovered {
-        provenance,
-        promise,
+        disk_state,
+        hard_state,
         generations,
         timeline,
         final_header,
@@ -227,14 +227,14 @@ pub(super) fn disk(provenance: Provenance) -> Recovered {
 /// A disk with this many blocks of the first term, of which none is final there.
 fn disk_with(blocks: u64) -> Recovered {
     let block = |height| Block { id: super::block(1, height), bytes: Default::default() };
-    let promise = Promise { term: Term(1), voted_for: None };
-    Recovered { promise, blocks: (1..=blocks).map(block).collect(), ..disk(Unknown) }
+    let hard_state = HardState { term: Term(1), voted_for: None };
+    Recovered { hard_state, blocks: (1..=blocks).map(block).collect(), ..disk(Unknown) }
 }
 
 /// Its peers go on sending heartbeats, which may have waited in a socket while its clock stood still.
 #[test]
 fn a_replica_is_current_only_as_of_a_heartbeat_that_its_peers_have_seen() {
-    let mut cluster = Cluster::new([Witnessed; 3].map(disk));
+    let mut cluster = Cluster::new([Current; 3].map(disk));
     cluster.run(2 * SECOND);
     let unheard_from = cluster.now;
     cluster.run_with(SECOND / 5, |it| (it.route.from.replica != ReplicaId(2)).then_some(it));
@@ -259,7 +259,7 @@ fn a_round_waits_for_a_slow_disk_however_slow_and_says_nothing_that_is_not_on_it
 
 #[test]
 fn a_replica_that_is_trusted_by_its_marker_takes_a_generation_though_the_ledger_is_idle() {
-    let mut cluster = Cluster::new([Witnessed; 3].map(disk));
+    let mut cluster = Cluster::new([Current; 3].map(disk));
     cluster.run(2 * SECOND);
     let Some(Record::Generations(known)) =
         cluster.machines[0].synced.iter().rfind(|it| matches!(it, Record::Generations(_)))
@@ -275,7 +275,7 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
     let signatures = [1, 2].map(|id| (ReplicaId(id), Signature::from_bytes(&[0; 64]))).into();
     let survivor =
         Recovered { certificate: Some(Certificate { claim, signatures }), ..disk_with(5) };
-    let damaged = Recovered { provenance: WentBack, ..disk_with(1) };
+    let damaged = Recovered { disk_state: Stale, ..disk_with(1) };
     let mut cluster = Cluster::new([survivor, damaged.clone(), damaged]);
     let timeline = branch(5, 0);
     cluster.tell(0, order(&branch(4, 0)));
@@ -307,9 +307,9 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
 #[test]
 fn an_empty_disk_joins_a_later_timeline_and_one_that_was_left_out_does_not() {
     let timeline = branch(5, 0);
-    for (third, joins) in [(disk(WentBack), true), (disk_with(9), false)] {
-        let promise = Promise { term: timeline.first_term, voted_for: None };
-        let went_on = Recovered { timeline: timeline.clone(), promise, ..disk(Witnessed) };
+    for (third, joins) in [(disk(Stale), true), (disk_with(9), false)] {
+        let hard_state = HardState { term: timeline.first_term, voted_for: None };
+        let went_on = Recovered { timeline: timeline.clone(), hard_state, ..disk(Current) };
         let mut cluster = Cluster::new([went_on.clone(), went_on, third]);
         cluster.run(5 * SECOND);
         let [first, _, third] = cluster.statuses();
@@ -322,11 +322,11 @@ fn an_empty_disk_joins_a_later_timeline_and_one_that_was_left_out_does_not() {
 #[test]
 fn an_empty_disk_brings_no_term_of_a_timeline_that_it_has_left() {
     let timeline = branch(5, 0);
-    let promise = Promise { term: timeline.first_term, voted_for: None };
+    let hard_state = HardState { term: timeline.first_term, voted_for: None };
     let block = BlockId { term: timeline.first_term, height: Height(6) };
     let mut generations = Generations::default();
     generations[ReplicaId(0)] = block;
-    let empty = Recovered { timeline, promise, generations, ..disk(WentBack) };
+    let empty = Recovered { timeline, hard_state, generations, ..disk(Stale) };
     let mut cluster = Cluster::new([disk_with(9), disk_with(9), empty]);
     // So it began, before it heard from the other timeline.
     cluster.machines[2].synced.insert(0, Record::Generations(Generations::default()));
@@ -338,9 +338,9 @@ fn an_empty_disk_brings_no_term_of_a_timeline_that_it_has_left() {
 #[test]
 fn a_replica_asks_for_no_block_of_a_timeline_that_is_not_on_its_disk_yet() {
     let timeline = branch(9, 0);
-    let promise = Promise { term: timeline.first_term, voted_for: None };
+    let hard_state = HardState { term: timeline.first_term, voted_for: None };
     let went_on =
-        Recovered { timeline: timeline.clone(), promise, provenance: Witnessed, ..disk_with(9) };
+        Recovered { timeline: timeline.clone(), hard_state, disk_state: Current, ..disk_with(9) };
     let mut cluster = Cluster::new([disk_with(2), went_on.clone(), went_on]);
     cluster.run(2 * SECOND);
     assert_eq!(cluster.serving(), [false, true, true]);
@@ -354,9 +354,9 @@ fn a_replica_asks_for_no_block_of_a_timeline_that_is_not_on_its_disk_yet() {
 #[test]
 fn no_message_of_a_timeline_reaches_a_worker_until_that_timeline_is_on_disk() {
     let timeline = branch(9, 0);
-    let promise = Promise { term: timeline.first_term, voted_for: None };
+    let hard_state = HardState { term: timeline.first_term, voted_for: None };
     let went_on =
-        Recovered { timeline: timeline.clone(), promise, provenance: Witnessed, ..disk_with(9) };
+        Recovered { timeline: timeline.clone(), hard_state, disk_state: Current, ..disk_with(9) };
     let mut cluster = Cluster::new([disk_with(2), went_on.clone(), went_on]);
     cluster.run(2 * SECOND);
     cluster.machines[0].sync_time = SECOND;
@@ -387,14 +387,14 @@ fn no_message_of_a_timeline_reaches_a_worker_until_that_timeline_is_on_disk() {
 fn replaced(is_early: impl Fn(&Machine) -> bool) -> (Cluster, Machine) {
     let mut cluster = Cluster::new([2, 2, 2].map(disk_with));
     cluster.run(2 * SECOND);
-    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(WentBack));
+    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(Stale));
     cluster.machines[2].sync_time = 2 * STEP;
     let give_up = cluster.now + 5 * SECOND;
     while is_early(&cluster.machines[2]) {
         assert!(cluster.now < give_up, "it never got that far");
         cluster.run(STEP);
     }
-    let new = Machine::start(2, Incarnation(11), disk(WentBack));
+    let new = Machine::start(2, Incarnation(11), disk(Stale));
     let old = std::mem::replace(&mut cluster.machines[2], new);
     cluster.run(5 * SECOND);
     assert_eq!(cluster.serving(), [true; 3]);
@@ -403,7 +403,7 @@ fn replaced(is_early: impl Fn(&Machine) -> bool) -> (Cluster, Machine) {
 
 fn is_recovering(machine: &Machine) -> bool {
     machine.replica.status(Clock { monotonic: 100 * SECOND, ..Clock::default() }).standing
-        == Standing::Suspect
+        == Standing::Recovering
 }
 
 fn without(id: u8) -> impl Fn(Envelope) -> Option<Envelope> {
@@ -444,7 +444,7 @@ fn a_process_that_was_replaced_makes_no_majority_although_it_does_not_know() {
         cluster.machines[2] = old;
         cluster.tell(present, Event::Read(CallId(1), Freshness::Linearizable));
         cluster.run_with(5 * SECOND, |mut envelope| {
-            if let Message::Pulse(heartbeat) = &mut envelope.message
+            if let Message::Heartbeat(heartbeat) = &mut envelope.message
                 && envelope.route.to.replica == ReplicaId(2)
             {
                 heartbeat.generations[ReplicaId(2)] = BlockId::default();
@@ -465,13 +465,13 @@ fn a_process_that_was_replaced_makes_no_majority_although_it_does_not_know() {
 #[test]
 fn a_replica_that_restarts_still_knows_that_a_process_was_replaced() {
     for is_replaced in [false, true] {
-        let mut disks = [Witnessed; 3].map(disk);
+        let mut disks = [Current; 3].map(disk);
         if is_replaced {
             disks[0].generations[ReplicaId(2)] = super::generation_at(super::block(1, 1));
         }
         let keeps_it_secret = |mut envelope: Envelope| {
             envelope.generations = None;
-            if let Message::Pulse(heartbeat) = &mut envelope.message {
+            if let Message::Heartbeat(heartbeat) = &mut envelope.message {
                 heartbeat.certificate = None;
                 if envelope.route.from.replica == ReplicaId(0) {
                     heartbeat.generations[ReplicaId(2)] = BlockId::default();
@@ -498,12 +498,12 @@ fn a_barrier_gives_no_generation_unless_it_is_certified_in_its_own_term() {
     let loses_votes = |mut envelope: Envelope| {
         match &mut envelope.message {
             Message::Vote(vote) if vote.claim.block.term == term => return None,
-            Message::Pulse(it) => _ = it.vote.take_if(|vote| vote.claim.block.term == term),
+            Message::Heartbeat(it) => _ = it.vote.take_if(|vote| vote.claim.block.term == term),
             _ => {}
         }
         Some(envelope)
     };
-    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(WentBack));
+    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(Stale));
     cluster.run_with(SECOND / 2, loses_votes);
     let [first, second, _] = cluster.statuses();
     assert!(first.ordered > ordered && second.ordered > ordered, "both hold the barrier");
@@ -521,9 +521,9 @@ fn a_barrier_gives_no_generation_unless_it_is_certified_in_its_own_term() {
 fn a_recovery_does_not_wait_for_ever_for_a_block_that_never_becomes_final() {
     let mut cluster = Cluster::new([2, 2, 2].map(disk_with));
     cluster.run(2 * SECOND);
-    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(WentBack));
+    cluster.machines[2] = Machine::start(2, Incarnation(10), disk(Stale));
     cluster.run_with(SECOND, |mut envelope| {
-        if let Message::Pulse(heartbeat) = &mut envelope.message
+        if let Message::Heartbeat(heartbeat) = &mut envelope.message
             && (envelope.route.from.replica.0, envelope.route.to.replica.0) == (0, 2)
         {
             heartbeat.ordered.0 += 10;
@@ -538,14 +538,16 @@ fn a_recovery_does_not_wait_for_ever_for_a_block_that_never_becomes_final() {
 /// The snapshot takes the place of the log, so a block that is signed meanwhile could be lost.
 #[test]
 fn a_replica_signs_nothing_until_its_fetch_of_a_snapshot_has_ended() {
-    let peer = Recovered { provenance: Witnessed, ..disk_with(0) };
+    let peer = Recovered { disk_state: Current, ..disk_with(0) };
     let mut cluster = Cluster::new([peer.clone(), peer, disk_with(2)]);
     cluster.machines[2].fetches_hang = true;
     let votes = std::cell::Cell::new(0);
     // Its peers seem to be far ahead, and cannot elect a leader.
     let network = |mut envelope: Envelope| {
         match &mut envelope.message {
-            Message::Pulse(it) if envelope.route.to.replica.0 == 2 => it.final_height.0 += 1 << 30,
+            Message::Heartbeat(it) if envelope.route.to.replica.0 == 2 => {
+                it.final_height.0 += 1 << 30
+            }
             Message::Vote(_) if envelope.route.from.replica.0 == 2 => votes.set(votes.get() + 1),
             Message::Raft(_) => return None,
             _ => {}
@@ -564,7 +566,7 @@ fn a_replica_signs_nothing_until_its_fetch_of_a_snapshot_has_ended() {
 
 #[test]
 fn a_peer_that_is_absent_keeps_what_it_last_said_and_one_that_was_never_heard_keeps_everything() {
-    let mut cluster = Cluster::new([Witnessed; 3].map(disk));
+    let mut cluster = Cluster::new([Current; 3].map(disk));
     [90, 80, 30].into_iter().enumerate().for_each(|(id, from)| {
         cluster.tell(id, Event::KeepsFrom(Height(from)));
     });
@@ -624,10 +626,10 @@ impl Election {
             replica: ReplicaId(id as u8),
             incarnation: Incarnation(id as u64 + 1),
         });
-        let kind = RaftKind::Ballot(Ballot { candidate: to.replica, end });
-        let ballot = Message::Raft(RaftMessage { term: self.term, kind });
+        let kind = RaftKind::ElectionVote(ElectionVote { candidate: to.replica, end });
+        let election_vote = Message::Raft(RaftMessage { term: self.term, kind });
         let route = Route { from, to, timeline: Term(0) };
-        self.cluster.tell(self.candidate, Event::Message(route.carry(ballot)));
+        self.cluster.tell(self.candidate, Event::Message(route.carry(election_vote)));
     }
 
     fn leads_after(&mut self, steps: u32) -> bool {
@@ -665,7 +667,7 @@ fn a_candidate_that_has_the_votes_leads_only_once_its_term_is_on_disk() {
 /// Two replicas, of which the first has the better log and is elected. The third is down.
 fn two_with_logs_of(blocks: [u64; 2], block_bytes: usize) -> Cluster {
     let restarted = |blocks| {
-        let mut disk = Recovered { provenance: Witnessed, ..disk_with(blocks) };
+        let mut disk = Recovered { disk_state: Current, ..disk_with(blocks) };
         disk.blocks.iter_mut().for_each(|block| block.bytes = vec![0; block_bytes].into());
         disk
     };
@@ -697,7 +699,7 @@ fn a_block_that_does_not_arrive_has_the_later_ones_sent_again_once_a_heartbeat_a
     cluster.run_with(2 * SECOND, network);
     copies.set(0);
     cluster.run_with(SECOND, network);
-    let heartbeats = SECOND.div_duration_f64(Tuning::default().pulse_interval).ceil() as u32;
+    let heartbeats = SECOND.div_duration_f64(Tuning::default().heartbeat_interval).ceil() as u32;
     assert!((1..=heartbeats).contains(&copies.get()), "{copies:?}");
     cluster.run_with(SECOND, |it| is_of_the_two(&it).then_some(it));
     assert!(cluster.statuses()[1].final_header.height > Height(8));
@@ -764,10 +766,10 @@ fn a_batch_that_relies_on_a_block_goes_to_no_leader_from_before_the_newest_certi
         let network = |mut it: Envelope| {
             let [from, to] = [it.route.from, it.route.to].map(|it| it.replica.index());
             match &mut it.message {
-                Message::Pulse(pulse) if is_deposed && to == gateway => {
-                    pulse.certificate = Some(certificate.clone());
+                Message::Heartbeat(heartbeat) if is_deposed && to == gateway => {
+                    heartbeat.certificate = Some(certificate.clone());
                 }
-                Message::Pulse(pulse) if from == gateway => pulse.certificate = None,
+                Message::Heartbeat(heartbeat) if from == gateway => heartbeat.certificate = None,
                 Message::Forward(it) if it.batches.iter().any(Option::is_some) => {
                     is_forwarded.set(true);
                     return None;

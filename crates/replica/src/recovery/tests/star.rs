@@ -4,7 +4,7 @@ mod delays;
 
 use std::{cell::Cell, collections::VecDeque, time::Duration};
 
-use kestrel_types::{Provenance::Witnessed, *};
+use kestrel_types::{DiskState::Current, *};
 
 use super::{
     block,
@@ -29,8 +29,8 @@ impl Star {
         let start = |(id, log): (u8, Vec<BlockId>)| {
             let bytes = bytes::Bytes::from(vec![0; block_bytes]);
             let blocks = log.into_iter().map(|id| Block { id, bytes: bytes.clone() }).collect();
-            let promise = Promise { term: Term(3), voted_for: None };
-            let disk = Recovered { promise, blocks, ..disk(Witnessed) };
+            let hard_state = HardState { term: Term(3), voted_for: None };
+            let disk = Recovered { hard_state, blocks, ..disk(Current) };
             let mut machine = Machine::one_of(5, id, Incarnation(u64::from(id) + 1), disk);
             machine.replica.handle(Clock::default(), Event::Vouch);
             machine
@@ -87,9 +87,10 @@ fn the_hub_is_elected_with_the_best_log_in_place_of_its_own() {
 #[test]
 fn the_hub_keeps_its_own_blocks_until_a_majority_has_voted_for_the_better_log() {
     let mut star = Star::new(1, 0);
-    let is_ballot =
-        |it: &Message| matches!(it, Message::Raft(RaftMessage { kind: RaftKind::Ballot(_), .. }));
-    star.run(5, |from, message| from != OTHER || !is_ballot(message));
+    let is_election_vote = |it: &Message| {
+        matches!(it, Message::Raft(RaftMessage { kind: RaftKind::ElectionVote(_), .. }))
+    };
+    star.run(5, |from, message| from != OTHER || !is_election_vote(message));
     let hub = star.hub();
     assert!(hub.term > Term(3), "it has stood");
     assert_eq!((BlockId { term: hub.ordered_term, height: hub.ordered }), block(1, 3));
@@ -101,7 +102,8 @@ fn the_hub_keeps_its_own_blocks_until_a_majority_has_voted_for_the_better_log() 
 fn a_long_log_comes_in_pieces_and_one_that_is_lost_is_asked_for_again() {
     let (mut star, pieces) = (Star::new(11, 1 << 20), Cell::new(0));
     star.run(5, |from, message| {
-        let is_piece = from == BEST && matches!(message, Message::RollCall(RollCall::Tail { .. }));
+        let is_piece =
+            from == BEST && matches!(message, Message::RecoveryRound(RecoveryRound::Tail { .. }));
         pieces.set(pieces.get() + u32::from(is_piece));
         !is_piece || pieces.get() != 2
     });

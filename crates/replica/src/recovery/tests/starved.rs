@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use kestrel_types::{Provenance::Witnessed, *};
+use kestrel_types::{DiskState::Current, *};
 
 use super::replicas::{Machine, SECOND, STEP, disk};
 use crate::*;
@@ -12,7 +12,7 @@ const REPLICAS: usize = 7;
 /// Runs for two minutes, in which each replica's protocol and its sender wait at random for the
 /// processor, for `wait` on average. Returns the longest time in which no block became final.
 fn longest_stall(wait: Duration, seed: u64) -> Duration {
-    let start = |id| Machine::one_of(REPLICAS, id, Incarnation(u64::from(id) + 1), disk(Witnessed));
+    let start = |id| Machine::one_of(REPLICAS, id, Incarnation(u64::from(id) + 1), disk(Current));
     let mut machines = Vec::from_iter((0..REPLICAS as u8).map(start));
     let [mut inboxes, mut outboxes]: [[Vec<Envelope>; REPLICAS]; 2] = Default::default();
     let mut random = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
@@ -61,7 +61,7 @@ fn a_cluster_whose_machines_are_all_starved_makes_progress() {
 /// moment in between. Returns how long it then takes until another block is final.
 fn stall_after_flapping(seed: u64) -> Duration {
     const HEALED_AT: Duration = Duration::from_secs(23);
-    let start = |id| Machine::one_of(3, id, Incarnation(u64::from(id) + 1), disk(Witnessed));
+    let start = |id| Machine::one_of(3, id, Incarnation(u64::from(id) + 1), disk(Current));
     let (mut machines, mut flying) = ([0, 1, 2].map(start), VecDeque::new());
     let mut random = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
     let (mut now, mut is_up, mut until, mut height) = (Duration::ZERO, true, 3 * SECOND, 0);
@@ -96,7 +96,7 @@ fn stall_after_flapping(seed: u64) -> Duration {
     }
 }
 
-/// The outages look like starvation, and take the ballots of several elections with them.
+/// The outages look like starvation, and take the election votes of several elections with them.
 #[test]
 fn a_network_that_has_flapped_leaves_no_long_wait_for_an_election() {
     let stalls = Vec::from_iter((0..64).map(stall_after_flapping));

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_types::{Provenance::*, *};
+use kestrel_types::{DiskState::*, *};
 
 use super::replicas::{Machine, SECOND, STEP, disk};
 use crate::{recovery::protocol::generation_at, *};
@@ -24,7 +24,7 @@ struct Cluster {
 impl Cluster {
     /// All its processes have just restarted.
     fn new() -> Self {
-        let start = |id| Machine::one_of(5, id, Incarnation(u64::from(id) + 1), disk(Witnessed));
+        let start = |id| Machine::one_of(5, id, Incarnation(u64::from(id) + 1), disk(Current));
         Self { machines: (0..5).map(start).collect(), now: Duration::ZERO, undialed: None }
     }
 
@@ -73,13 +73,13 @@ impl Cluster {
         self.machines[index].replica.handle(clock, Event::Read(call, Freshness::Linearizable));
     }
 
-    /// The new machine joins the others until its barrier is final at `witness`. Its generation is
+    /// The new machine joins the others until its barrier is final at `boot_marker`. Its generation is
     /// not on its slow disk yet.
-    fn begin_replacement(&mut self, witness: usize) {
-        self.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+    fn begin_replacement(&mut self, boot_marker: usize) {
+        self.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(Stale)));
         self.machines[NEW].sync_time = 4 * STEP;
         let before = self.blocks(0);
-        while self.blocks(witness) <= before {
+        while self.blocks(boot_marker) <= before {
             self.step(&[0, 1, 3, 4, NEW], |_| true);
         }
     }
@@ -112,8 +112,8 @@ impl Cluster {
 
     /// What this machine's process announces as its own.
     fn generation_of(&mut self, index: usize) -> BlockId {
-        let sent = self.next_sent(&[index], |it| matches!(it.message, Message::Pulse(_)));
-        let Message::Pulse(heartbeat) = sent.message else { unreachable!() };
+        let sent = self.next_sent(&[index], |it| matches!(it.message, Message::Heartbeat(_)));
+        let Message::Heartbeat(heartbeat) = sent.message else { unreachable!() };
         heartbeat.generations[sent.route.from.replica]
     }
 
@@ -262,31 +262,31 @@ fn the_old_process_counts_no_vote_of_a_peer_that_knows_of_the_new_one() {
     assert!(certified_after(None) > before, "nothing else is wrong with these votes");
 }
 
-/// Replica 4 has missed the new generation. It gets replica 3's ballot, and no heartbeat that tells of it.
+/// Replica 4 has missed the new generation. It gets replica 3's election vote, and no heartbeat that tells of it.
 #[test]
 fn no_election_joins_the_old_process_to_a_peer_that_knows_of_the_new_one() {
     let mut cluster = Cluster::replaced();
     let Status { term, ordered_term, ordered, .. } = cluster.status(4);
     let end = BlockId { term: ordered_term, height: ordered };
-    let kind = RaftKind::Ballot(Ballot { candidate: ReplicaId(4), end });
+    let kind = RaftKind::ElectionVote(ElectionVote { candidate: ReplicaId(4), end });
     let message = Message::Raft(RaftMessage { term: term.next(), kind });
-    let ballot = |from, to| {
+    let election_vote = |from, to| {
         Route { from: first_life(from), to: first_life(to), timeline: Term(0) }
             .carry(message.clone())
     };
-    // A replica that hears of a ballot casts the same one.
-    cluster.tell(3, ballot(1, 3));
+    // A replica that hears of an election vote casts the same one.
+    cluster.tell(3, election_vote(1, 3));
     let informed =
         cluster.next_sent(&[3], |it| it.message == message && it.route.to == first_life(4));
-    let mut leads_after = |ballot| {
-        cluster.tell(4, ballot);
+    let mut leads_after = |election_vote| {
+        cluster.tell(4, election_vote);
         (0..4).for_each(|_| drop(cluster.step(&[], |_| true)));
         cluster.status(4).leader == Some(ReplicaId(4))
     };
-    for ballot in [ballot(OLD, 4), informed, ballot(OLD, 4)] {
-        assert!(!leads_after(ballot));
+    for election_vote in [election_vote(OLD, 4), informed, election_vote(OLD, 4)] {
+        assert!(!leads_after(election_vote));
     }
-    assert!(leads_after(ballot(1, 4)));
+    assert!(leads_after(election_vote(1, 4)));
 }
 
 /// The leader gets both barriers at once. With equal generations, neither process would be fenced.
@@ -297,7 +297,7 @@ fn a_block_that_holds_the_barriers_of_two_processes_gives_no_generation() {
     let shared = cluster.blocks(0);
     cluster.machines[OLD] = Machine::one_of(5, 2, Incarnation(50), disk(Unknown));
     let of_old = cluster.next_sent(&[0, 1, OLD, 3, 4], is_barrier_of_2);
-    cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+    cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(Stale)));
     let of_new = cluster.next_sent(&[0, 1, 3, 4, NEW], is_barrier_of_2);
     let leader = of_new.route.to.replica.index();
     cluster.tell(leader, of_new.route.carry(of_old.message));
@@ -316,7 +316,7 @@ fn two_processes_whose_rounds_overlap_do_not_take_the_same_generation() {
     cluster.run(&[0, 1, 2, 3, 4], 5);
     cluster.run(&[0, 1, 3, 4], 2);
     cluster.machines[OLD] = Machine::one_of(5, 2, Incarnation(50), disk(Unknown));
-    cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+    cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(Stale)));
     // Its barrier is lost, so it begins a round. It is cut off as it sends the first such message.
     let mut run_until = |process, is_last: &dyn Fn(&Message) -> bool| {
         let has_sent = Cell::new(false);
@@ -328,9 +328,9 @@ fn two_processes_whose_rounds_overlap_do_not_take_the_same_generation() {
             });
         }
     };
-    run_until(NEW, &|it| matches!(it, Message::RollCall(RollCall::Raise { .. })));
+    run_until(NEW, &|it| matches!(it, Message::RecoveryRound(RecoveryRound::Raise { .. })));
     run_until(OLD, &|it| {
-        matches!(it, Message::Pulse(it) if it.generations[ReplicaId(2)].term == it.term
+        matches!(it, Message::Heartbeat(it) if it.generations[ReplicaId(2)].term == it.term
             && it.term > Term(0) && it.generations[ReplicaId(2)].height == Height(0))
     });
     cluster.run_with(&[0, 1, 3, 4, NEW], 1, |it| !is_barrier_of_2(it));
@@ -372,7 +372,7 @@ fn a_process_that_nobody_dials_does_not_keep_its_twin_from_being_believed() {
         cluster.machines[OLD] = Machine::one_of(5, 2, Incarnation(50), disk(Unknown));
         cluster.undialed = Some(OLD);
         cluster.run(&[0, 1, OLD, 3, 4], 3);
-        cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(WentBack)));
+        cluster.machines.push(Machine::one_of(5, 2, Incarnation(99), disk(Stale)));
         cluster.run(&[0, 1, OLD, 3, 4, NEW], 30);
         assert!(cluster.status(NEW).serving, "M1: no peer has challenged the new process");
     }

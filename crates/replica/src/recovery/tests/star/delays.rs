@@ -17,15 +17,17 @@ fn involves(Envelope { route, .. }: &Envelope, id: ReplicaId) -> bool {
     [route.from.replica, route.to.replica].contains(&id)
 }
 
-fn term_of_ballot(message: &Message) -> Option<Term> {
+fn term_of_election_vote(message: &Message) -> Option<Term> {
     match message {
-        Message::Raft(RaftMessage { term, kind: RaftKind::Ballot(_) }) => Some(*term),
+        Message::Raft(RaftMessage { term, kind: RaftKind::ElectionVote(_) }) => Some(*term),
         _ => None,
     }
 }
 
 fn bytes_of_piece(envelope: &Envelope) -> Option<u32> {
-    let Message::RollCall(RollCall::Tail { blocks, .. }) = &envelope.message else { return None };
+    let Message::RecoveryRound(RecoveryRound::Tail { blocks, .. }) = &envelope.message else {
+        return None;
+    };
     Some(blocks.iter().map(|it| it.bytes.len() as u32).sum())
 }
 
@@ -33,7 +35,7 @@ fn bytes_of_piece(envelope: &Envelope) -> Option<u32> {
 fn votes_of_different_terms_do_not_add_up_to_a_copy() {
     let mut star = Star::new(1, 0);
     star.run(5, |from, message| {
-        term_of_ballot(message)
+        term_of_election_vote(message)
             .is_none_or(|term| from == HUB || (from == OTHER) == (term == Term(4)))
     });
     assert!(star.hub().term > Term(4), "it has stood twice");
@@ -44,8 +46,8 @@ fn votes_of_different_terms_do_not_add_up_to_a_copy() {
 fn late_votes_for_one_log_do_not_let_the_hub_copy_another() {
     let mut star = Star::new(1, 0);
     let blocks = [block(1, 1), block(3, 2)].map(|id| Block { id, bytes: Default::default() });
-    let promise = Promise { term: Term(3), voted_for: None };
-    let disk = Recovered { promise, blocks: blocks.into(), ..disk(Witnessed) };
+    let hard_state = HardState { term: Term(3), voted_for: None };
+    let disk = Recovered { hard_state, blocks: blocks.into(), ..disk(Current) };
     star.machines.push(Machine::one_of(5, LATECOMER.0, Incarnation(4), disk));
     star.machines[LATECOMER.index()].replica.handle(Clock::default(), Event::Vouch);
 
@@ -56,7 +58,7 @@ fn late_votes_for_one_log_do_not_let_the_hub_copy_another() {
             let from = envelope.route.from.replica;
             if involves(&envelope, if held.is_none() { LATECOMER } else { OTHER }) {
                 continue;
-            } else if from == OTHER && term_of_ballot(&envelope.message).is_some() {
+            } else if from == OTHER && term_of_election_vote(&envelope.message).is_some() {
                 held = Some(envelope);
             } else if from == LATECOMER && bytes_of_piece(&envelope).is_some() {
                 star.deliver(envelope);

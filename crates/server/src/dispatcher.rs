@@ -18,9 +18,9 @@ use tokio::sync::watch;
 use crate::{
     admission::{SharedAdmission, access_change},
     bootstrap::Bootstrap,
-    gate::Gate,
     gateway::Calls,
     inbox::Inbox,
+    lockout::MemberLockout,
     mailbox::Mailbox,
     metrics::Metrics,
     peers::Peers,
@@ -31,9 +31,9 @@ const SNAPSHOT_ROUND_MAX: Duration = Duration::from_secs(5);
 
 /// The process's clock, which starts when the process does.
 #[derive(Clone, Copy)]
-pub(crate) struct Epoch(pub(crate) Instant);
+pub(crate) struct ProcessClock(pub(crate) Instant);
 
-impl Epoch {
+impl ProcessClock {
     pub(crate) fn clock(self) -> Clock {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Clock { monotonic: self.monotonic(), wall: Timestamp(wall.as_micros() as u64) }
@@ -50,8 +50,8 @@ impl Epoch {
 }
 
 /// All that the threads of one replica share.
-pub(crate) struct Switchboard {
-    pub(crate) epoch: Epoch,
+pub(crate) struct Dispatcher {
+    pub(crate) process_clock: ProcessClock,
     pub(crate) replica: Arc<Inbox>,
     pub(crate) log: Mailbox<LogWork>,
     pub(crate) execution: Mailbox<ExecutionWork>,
@@ -68,25 +68,25 @@ pub(crate) struct Switchboard {
     pub(crate) access_changed_at: AtomicU64,
     /// `None` if the replica has been part of the cluster before this process started.
     pub(crate) bootstrap: Option<Bootstrap>,
-    pub(crate) gate: Arc<Gate>,
+    pub(crate) lockout: Arc<MemberLockout>,
     /// When a block last became final, or there was last nothing to do.
     moved: Mutex<Instant>,
     /// Likewise for the history.
     archive_moved: Mutex<Instant>,
 }
 
-impl Switchboard {
+impl Dispatcher {
     pub(crate) fn new(
-        epoch: Epoch,
+        process_clock: ProcessClock,
         replica: Arc<Inbox>,
         peers: Arc<Peers>,
         status: Arc<Status>,
         admission: SharedAdmission,
         bootstrap: Option<Bootstrap>,
-        gate: Arc<Gate>,
+        lockout: Arc<MemberLockout>,
     ) -> Self {
         Self {
-            epoch,
+            process_clock,
             replica,
             log: Mailbox::default(),
             execution: Mailbox::default(),
@@ -101,7 +101,7 @@ impl Switchboard {
             access_changed_at: AtomicU64::new(0),
             status: watch::Sender::new(status),
             bootstrap,
-            gate,
+            lockout,
             moved: Mutex::new(Instant::now()),
             archive_moved: Mutex::new(Instant::now()),
         }
@@ -156,7 +156,9 @@ impl Switchboard {
                 Work::Notice(Notice::MajorityLost) if self.awaits_bootstrap() => {
                     tracing::info!("the cluster is new, and awaits `kestrel bootstrap`");
                 }
-                Work::Notice(notice) => self.metrics.notice(notice, self.epoch.clock().wall),
+                Work::Notice(notice) => {
+                    self.metrics.notice(notice, self.process_clock.clock().wall)
+                }
                 Work::Replica(event) => self.report(event),
             }
         }
@@ -167,7 +169,9 @@ impl Switchboard {
             self.resolver.deliver(repeats),
             self.snapshots.deliver(snapshots),
         ));
-        finalized.iter().for_each(|blocks| self.admission.charge(self.epoch.monotonic(), blocks));
+        finalized
+            .iter()
+            .for_each(|blocks| self.admission.charge(self.process_clock.monotonic(), blocks));
         resolving.into_iter().for_each(|call| self.admission.lock().on_resolving(call));
         for reply in replies {
             self.admission.lock().on_reply(reply.call());

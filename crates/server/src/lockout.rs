@@ -37,12 +37,12 @@ pub fn mark_closed(home: &Path, only_key: Option<KeyId>) -> io::Result<()> {
 }
 
 /// What the holder of a replica's key signs in order to close or open it.
-pub fn gate_order(cluster: ClusterId, challenge: u64, only_key: Option<KeyId>) -> Vec<u8> {
+pub fn lockout_order(cluster: ClusterId, challenge: u64, only_key: Option<KeyId>) -> Vec<u8> {
     [&b"kestrel gate v1"[..], &codec::encode(&(cluster, challenge, only_key))].concat()
 }
 
 /// Whether one replica serves members.
-pub(crate) struct Gate {
+pub(crate) struct MemberLockout {
     home: PathBuf,
     /// Set while it is closed. The operator's other keys may be stolen ones, whose revocations are lost.
     only_key: watch::Sender<Option<KeyId>>,
@@ -52,7 +52,7 @@ pub(crate) struct Gate {
     has_obeyed: AtomicBool,
 }
 
-impl Gate {
+impl MemberLockout {
     pub(crate) fn load(home: &Path) -> io::Result<Self> {
         let path = home.join(CLOSED_FILE);
         let only_key = match fs::read_to_string(&path) {
@@ -136,7 +136,7 @@ impl Gate {
             return Ok(*challenge);
         }
         let only_key = request.only_key.map(KeyId);
-        let order = gate_order(cluster, *challenge, only_key);
+        let order = lockout_order(cluster, *challenge, only_key);
         Signature::from_slice(&request.signature)
             .and_then(|signature| own_key.verify_strict(&order, &signature))
             .map_err(|_| {
@@ -168,16 +168,16 @@ mod tests {
     fn an_order_needs_the_replicas_key_works_once_and_outlasts_a_restart() {
         let (home, cluster) = (tempfile::tempdir().unwrap(), ClusterId::default());
         let [own, other] = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
-        let gate = Gate::load(home.path()).unwrap();
-        let give = |request: &_| gate.obey(request, cluster, &own.verifying_key());
+        let lockout = MemberLockout::load(home.path()).unwrap();
+        let give = |request: &_| lockout.obey(request, cluster, &own.verifying_key());
         let order = |signer: &SigningKey, only_key: Option<u32>| {
             let challenge = give(&pb::SetClosedRequest::default()).unwrap();
-            let signature = signer.sign(&gate_order(cluster, challenge, only_key.map(KeyId)));
+            let signature = signer.sign(&lockout_order(cluster, challenge, only_key.map(KeyId)));
             pb::SetClosedRequest { only_key, signature: signature.to_bytes().into() }
         };
-        let admitted = |gate: &Gate| {
+        let admitted = |lockout: &MemberLockout| {
             let caller = |(member, key)| Identity { member: MemberId(member), key: KeyId(key) };
-            [(0, 2), (0, 1), (1, 2)].map(|it| gate.admit(caller(it)).is_ok())
+            [(0, 2), (0, 1), (1, 2)].map(|it| lockout.admit(caller(it)).is_ok())
         };
         let old_opening = order(&own, None);
         give(&old_opening).unwrap();
@@ -187,29 +187,32 @@ mod tests {
             assert!(give(&opening).is_err());
         }
         assert_eq!(
-            [&gate, &Gate::load(home.path()).unwrap()].map(admitted),
+            [&lockout, &MemberLockout::load(home.path()).unwrap()].map(admitted),
             [[true, false, false]; 2]
         );
 
         give(&order(&own, None)).unwrap();
-        assert_eq!([&gate, &Gate::load(home.path()).unwrap()].map(admitted), [[true; 3]; 2]);
+        assert_eq!(
+            [&lockout, &MemberLockout::load(home.path()).unwrap()].map(admitted),
+            [[true; 3]; 2]
+        );
 
-        gate.follow(&[None, Some(KeyId(2)), Some(KeyId(2))]).unwrap();
-        assert!(!gate.is_closed(), "the others have yet to get their order");
+        lockout.follow(&[None, Some(KeyId(2)), Some(KeyId(2))]).unwrap();
+        assert!(!lockout.is_closed(), "the others have yet to get their order");
     }
 
     #[test]
     fn a_replica_follows_only_a_majority_that_is_closed() {
         let home = tempfile::tempdir().unwrap();
-        let gate = Gate::load(home.path()).unwrap();
+        let lockout = MemberLockout::load(home.path()).unwrap();
         let follow =
-            |keys: [u32; 7]| gate.follow(&keys.map(|id| (id > 0).then_some(KeyId(id)))).unwrap();
+            |keys: [u32; 7]| lockout.follow(&keys.map(|id| (id > 0).then_some(KeyId(id)))).unwrap();
         follow([0, 0, 0, 0, 2, 2, 2]);
-        assert!(!gate.is_closed());
+        assert!(!lockout.is_closed());
         follow([0, 0, 0, 2, 2, 2, 1]);
         follow([0; 7]);
         follow([2, 0, 0, 0, 1, 1, 1]);
-        assert_eq!(gate.only_key(), Some(KeyId(2)));
-        assert_eq!(Gate::load(home.path()).unwrap().only_key(), Some(KeyId(2)));
+        assert_eq!(lockout.only_key(), Some(KeyId(2)));
+        assert_eq!(MemberLockout::load(home.path()).unwrap().only_key(), Some(KeyId(2)));
     }
 }

@@ -17,18 +17,18 @@ use super::wire;
 /// Timers are this coarse, so a slice may go this much sooner to make up for the last.
 const SLACK: Duration = Duration::from_millis(2);
 
-pub(super) struct Trickle {
+pub(super) struct BulkLimiter {
     bytes_per_ms: usize,
-    epoch: Instant,
+    process_clock: Instant,
     bytes: Mutex<TokenBucket>,
 }
 
-impl Trickle {
+impl BulkLimiter {
     pub(super) fn new(link_mbit: u32) -> Self {
         let bytes_per_ms = link_mbit.max(1) as usize * 1000 / 8 / 2;
         let rate = 1000.0 * bytes_per_ms as f64;
         let bytes = Mutex::new(TokenBucket::new(rate, rate * SLACK.as_secs_f64()));
-        Self { bytes_per_ms, epoch: Instant::now(), bytes }
+        Self { bytes_per_ms, process_clock: Instant::now(), bytes }
     }
 
     /// Writes a millisecond's worth at a time, in turn with the other links.
@@ -49,7 +49,7 @@ impl Trickle {
 
     /// When this many bytes may be written.
     fn take_turn(&self, now: Instant, bytes: usize) -> Instant {
-        let (mut bucket, time) = (self.bytes.lock(), now - self.epoch);
+        let (mut bucket, time) = (self.bytes.lock(), now - self.process_clock);
         let wait = bucket.wait_for(time, 0.0);
         bucket.charge(time, bytes as f64);
         now + wait
@@ -62,17 +62,17 @@ mod tests {
 
     #[test]
     fn bulk_takes_half_of_a_thin_link_too() {
-        let (trickle, now) = (Trickle::new(10), Instant::now() + Duration::from_secs(1));
-        let last = (0..=1000).map(|_| trickle.take_turn(now, 625)).last();
+        let (bulk_limiter, now) = (BulkLimiter::new(10), Instant::now() + Duration::from_secs(1));
+        let last = (0..=1000).map(|_| bulk_limiter.take_turn(now, 625)).last();
         assert_eq!(last, Some(now + Duration::from_secs(1) - SLACK));
     }
 
     #[test]
     fn bulk_takes_half_of_the_link_and_saves_nothing_up() {
-        let trickle = Trickle::new(1000);
+        let bulk_limiter = BulkLimiter::new(1000);
         for idle_s in [1, 100] {
             let now = Instant::now() + Duration::from_secs(idle_s);
-            let last = (0..=1000).map(|_| trickle.take_turn(now, 62_500)).last();
+            let last = (0..=1000).map(|_| bulk_limiter.take_turn(now, 62_500)).last();
             assert_eq!(last, Some(now + Duration::from_secs(1) - SLACK));
         }
     }

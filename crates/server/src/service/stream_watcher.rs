@@ -21,7 +21,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// How late a new key's token can become known, or a revoked one's be forgotten.
 const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) struct Lookout {
+pub(super) struct StreamWatcher {
     serving: watch::Receiver<bool>,
     /// The replicas that serve. Members must hear of a change at once.
     routing: watch::Receiver<u16>,
@@ -104,11 +104,11 @@ impl Service {
     }
 }
 
-impl Lookout {
+impl StreamWatcher {
     pub(super) fn start(gateway: &Gateway, keys: KeysInUse) -> Arc<Self> {
         let (serving, cleared) = (watch::Sender::new(false), watch::Sender::new(Height(0)));
         let routing = watch::Sender::new(0);
-        let lookout = Arc::new(Self {
+        let stream_watcher = Arc::new(Self {
             routing: routing.subscribe(),
             serving: serving.subscribe(),
             archived: gateway.archived(),
@@ -116,8 +116,8 @@ impl Lookout {
             keys,
         });
         tokio::spawn(follow_status(gateway.clone(), serving, routing));
-        tokio::spawn(lookout.clone().tick(gateway.clone(), cleared));
-        lookout
+        tokio::spawn(stream_watcher.clone().tick(gateway.clone(), cleared));
+        stream_watcher
     }
 
     pub(super) fn serving(&self) -> watch::Receiver<bool> {

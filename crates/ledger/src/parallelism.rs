@@ -4,7 +4,7 @@ use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
 /// More than one, so that a thread that comes late leaves its share to the others.
-const PIECES_A_LANE: usize = 3;
+const PIECES_PER_THREAD: usize = 3;
 
 /// A ledger's own threads. They sleep when there is nothing to share.
 pub(crate) struct Pool(Option<ThreadPool>);
@@ -23,10 +23,10 @@ impl Pool {
     }
 
     /// Has one of its threads do `work`, or does it at once if it has none.
-    pub(crate) fn spawn(&self, work: impl FnOnce(Lanes) + Send + 'static) {
+    pub(crate) fn spawn(&self, work: impl FnOnce(Parallelism) + Send + 'static) {
         match &self.0 {
-            Some(pool) => pool.spawn_fifo(|| work(Lanes(rayon::current_num_threads()))),
-            None => work(Lanes::ONE),
+            Some(pool) => pool.spawn_fifo(|| work(Parallelism(rayon::current_num_threads()))),
+            None => work(Parallelism::ONE),
         }
     }
 
@@ -34,22 +34,22 @@ impl Pool {
     pub(crate) fn run<T: Send>(
         &self,
         threads_max: usize,
-        work: impl FnOnce(Lanes) -> T + Send,
+        work: impl FnOnce(Parallelism) -> T + Send,
     ) -> T {
         match &self.0 {
             Some(pool) if threads_max > 1 => {
-                pool.install(|| work(Lanes(threads_max.min(pool.current_num_threads()))))
+                pool.install(|| work(Parallelism(threads_max.min(pool.current_num_threads()))))
             }
-            _ => work(Lanes::ONE),
+            _ => work(Parallelism::ONE),
         }
     }
 }
 
 /// How many threads some work may use. With one, nothing leaves the calling thread.
 #[derive(Clone, Copy)]
-pub struct Lanes(usize);
+pub struct Parallelism(usize);
 
-impl Lanes {
+impl Parallelism {
     pub(crate) const ONE: Self = Self(1);
 
     pub(crate) fn at_most(self, threads: usize) -> Self {
@@ -58,7 +58,7 @@ impl Lanes {
 
     /// The length of the pieces to cut `items` into: a few for each lane, but none under `grain`.
     pub fn piece(self, items: usize, grain: usize) -> usize {
-        let pieces_max = if self.0 == 1 { 1 } else { PIECES_A_LANE * self.0 };
+        let pieces_max = if self.0 == 1 { 1 } else { PIECES_PER_THREAD * self.0 };
         items.div_ceil(pieces_max.min(items / grain).max(1)).max(1)
     }
 

@@ -9,13 +9,13 @@ pub(crate) type Moment = Duration;
 pub(crate) const NEVER: Moment = Duration::from_secs(1 << 20);
 
 /// A queue of happenings. Those of one moment come out in the order they went in.
-pub(crate) struct Agenda<T> {
+pub(crate) struct EventQueue<T> {
     now: Moment,
     added: u64,
     planned: BTreeMap<(Moment, u64), T>,
 }
 
-impl<T> Agenda<T> {
+impl<T> EventQueue<T> {
     pub(crate) fn new() -> Self {
         Self { now: Moment::ZERO, added: 0, planned: BTreeMap::new() }
     }

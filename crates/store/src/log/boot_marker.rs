@@ -1,7 +1,7 @@
 //! The boot marker: how a restart of the process is told from a disk that went back.
 //!
 //! ```text
-//! witness-CLUSTER-REPLICA = frame("KSTL-WIT", version, hash of the boot id, nonce u128 LE,
+//! boot marker-CLUSTER-REPLICA = frame("KSTL-WIT", version, hash of the boot id, nonce u128 LE,
 //!                                 writes u64 LE, generation's term u64 LE, its height u64 LE)
 //! ```
 //!
@@ -15,7 +15,7 @@
 
 use std::io;
 
-use kestrel_types::{BlockId, Digest, Height, Provenance, ReplicaId, Term};
+use kestrel_types::{BlockId, Digest, DiskState, Height, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
 use super::{Life, segment::Carried};
@@ -51,16 +51,16 @@ impl Mark {
 
     /// What this mark proves of a log. One that another life wrote last may be older than the mark,
     /// or may have gone on elsewhere. It can have started afresh there only with a later generation.
-    pub(super) fn judge(self, log: &Carried, replica: ReplicaId) -> Provenance {
+    pub(super) fn judge(self, log: &Carried, replica: ReplicaId) -> DiskState {
         let found = Self::of(log, replica);
         if found.nonce == self.nonce {
-            if found.writes >= self.writes { Provenance::Witnessed } else { Provenance::WentBack }
+            if found.writes >= self.writes { DiskState::Current } else { DiskState::Stale }
         } else if log.stamp.inherited == Some(self) {
-            Provenance::Witnessed
+            DiskState::Current
         } else if (found.generation, found.writes) < (self.generation, self.writes) {
-            Provenance::WentBack
+            DiskState::Stale
         } else {
-            Provenance::Unknown
+            DiskState::Unknown
         }
     }
 }
@@ -68,7 +68,7 @@ impl Mark {
 /// Of one length whatever it holds, so that a single write replaces it.
 type Testimony = (Digest, [u8; 16], [[u8; 8]; 3]);
 
-pub(super) struct Witness<D: Disk> {
+pub(super) struct BootMarker<D: Disk> {
     disk: D,
     /// It names the owner, so that another cluster on the same machine neither reads nor replaces it.
     name: String,
@@ -77,7 +77,7 @@ pub(super) struct Witness<D: Disk> {
     file: Option<D::File>,
 }
 
-impl<D: Disk> Witness<D> {
+impl<D: Disk> BootMarker<D> {
     pub(super) fn new(disk: D, Life { owner, boot_id, .. }: &Life) -> Self {
         let name = format!("witness-{}-{}", owner.cluster.0, owner.replica);
         Self { disk, name, boot: blake3::hash(boot_id.as_bytes()).into(), file: None }
