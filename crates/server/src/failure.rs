@@ -1,10 +1,23 @@
 //! How a replica's process ends when it cannot go on.
 
-use std::{backtrace::Backtrace, io, panic, process, thread};
+use std::{backtrace::Backtrace, fmt::Display, io, panic, process, thread};
 
 use kestrel_node::Fatal;
 
-use crate::ConfigError;
+/// What is wrong with a key, and what to do about it.
+#[derive(Debug, thiserror::Error)]
+#[error("`{key}`: {problem}. To mend it, {remedy}")]
+pub struct ConfigError {
+    pub(crate) key: String,
+    problem: String,
+    remedy: String,
+}
+
+impl ConfigError {
+    pub(crate) fn new(key: &str, problem: impl Display, remedy: impl Display) -> Self {
+        Self { key: key.into(), problem: problem.to_string(), remedy: remedy.to_string() }
+    }
+}
 
 /// Why a replica did not start, or stopped by itself.
 #[derive(Debug, thiserror::Error)]

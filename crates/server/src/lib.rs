@@ -3,57 +3,38 @@
 //! ```text
 //!  members ─── port ──── API ── Gateway ─┐           ┌─ log
 //!                                        ▼           ├─ execution       threads
-//!  replicas ── peers ◄──────────► Switchboard ◄────► ├─ archive
+//!  replicas ── peers ◄──────────► Dispatcher ◄─────► ├─ archive
 //!                                        ▲           ├─ snapshots
 //!  operator ── admin ────────────────────┘           └─ the replica
 //! ```
 //!
 //! The peer links have a thread of their own, so that no vote waits behind a member's request.
+//!
+//! Each module imports only those before it: `failure`, `net`, `setup`, `peers`, `runtime`, `edge`,
+//! `admin`, and `process`, which starts them all.
 
 mod admin;
-mod admission;
-mod api;
-mod arrival;
-mod backlog;
-mod bootstrap;
-mod budget;
-mod capped;
-mod config;
-mod diagnosis;
-mod dispatcher;
+mod edge;
 mod failure;
-mod gateway;
-mod grpc;
-mod host;
-mod http;
-mod identity;
-mod inbox;
-mod listener;
-mod lockout;
-mod mailbox;
-mod metrics;
+mod net;
 mod peers;
-mod port;
 mod process;
-mod report;
-mod restored;
-mod service;
-mod tcp;
-mod threads;
-mod tls;
-pub mod usage;
+mod runtime;
+mod setup;
 
+pub use admin::diagnosis::{Diagnosis, Health, name_replicas};
 pub use admin::token_path;
-pub use bootstrap::BOOTSTRAP_HASH_FILE;
-pub use budget::ReleaseMemory;
-pub use config::{CLUSTER_SIZES, Config, ConfigError, Listen, Log, LogFormat, Override, TlsFiles};
-pub use diagnosis::{Diagnosis, Health, name_replicas};
-pub use failure::Failure;
-pub use gateway::{Gateway, Submitted};
-pub use host::{DirectoryLock, sync_parent, write_secret};
-pub use lockout::{lockout_order, mark_closed};
+pub use edge::gateway::Gateway;
+pub use failure::{ConfigError, Failure};
+pub use net::budget::ReleaseMemory;
+pub use net::tls::{Authority, Credentials, is_certified_by};
+pub use net::usage;
 pub use peers::Transcript;
 pub use process::{embed, run, salvage};
-pub use report::{Counters, Happening, LinkDown, Report, Versions};
-pub use restored::{list_restored_history, restored_history_dir};
-pub use tls::{Authority, Credentials, is_certified_by};
+pub use runtime::calls::Submitted;
+pub use setup::bootstrap::BOOTSTRAP_HASH_FILE;
+pub use setup::config::{CLUSTER_SIZES, Config, Listen, Log, LogFormat, Override, TlsFiles};
+pub use setup::host::{DirectoryLock, sync_parent, write_secret};
+pub use setup::lockout::{lockout_order, mark_closed};
+pub use setup::report::{Counters, Happening, LinkDown, Report, Versions};
+pub use setup::restored::{list_restored_history, restored_history_dir};

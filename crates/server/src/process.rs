@@ -24,22 +24,28 @@ use tokio::{
 use crate::{
     Config, DirectoryLock, Failure, Gateway,
     admin::Admin,
-    admission::SharedAdmission,
-    api,
-    bootstrap::{self, Bootstrap},
-    budget::{Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under, keep_sockets_bounded},
-    dispatcher::{Dispatcher, ProcessClock},
-    failure, host,
-    identity::Identity,
-    inbox::Inbox,
-    listener::{Limits, Listener},
-    lockout::MemberLockout,
-    peers::Peers,
-    port::{self, ClientPort, Runtimes},
-    restored,
-    service::{Service, SnapshotFiles},
-    threads,
-    tls::Tls,
+    edge::{
+        api, port,
+        port::{ClientPort, Runtimes},
+        service::Service,
+        snapshot_files::SnapshotFiles,
+    },
+    failure,
+    net::{
+        budget::{
+            Budgets, CpuBudget, ReleaseMemory, Slots, keep_memory_under, keep_sockets_bounded,
+        },
+        identity::Identity,
+        listener::{Limits, Listener},
+        tls::Tls,
+    },
+    peers::{Peers, inbox::Inbox},
+    runtime::{
+        admission::SharedAdmission,
+        dispatcher::{Dispatcher, ProcessClock},
+        threads,
+    },
+    setup::{bootstrap, bootstrap::Bootstrap, host, lockout::MemberLockout, restored},
 };
 
 /// Without a majority a replica cannot finish what it holds. Its clients will send that again.
@@ -121,7 +127,10 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     let for_clients = listener(for_clients, Limits::for_members(files_max), public_cores);
     let for_admin = listener(for_admin, ADMIN_CONNECTIONS, ADMIN_PORT_CORES);
 
-    handshakes.spawn(bootstrap::retire(dispatcher.clone()));
+    let shared = dispatcher.clone();
+    handshakes.spawn(async move {
+        bootstrap::retire(shared.bootstrap.as_ref(), shared.status.subscribe()).await
+    });
     let at_peer_port = for_peers.strangers.clone();
     let keep_links = dispatcher.peers.clone().run(for_peers, handshakes.handle().clone());
     threads::spawn("peers", &dispatcher, move |_| links.block_on(keep_links));

@@ -14,10 +14,12 @@ use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metri
 use super::has_certificate_ended;
 use crate::{
     Versions,
-    dispatcher::Dispatcher,
+    net::{
+        tls::{NEVER, Tls},
+        usage::Rate,
+    },
     peers::LinkState,
-    tls::{NEVER, Tls},
-    usage::Rate,
+    runtime::dispatcher::Dispatcher,
 };
 
 pub(super) struct Gauges {

@@ -12,6 +12,7 @@
 //! What anyone may read here names the busiest members and their rates, but no account or amount.
 
 mod console;
+pub(crate) mod diagnosis;
 mod gauges;
 mod hosts;
 mod traffic;
@@ -40,8 +41,12 @@ use tokio::time::{sleep, timeout};
 
 use self::{gauges::Gauges, hosts::Hosts};
 use crate::{
-    Config, Gateway, LinkDown, Report, dispatcher::Dispatcher, host, listener::Listener, port,
-    tls::Tls, write_secret,
+    Config, Gateway, LinkDown, Report,
+    edge::port,
+    net::{listener::Listener, tls::Tls},
+    runtime::dispatcher::Dispatcher,
+    setup::host,
+    write_secret,
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);

@@ -1,4 +1,4 @@
-//! Closes each window of the [`Usage`](crate::usage::Usage), and tells the log what stands out.
+//! Closes each window of the [`Usage`](crate::net::usage::Usage), and tells the log what stands out.
 
 use std::{
     sync::Arc,
@@ -9,7 +9,7 @@ use kestrel_replica::Status;
 use kestrel_types::quorum;
 use tokio::time::sleep;
 
-use crate::{dispatcher::Dispatcher, usage::Summary};
+use crate::{net::usage::Summary, runtime::dispatcher::Dispatcher};
 
 /// Each window writes at most two lines to the log.
 const WINDOW: Duration = Duration::from_secs(5);

@@ -21,11 +21,13 @@ use super::{
 };
 use crate::{
     Report,
-    capped::Capped,
-    identity::session,
-    listener::{Listener, Proof},
-    tcp, tls,
-    usage::Party,
+    net::{
+        capped::Capped,
+        identity::session,
+        listener::{Listener, Proof},
+        tcp, tls,
+        usage::Party,
+    },
 };
 
 type Greeted = (TlsStream<Capped>, Greeting);

@@ -17,7 +17,7 @@ use super::{
     HANDSHAKE_MAX, Peers,
     wire::{self, Broken, Frames, Greeting, TrafficClass},
 };
-use crate::{
+use crate::net::{
     identity::session,
     listener::{KnownAddresses, Proof},
     tcp,

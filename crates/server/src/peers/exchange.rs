@@ -19,7 +19,7 @@ use super::{
     quic::Connection,
     wire::{self, Broken, TrafficClass},
 };
-use crate::mailbox::Charge;
+use crate::net::mailbox::Charge;
 
 /// The timer's task looks again after this long, if nothing is due.
 const SLEEP_MAX: Duration = Duration::from_secs(1);

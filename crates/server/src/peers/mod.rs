@@ -15,6 +15,7 @@ mod accept;
 mod bulk_limiter;
 mod dial;
 mod exchange;
+pub(crate) mod inbox;
 mod outbox;
 mod paths;
 mod quic;
@@ -46,8 +47,10 @@ use self::{
     quic::Invitation, wire::TrafficClass,
 };
 use crate::{
-    Failure, Report, identity::Identity, inbox::Inbox, listener::Listener, lockout::MemberLockout,
-    mailbox::Budget, tls::Tls, usage::Party,
+    Failure, Report,
+    net::{identity::Identity, listener::Listener, mailbox::Budget, tls::Tls, usage::Party},
+    peers::inbox::Inbox,
+    setup::lockout::MemberLockout,
 };
 
 /// From the first packet to the greeting: three round trips across the world, with room to spare.

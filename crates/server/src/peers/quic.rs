@@ -29,7 +29,7 @@ use socket2::SockRef;
 use tokio::net::UdpSocket;
 
 use super::wire::SILENCE_MAX;
-use crate::{
+use crate::net::{
     identity::Identity,
     tls::{Tls, peer_name},
 };

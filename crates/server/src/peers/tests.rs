@@ -14,7 +14,10 @@ use super::{
     wire::{Broken, Greeting},
     *,
 };
-use crate::{Authority, listener::Limits, tls::peer_name};
+use crate::{
+    Authority,
+    net::{listener::Limits, tls::peer_name},
+};
 
 const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 
@@ -65,7 +68,8 @@ impl Rig {
             1000,
             Arc::new(tls),
             Arc::new(
-                crate::lockout::MemberLockout::load(tempfile::tempdir().unwrap().path()).unwrap(),
+                crate::setup::lockout::MemberLockout::load(tempfile::tempdir().unwrap().path())
+                    .unwrap(),
             ),
             Arc::default(),
         ))

@@ -10,10 +10,8 @@ use kestrel_types::{Executed, Header, Height, Timestamp};
 use super::{
     Unavailable,
     files::Serial,
-    index::Index,
+    index::{Index, skip::Skips, table::Tables},
     segment::{Placement, Salt, Summary},
-    skip::Skips,
-    table::Tables,
 };
 
 /// How much history a replica holds.

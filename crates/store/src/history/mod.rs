@@ -25,53 +25,35 @@
 //! Whatever fails its checksum becomes a gap, which peers fill.
 //! A reader that needs a gap says so; it never guesses.
 
-mod cache;
 mod catalog;
-mod clock;
-mod feed;
 mod files;
-mod fill;
-mod find;
 mod index;
-mod lineage;
 mod manifest;
-mod mentions;
-mod merge;
-mod piece;
-mod reader;
-mod results;
+mod query;
+mod repair;
 mod retention;
-mod runs;
-mod salvage;
-mod scrub;
 mod segment;
 mod shared;
-mod skip;
-mod spared;
-mod statement;
-mod stored;
-mod table;
-mod unproven;
 mod varint;
-mod visit;
 mod writer;
 
 use std::time::Duration;
 
 pub use catalog::Extent;
-pub use clock::ClockReading;
-pub use feed::{Feed, FeedEntry, Sent};
-pub use fill::CopyProgress;
-pub use find::Finder;
 use kestrel_types::Height;
-pub use lineage::Lineage;
 pub use manifest::HistoryOwner;
-pub use piece::Attempt;
-pub use reader::HistoryReader;
+pub use query::feed::{Feed, FeedEntry, Sent};
+pub use query::find::Finder;
+pub use query::movement::Movement;
+pub use query::reader::HistoryReader;
+pub use query::statement::{Statement, StatementEntry, StatementQuery};
+pub use repair::lineage::Lineage;
+pub use retention::clock::ClockReading;
+pub use retention::spared::Spared;
 pub use segment::Salt;
-pub use spared::Spared;
-pub use statement::{Movement, Statement, StatementEntry, StatementQuery};
-pub use stored::StoredBlock;
+pub use segment::piece::Attempt;
+pub use segment::stored::StoredBlock;
+pub use shared::CopyProgress;
 pub use writer::History;
 
 /// How much history to keep. It is dropped a segment at a time, oldest first, when either bound is
@@ -116,7 +98,7 @@ impl Default for HistoryOptions {
     fn default() -> Self {
         Self {
             segment_bytes_max: 32 << 20,
-            segment_blocks_max: mentions::BLOCKS_MAX,
+            segment_blocks_max: index::mentions::BLOCKS_MAX,
             skip_fanout: 8,
             cache_bytes_max: 48 << 20,
             page_scan_requests_max: 64 << 10,

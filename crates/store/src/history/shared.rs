@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use kestrel_types::Height;
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 
-use super::{CopyProgress, HistoryOptions, cache::Cache, catalog::Catalog, files::Serial};
+use super::{HistoryOptions, catalog::Catalog, files::Serial, query::cache::Cache};
 
 pub(super) struct Shared<D> {
     pub(super) disk: D,
@@ -33,4 +34,17 @@ impl<D> Shared<D> {
         self.refuted.lock().insert(height);
         self.damaged.lock().extend(serial);
     }
+}
+
+/// How the copying of history from peers is going. With no gap to fill, only the total is set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyProgress {
+    /// The total since the process started.
+    pub copied_bytes: u64,
+    /// How many of the blocks that retention is likely to keep are here.
+    pub percent: u8,
+    /// The rate over the last ten seconds or so.
+    pub bytes_per_second: u64,
+    /// How long the other blocks will take at that rate, unless none have come lately.
+    pub seconds_left: Option<u64>,
 }

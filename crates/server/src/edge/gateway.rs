@@ -1,0 +1,216 @@
+//! The handle through which the client-facing APIs reach their replica.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use kestrel_admission::{AdmissionControl, Offer, Quota, Refusal, turned_away};
+use kestrel_api::{Problem, pb};
+use kestrel_ledger::FinalState;
+use kestrel_node::ExecutionWork;
+use kestrel_replica::{CallId, Event, Freshness, Listener, Retry, Status, Submission};
+use kestrel_store::{HistoryReader, RealDisk};
+use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId};
+use parking_lot::MutexGuard;
+use tokio::sync::{oneshot, watch};
+
+use crate::{
+    edge::snapshot_files::SnapshotFiles,
+    net::{
+        arrival,
+        arrival::Lag,
+        usage::{Party, Resource, Usage},
+    },
+    runtime::{
+        admission::Permit,
+        calls::{Caller, Ended, Submitted},
+        dispatcher::Dispatcher,
+    },
+    setup::{bootstrap, lockout::MemberLockout},
+};
+
+/// Submits, reads and watches, on behalf of clients. Cheap to clone.
+///
+/// It checks only a member's limits: callers authenticate the member and bound the batch first.
+#[derive(Clone)]
+pub struct Gateway {
+    dispatcher: Arc<Dispatcher>,
+    history: HistoryReader<RealDisk>,
+    snapshot_files: Arc<SnapshotFiles>,
+    keys: Arc<ClusterKeys>,
+}
+
+impl Gateway {
+    pub(crate) fn new(
+        dispatcher: Arc<Dispatcher>,
+        history: HistoryReader<RealDisk>,
+        snapshot_files: SnapshotFiles,
+        keys: Arc<ClusterKeys>,
+    ) -> Self {
+        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), keys }
+    }
+
+    /// Submits a batch at once, whether or not the future is ever polled. Without a majority the
+    /// future may wait for as long as the stall lasts. Dropping it abandons the batch.
+    pub fn submit(&self, batch: &Batch) -> impl Future<Output = Submitted> + use<> {
+        let ((sender, receiver), listener) = (oneshot::channel(), Listener::default());
+        let (member, offer) =
+            (batch.client.member, Offer::new(self.next_call(), batch, listener.interest()));
+        self.usage().charge(Party::Member(member), Resource::Requests, batch.requests.len() as u64);
+        let verdict = self.admission().admit(self.monotonic(), &offer);
+        match verdict {
+            Ok(submission) => {
+                self.forward(member, arrival::current(), submission, |end| match end {
+                    Ended::Known(it) => drop(sender.send(it)),
+                    Ended::Unknown(problem) => drop(sender.send(Err(problem))),
+                })
+            }
+            Err(refusal) => drop(sender.send(Err(self.refuse(member, refusal).into()))),
+        }
+        async {
+            let _listener = listener;
+            receiver.await.unwrap_or_else(|_| Err(turned_away(Retry::Draining)))
+        }
+    }
+
+    /// Gives the replica a batch that was let in. `done` runs once, on one of the replica's threads, so
+    /// it should do no more than push onto a channel.
+    pub(crate) fn forward(
+        &self,
+        member: MemberId,
+        arrived_at: Instant,
+        submission: Submission,
+        done: impl FnOnce(Ended) + Send + 'static,
+    ) {
+        let caller = Caller::Submitter(member, arrived_at, Box::new(done));
+        self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
+        self.dispatcher.tell_replica(Event::Submit(submission));
+    }
+
+    pub(crate) fn next_call(&self) -> CallId {
+        CallId(self.dispatcher.calls.opened.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub(crate) fn admission(&self) -> MutexGuard<'_, AdmissionControl> {
+        self.dispatcher.admission.lock()
+    }
+
+    /// Takes one of a member's quota.
+    pub(crate) fn open(&self, member: MemberId, quota: Quota) -> Result<Permit, Problem> {
+        self.dispatcher.admission.open(member, quota).map_err(|it| self.refuse(member, it).into())
+    }
+
+    /// Records a refusal for the operator to see.
+    pub(crate) fn refuse(&self, member: MemberId, refusal: Refusal) -> Refusal {
+        if let Refusal::Load(wait) = refusal {
+            self.dispatcher.metrics.turned_away(Retry::Overloaded(wait));
+        }
+        self.usage().refuse(Party::Member(member), refusal.reason());
+        refusal
+    }
+
+    /// Waits until the final state and the history are fresh enough, and says how far they reach.
+    pub async fn read(&self, freshness: Freshness) -> Result<Height, Retry> {
+        let (sender, receiver) = oneshot::channel();
+        let (call, charge) = (self.next_call(), self.dispatcher.calls.reads.charge(0).await);
+        self.dispatcher.calls.waiting.lock().insert(call, Caller::Reader(sender));
+        self.dispatcher.replica.tell(Event::Read(call, freshness), Some(charge));
+        receiver.await.unwrap_or(Err(Retry::Draining))
+    }
+
+    /// Runs `look` on the final state and the proof of its header (`None` at genesis). It runs on
+    /// the execution worker, between blocks, so it must take microseconds.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&FinalState<'_>, Option<&Finality>) -> T + Send + 'static,
+    ) -> Result<T, Retry> {
+        let (sender, receiver) = oneshot::channel();
+        let charge = self.dispatcher.calls.inspections.charge(0).await;
+        self.dispatcher.execution.post(ExecutionWork::Inspect(Box::new(|state, finality| {
+            drop((charge, sender.send(look(state, finality))));
+        })));
+        receiver.await.map_err(|_| Retry::Draining)
+    }
+
+    /// The final history. Its calls may touch the disk, so make them with `spawn_blocking`.
+    pub fn history(&self) -> &HistoryReader<RealDisk> {
+        &self.history
+    }
+
+    pub(crate) fn bootstrap(
+        &self,
+        request: &pb::BootstrapRequest,
+    ) -> Result<pb::BootstrapResponse, Problem> {
+        let tell = |event| self.dispatcher.tell_replica(event);
+        bootstrap::answer(self.dispatcher.bootstrap.as_ref(), &self.current_status(), request, tell)
+    }
+
+    pub(crate) fn recover(&self, order: kestrel_types::RecoveryOrder) {
+        self.dispatcher.tell_replica(Event::Recover(Box::new(order)));
+    }
+
+    pub(crate) fn lockout(&self) -> &MemberLockout {
+        &self.dispatcher.lockout
+    }
+
+    pub(crate) fn snapshot_files(&self) -> &SnapshotFiles {
+        &self.snapshot_files
+    }
+
+    /// The replica's view of itself. The value is always recent, but it counts as changed only
+    /// when `standing`, `leader`, `drained` or the set of replicas that serve has.
+    pub fn status(&self) -> watch::Receiver<Arc<Status>> {
+        self.dispatcher.status.subscribe()
+    }
+
+    /// Any look at the state from now on includes all that was acknowledged before this moment.
+    pub(crate) fn current_at(&self) -> Option<Instant> {
+        self.instant(self.dispatcher.status.borrow().current_at?)
+    }
+
+    /// A moment of the replica's monotonic clock, unless it is too far off ever to come.
+    pub(crate) fn instant(&self, monotonic: Duration) -> Option<Instant> {
+        self.dispatcher.process_clock.instant(monotonic)
+    }
+
+    /// The time on the replica's monotonic clock.
+    pub(crate) fn monotonic(&self) -> Duration {
+        self.dispatcher.process_clock.monotonic()
+    }
+
+    /// Where charges and refusals are recorded, for the operator to see.
+    pub fn usage(&self) -> &Usage {
+        &self.dispatcher.metrics.usage
+    }
+
+    pub(crate) fn lag(&self) -> &Lag {
+        &self.dispatcher.metrics.lag
+    }
+
+    /// How many connections the client port has.
+    pub fn connections(&self) -> u32 {
+        self.dispatcher.metrics.connections.get() as u32
+    }
+
+    /// The replica's view of itself, a few milliseconds old at most.
+    pub fn current_status(&self) -> Arc<Status> {
+        self.dispatcher.status.borrow().clone()
+    }
+
+    /// How far the history can be read, renewed as soon as that moves.
+    pub fn archived(&self) -> watch::Receiver<Height> {
+        self.dispatcher.archived.subscribe()
+    }
+
+    /// Of the blocks that have become final since the start, none above this height has revoked a key or
+    /// changed a member's limits.
+    pub(crate) fn access_changed_at(&self) -> Height {
+        Height(self.dispatcher.access_changed_at.load(Ordering::SeqCst))
+    }
+
+    /// The cluster's id and its replicas' public keys.
+    pub fn keys(&self) -> &ClusterKeys {
+        &self.keys
+    }
+}

@@ -1,0 +1,9 @@
+//! The client port: connections, gRPC and HTTP, and what each call means.
+
+pub(crate) mod api;
+pub(crate) mod gateway;
+pub(crate) mod grpc;
+pub(crate) mod http;
+pub(crate) mod port;
+pub(crate) mod service;
+pub(crate) mod snapshot_files;

@@ -1,0 +1,140 @@
+//! A client's socket, read a little at a time.
+//!
+//! A CPU budget can step in only between two polls. Left alone, the HTTP libraries would read for as
+//! long as there is input, and a megabyte of tiny frames takes them tens of milliseconds.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, ready},
+};
+
+use bytes::Buf;
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio_rustls::server::TlsStream;
+
+use super::hpack::Frames;
+use crate::net::{
+    arrival::{InputClock, Lag},
+    budget::MeasuredStream,
+    capped::Capped,
+};
+
+/// A read counts as at least this many bytes, because each TLS record has a cost of its own.
+const READ_BYTES_MIN: usize = 64;
+
+/// What a connection's task and its socket tell each other, past the library that owns the socket.
+pub(super) struct ReadQuota {
+    /// What may still be read before the task must yield.
+    pub(super) quantum_left: AtomicUsize,
+    /// Whether the last write found the socket full.
+    pub(super) is_blocked: AtomicBool,
+    /// A member has shown its key, and the task has moved to another runtime.
+    pub(super) has_moved: AtomicBool,
+    /// Read and written since they were last recorded.
+    pub(super) bytes: AtomicUsize,
+    pub(super) input: InputClock,
+}
+
+impl ReadQuota {
+    pub(super) fn new(lag: Lag) -> Self {
+        let (quantum_left, is_blocked, has_moved, bytes) = Default::default();
+        Self { quantum_left, is_blocked, has_moved, bytes, input: InputClock::new(lag) }
+    }
+}
+
+pub(super) struct Socket {
+    pub(super) tls: TlsStream<Capped<MeasuredStream>>,
+    pub(super) read_quota: Arc<ReadQuota>,
+    /// If it carries HTTP/2.
+    pub(super) frames: Option<Frames>,
+}
+
+impl Socket {
+    fn note_write(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        self.read_quota.is_blocked.store(written.is_pending(), Relaxed);
+        written.map_ok(|bytes| {
+            self.read_quota.bytes.fetch_add(bytes, Relaxed);
+            bytes
+        })
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.read_quota.has_moved.load(Relaxed) {
+            self.read_quota.has_moved.store(false, Relaxed);
+            self.tls.get_mut().0.adopt()?;
+        }
+        let Self { tls, read_quota, frames } = &mut *self;
+        while frames.as_ref().is_none_or(|frames| frames.output.is_empty()) {
+            let left = read_quota.quantum_left.load(Relaxed);
+            if left == 0 {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let input = Pin::new(&mut *tls).poll_fill_buf(context);
+            read_quota.input.note_read(input.is_ready());
+            let input = ready!(input)?;
+            let bytes = input.len().min(buffer.remaining()).min(left);
+            match frames {
+                Some(frames) => frames.push(&input[..bytes])?,
+                None => buffer.put_slice(&input[..bytes]),
+            }
+            Pin::new(&mut *tls).consume(bytes);
+            read_quota.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
+            read_quota.bytes.fetch_add(bytes, Relaxed);
+            if bytes == 0 || frames.is_none() {
+                break;
+            }
+        }
+        if let Some(Frames { output, .. }) = frames {
+            let bytes = output.len().min(buffer.remaining());
+            buffer.put_slice(&output[..bytes]);
+            output.advance(bytes);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.tls).poll_write(context, bytes);
+        self.note_write(written)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.tls).poll_write_vectored(context, slices);
+        self.note_write(written)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.tls.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let flushed = Pin::new(&mut self.tls).poll_flush(context);
+        self.read_quota.is_blocked.store(flushed.is_pending(), Relaxed);
+        flushed
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tls).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,69 @@
+//! What `kestrel backup` reads: snapshots and final blocks, in the form in which they are stored.
+//!
+//! Every call stands alone, and any replica's chunk or block is as good as another's, so a backup goes on at
+//! another replica if its source dies.
+
+use kestrel_api::{Problem, pb};
+use kestrel_types::{Height, MemberKey, codec};
+
+use super::{Service, access::View, not_found};
+use crate::edge::snapshot_files::sound;
+
+/// A page of blocks ends with the one that brings it to this size.
+const PAGE_BYTES_MAX: usize = 2 << 20;
+
+impl Service {
+    pub(crate) async fn export_snapshot(
+        &self,
+        key: &MemberKey,
+        request: pb::ExportSnapshotRequest,
+    ) -> Result<pb::ExportSnapshotResponse, Problem> {
+        let look = |view: View<'_>| view.caller.must_be_operator().map(|()| view.height());
+        let newest = self.view(key, Some(request.height), look).await?;
+        let (files, height) = (self.gateway.snapshot_files().clone(), Height(request.height));
+        let read = move |_: &_| {
+            let file = sound(files.open(height))?;
+            let summary = file.summary();
+            Ok(match request.chunk {
+                None => Some(codec::encode(summary)),
+                Some(_) if summary.anchor.header().height != height => None,
+                Some(index) if index >= summary.chunks => None,
+                Some(index) => Some(sound(file.chunk(index))?),
+            })
+        };
+        let bytes = self.look_up(key, newest, read).await?.ok_or_else(|| not_found("chunk"))?;
+        Ok(pb::ExportSnapshotResponse { bytes })
+    }
+
+    pub(crate) async fn export_history(
+        &self,
+        key: &MemberKey,
+        request: pb::ExportHistoryRequest,
+    ) -> Result<pb::ExportHistoryResponse, Problem> {
+        let pb::ExportHistoryRequest { from_height, to_height, skip_missing } = request;
+        self.view(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
+        self.look_up(key, Height(to_height), move |history| {
+            let (mut from, mut bytes) = (from_height.max(history.oldest_anywhere().0), 0);
+            if skip_missing == Some(true) {
+                from = from.max(history.extent().oldest.0);
+                let gap = history.gaps().into_iter().find(|gap| gap.contains(&Height(from)));
+                from = gap.map_or(from, |gap| gap.end().next().0);
+            }
+            let mut blocks = Vec::new();
+            for stored in history.stored(from..=to_height) {
+                let encoded = match stored {
+                    // The next page will meet the same failure, and these blocks are not lost with it.
+                    Err(_) if !blocks.is_empty() => break,
+                    stored => codec::encode(&stored?),
+                };
+                bytes += encoded.len();
+                blocks.push(encoded);
+                if bytes >= PAGE_BYTES_MAX {
+                    break;
+                }
+            }
+            Ok(pb::ExportHistoryResponse { blocks })
+        })
+        .await
+    }
+}

@@ -1,0 +1,111 @@
+//! What each call of the public API means, and who may make it.
+//!
+//! gRPC and HTTP are both thin skins over this module, so they cannot differ in what they allow.
+//! It speaks the contract's own messages, and sees the replica only through its [`Gateway`]: there
+//! is no way from here to speculative state.
+//!
+//! ```text
+//! access    who is calling, and the one way to look at the state on their behalf
+//! keys      checks of keys that are not yet known to be good
+//! submit    batches in, answers out
+//! state     reads of the final state
+//! history   reads of the final history
+//! feed      the history as it grows
+//! cursor    where a feed or a statement goes on, and in which timeline
+//! backup    snapshots and blocks as they are stored, for the operator
+//! stream watcher   one coarse tick for all long-lived streams, which also tells who uses a revoked key
+//! status    the replica's view of itself
+//! ```
+
+mod access;
+mod backup;
+mod cursor;
+mod feed;
+mod history;
+mod keys;
+mod state;
+mod status;
+mod stream_watcher;
+mod submit;
+
+use std::sync::Arc;
+
+use kestrel_admission::{Quota, retryable, turned_away};
+use kestrel_api::{Problem, ProblemCode};
+use kestrel_store::{HistoryReader, RealDisk};
+use kestrel_types::MemberKey;
+
+pub(crate) use self::access::bearer;
+use self::{
+    feed::LiveFeeds,
+    keys::{Against, KeyChecker},
+    stream_watcher::{KeysInUse, StreamWatcher},
+};
+use crate::{
+    Gateway,
+    net::{arrival::Lag, budget::Budgets, usage::Usage},
+    runtime::admission::Permit,
+};
+
+type History = HistoryReader<RealDisk>;
+
+/// The largest body of a call that carries one batch.
+pub(crate) const BATCH_BYTES_MAX: usize = 512 << 10;
+/// The largest body of any other call. It may be read before the key is checked.
+pub(crate) const CALL_BYTES_MAX: usize = 4 << 10;
+
+/// The public API of one replica.
+pub(crate) struct Service {
+    gateway: Gateway,
+    keys_in_use: KeysInUse,
+    stream_watcher: Arc<StreamWatcher>,
+    live_feeds: LiveFeeds,
+    local_checks: KeyChecker,
+    current_checks: KeyChecker,
+    budgets: Arc<Budgets>,
+}
+
+impl Service {
+    /// Must be called on the runtime that is to serve the calls.
+    pub(crate) fn start(gateway: Gateway, budgets: Arc<Budgets>) -> Arc<Self> {
+        let keys = KeysInUse::default();
+        Arc::new(Self {
+            stream_watcher: StreamWatcher::start(&gateway, keys.clone()),
+            live_feeds: LiveFeeds::start(gateway.history().clone()),
+            local_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Local),
+            current_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Current),
+            gateway,
+            keys_in_use: keys,
+            budgets,
+        })
+    }
+
+    /// Takes a place for one batch outside a stream. A transport calls this before it reads the body.
+    pub(crate) async fn reserve_batch(&self, key: &MemberKey) -> Result<Permit, Problem> {
+        self.screen(key).await?;
+        self.gateway.open(key.identity.member, Quota::Batch)
+    }
+
+    pub(crate) fn budgets(&self) -> &Arc<Budgets> {
+        &self.budgets
+    }
+
+    pub(crate) fn lag(&self) -> &Lag {
+        self.gateway.lag()
+    }
+
+    pub(crate) fn usage(&self) -> &Usage {
+        self.gateway.usage()
+    }
+}
+
+/// What does not exist and what is another member's get the same words.
+fn not_found(what: &str) -> Problem {
+    Problem::new(ProblemCode::NotFound, format!("there is no such {what}, or it is not yours"))
+}
+
+fn retired() -> Problem {
+    let detail = "the operator has retired this client, which never used the sequence number, \
+                  so nothing was or will be applied under it";
+    Problem::new(ProblemCode::Retired, detail)
+}

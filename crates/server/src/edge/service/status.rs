@@ -1,0 +1,151 @@
+//! The replica's view of itself. These calls wait for no other replica, so they work in a stall.
+
+use std::time::Duration;
+
+use kestrel_admission::AdmissionControl;
+use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_replica::{PeerStatus, Standing, Status};
+use kestrel_types::{DiskState, Incarnation, MemberKey, RecoveryOrder, Signature, Support};
+use tokio::sync::watch;
+
+use super::Service;
+use crate::{Versions, setup::lockout::MemberLockout};
+
+impl Service {
+    /// Whether the replica is active and in touch with a majority.
+    pub(crate) fn serving(&self) -> watch::Receiver<bool> {
+        self.stream_watcher.serving()
+    }
+
+    pub(crate) fn lockout(&self) -> &MemberLockout {
+        self.gateway.lockout()
+    }
+
+    pub(crate) fn ping(&self) -> pb::PingResponse {
+        let status = self.gateway.status().borrow().clone();
+        pb::PingResponse {
+            replica: status.id.0.into(),
+            serving: status.serving && !self.lockout().is_closed(),
+            cluster: self.gateway.keys().cluster.0.0.into(),
+            final_height: status.final_header.height.0,
+        }
+    }
+
+    pub(crate) fn bootstrap(
+        &self,
+        request: &pb::BootstrapRequest,
+    ) -> Result<pb::BootstrapResponse, Problem> {
+        self.gateway.bootstrap(request)
+    }
+
+    /// Says what the disk holds, and passes on an order that bears its own signature.
+    pub(crate) fn recover(
+        &self,
+        request: &pb::RecoverRequest,
+    ) -> Result<pb::RecoverResponse, Problem> {
+        let (status, keys) = (self.gateway.current_status(), self.gateway.keys());
+        let order = RecoveryOrder {
+            timeline: request.timeline.clone().unwrap_or_default().into(),
+            incarnations: request.incarnations.iter().copied().map(Incarnation).collect(),
+        };
+        let message = order.message(keys.cluster);
+        Signature::from_slice(&request.signature)
+            .and_then(|signature| keys.keys[status.id.index()].verify_strict(&message, &signature))
+            .map_err(|_| {
+                Problem::new(ProblemCode::Unauthenticated, "that is not this replica's signature")
+            })?;
+        self.gateway.recover(order);
+        let stranded = status.stranded.unwrap_or_default();
+        Ok(pb::RecoverResponse {
+            incarnation: status.incarnation.0,
+            timeline: Some(status.timeline.clone().into()),
+            status: Some(describe(&status, &self.gateway.admission())),
+            blank: status.is_blank,
+            stranded_term: stranded.term.0,
+            stranded_height: stranded.height.0,
+            disputed_height: status.disputed.unwrap_or_default().0,
+            ordered_term: status.ordered_term.0,
+            term_max: status.term_max.0,
+            history_missing_blocks: self.gateway.history().extent().missing_blocks,
+        })
+    }
+
+    pub(crate) fn set_closed(
+        &self,
+        request: &pb::SetClosedRequest,
+    ) -> Result<pb::SetClosedResponse, Problem> {
+        let (id, keys) = (self.gateway.status().borrow().id, self.gateway.keys());
+        let challenge =
+            self.gateway.lockout().obey(request, keys.cluster, &keys.keys[id.index()])?;
+        Ok(pb::SetClosedResponse { challenge })
+    }
+
+    pub(crate) async fn get_status(
+        &self,
+        key: &MemberKey,
+        _: pb::GetStatusRequest,
+    ) -> Result<pb::ReplicaStatus, Problem> {
+        self.authenticate_locally(key).await?.must_be_operator()?;
+        Ok(describe(&self.gateway.current_status(), &self.gateway.admission()))
+    }
+}
+
+fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus {
+    let disk_state = match status.disk_state {
+        DiskState::Current => pb::Provenance::Witnessed,
+        DiskState::Unknown => pb::Provenance::Unknown,
+        DiskState::Stale => pb::Provenance::WentBack,
+    };
+    let Versions { release, supported_rules, .. } = Versions::of(status);
+    pb::ReplicaStatus {
+        replica: status.id.0.into(),
+        standing: standing(status.standing).into(),
+        provenance: disk_state.into(),
+        serving: status.serving,
+        term: status.term.0,
+        leader: status.leader.map(|leader| leader.0.into()),
+        leader_placed: status.leader_placed,
+        ordered: status.ordered.0,
+        executed: status.executed.0,
+        durable: status.durable.0,
+        certified: status.certified.0,
+        final_header: Some((&status.final_header).into()),
+        archived: status.archived.0,
+        execute_wait_us: micros(status.execute_wait),
+        durable_wait_us: micros(status.durable_wait),
+        final_wait_us: micros(status.final_wait),
+        gateway_bytes: admission.bytes() as u64,
+        window_bytes: status.window_bytes as u64,
+        credit: admission.share(),
+        waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
+        peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
+        release,
+        rules_max: supported_rules.newest.0,
+        trial_rules: supported_rules.has_trial,
+    }
+}
+
+fn peer(peer: &PeerStatus, support: &Support) -> pb::PeerStatus {
+    let supported_rules = support.0[peer.id.index()];
+    pb::PeerStatus {
+        replica: peer.id.0.into(),
+        standing: peer.standing.map(standing).unwrap_or_default().into(),
+        final_height: peer.final_height.0,
+        round_trip_us: peer.round_trip.map(micros),
+        rules_max: supported_rules.map(|set| set.newest.0),
+        trial_rules: supported_rules.is_some_and(|set| set.has_trial),
+    }
+}
+
+fn standing(standing: Standing) -> pb::Standing {
+    match standing {
+        Standing::Recovering => pb::Standing::Suspect,
+        Standing::CatchingUp => pb::Standing::CatchingUp,
+        Standing::Active => pb::Standing::Active,
+        Standing::Draining => pb::Standing::Draining,
+    }
+}
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,271 @@
+//! Batches in, answers out.
+//!
+//! A [`SubmitStream`] is the hot path. It has no task of its own and makes none for a batch: whoever
+//! polls it for the next response also drives its reading. So a client that stops reading stops
+//! being read, and what it can leave unread is bounded by what it had in flight.
+
+use std::{pin::Pin, sync::Arc, time::Duration};
+
+use futures_util::{Stream, StreamExt};
+use kestrel_admission::{Refusal, Session, Taken, retry_some};
+use kestrel_api::{Invalid, KEEP_ALIVE, Problem, ProblemCode, pb};
+use kestrel_types::{Answer, Batch, ClientId, Identity, MemberKey};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Instant, Sleep, sleep, timeout},
+};
+
+use super::{Service, access::bad_key, retired, retryable, stream_watcher::Pass};
+use crate::{
+    net::{
+        arrival,
+        budget::{Lease, Meter},
+        usage::{Party, Resource},
+    },
+    runtime::calls::Ended,
+};
+
+/// How long a batch outside a stream waits for its answers.
+const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
+
+fn batch(identity: Identity, number: u64, requests: Vec<pb::Request>) -> Result<Batch, Invalid> {
+    let client = ClientId { member: identity.member, number };
+    Ok(Batch { client, key: identity.key, requests: kestrel_api::requests(requests)? })
+}
+
+impl Service {
+    /// Settles one batch. The transport holds a [place](Self::reserve_batch) for it.
+    pub(crate) async fn submit_batch(
+        &self,
+        key: &MemberKey,
+        request: pb::SubmitBatchRequest,
+    ) -> Result<pb::SubmitBatchResponse, Problem> {
+        let answers = self.settle(key, request.client, request.requests).await?;
+        let interval = self.gateway.admission().send_interval();
+        Ok(pb::SubmitBatchResponse {
+            retry: retry_some(&answers),
+            answers: answers.into_iter().map(Into::into).collect(),
+            send_interval_us: Some(interval.as_micros() as u32).filter(|micros| *micros > 0),
+        })
+    }
+
+    /// Settles one transfer, likewise.
+    pub(crate) async fn submit_transfer(
+        &self,
+        key: &MemberKey,
+        request: pb::SubmitTransferRequest,
+    ) -> Result<pb::Answer, Problem> {
+        let pb::SubmitTransferRequest { client, seq, from, to, amount, reference } = request;
+        let transfer =
+            pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
+        let request = pb::Request { seq, operation: Some(transfer) };
+        match self.settle(key, client, vec![request]).await?[0] {
+            answer @ Answer::Final(..) => Ok(answer.into()),
+            Answer::Conflict => Err(Problem::new(
+                ProblemCode::Conflict,
+                "the sequence number was already used for a different operation",
+            )),
+            Answer::TooOld => Err(Problem::new(
+                ProblemCode::TooOld,
+                "the history that would hold this number is past retention: it may have settled",
+            )),
+            Answer::HistoryMissing => Err(retryable(
+                ProblemCode::HistoryMissing,
+                "this replica lacks the history that would hold this number: \
+                 send the same again, under the same number, to another",
+            )),
+            Answer::OverBound => Err(retryable(
+                ProblemCode::Overloaded,
+                "this member is at its limit on clients and gaps, or its expired holds are still \
+                 being released. Another attempt may still settle: send the same again, under the \
+                 same number. To close a gap, send each skipped number's own request, or a \
+                 transfer of zero if it has none. The operator can raise the limit",
+            )),
+            Answer::KeyRevoked => Err(bad_key()),
+            Answer::Suspended => Err(Refusal::Suspended.into()),
+            Answer::Retired => Err(retired()),
+        }
+    }
+
+    async fn settle(
+        &self,
+        key: &MemberKey,
+        client: u64,
+        requests: Vec<pb::Request>,
+    ) -> Result<Vec<Answer>, Problem> {
+        // First, because an invalid batch can take thirty times the memory that it was charged.
+        let batch = batch(key.identity, client, requests);
+        // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
+        if batch.is_ok() {
+            self.authenticate(key).await?;
+        } else {
+            self.screen(key).await?;
+        }
+        // The replica may have been closed while the key was checked.
+        self.gateway.lockout().admit(key.identity)?;
+        let submitted = self.gateway.submit(&batch?);
+        let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
+            // The cause is not known here: it may be an outage, a long queue or a slow history.
+            let detail = "this replica had no answer in time, so the outcome is unknown: \
+                          send the same again, under the same numbers";
+            return Err(retryable(ProblemCode::Stalled, detail));
+        };
+        submitted
+    }
+
+    /// Opens a `Submit` stream, which charges the replies that it owes to its connection's `meter`.
+    pub(crate) async fn submit<I>(
+        self: &Arc<Self>,
+        key: &MemberKey,
+        inbound: I,
+        meter: Option<Arc<Meter>>,
+    ) -> Result<SubmitStream<I>, Problem> {
+        let pass = self.issue_pass(key).await?;
+        let (done, finished) = mpsc::unbounded_channel();
+        let mut routing = self.stream_watcher.routing();
+        if !self.stream_watcher.is_serving() {
+            routing.mark_changed();
+        }
+        Ok(SubmitStream {
+            sender: key.identity,
+            session: Session::in_timeline(key.identity, self.timeline()),
+            inbound,
+            lease: meter.map(|meter| meter.lease(0)),
+            arrived_at: arrival::current(),
+            ending: None,
+            failure: None,
+            done,
+            finished,
+            keep_alive: Box::pin(sleep(KEEP_ALIVE)),
+            routing,
+            pass,
+            service: self.clone(),
+        })
+    }
+}
+
+/// One `Submit` stream: a [`Session`], joined to the transport, the replica and the clock.
+pub(crate) struct SubmitStream<I> {
+    service: Arc<Service>,
+    sender: Identity,
+    session: Session,
+    inbound: I,
+    lease: Option<Lease>,
+    /// When the last message did.
+    arrived_at: std::time::Instant,
+    /// Once set, nothing more is read, and the stream ends so when nothing more is owed.
+    ending: Option<Result<(), Problem>>,
+    /// Set once a batch has ended with its outcome unknown. No reply can say that, so the stream fails.
+    failure: Option<Problem>,
+    /// Never holds more than is owed.
+    done: mpsc::UnboundedSender<Finished>,
+    finished: mpsc::UnboundedReceiver<Finished>,
+    keep_alive: Pin<Box<Sleep>>,
+    routing: watch::Receiver<u16>,
+    pass: Pass,
+}
+
+/// A batch that has come to its end.
+type Finished = (Taken, Ended);
+
+impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<I> {
+    /// The next response, or `None` once the stream has ended. An error ends it too.
+    pub(crate) async fn next(&mut self) -> Option<Result<pb::SubmitResponse, Problem>> {
+        loop {
+            if let Some(ended) = self.failure.take().or_else(|| self.may_go_on().err()) {
+                return Some(Err(ended));
+            }
+            self.admit();
+            if self.session.has_news() {
+                break;
+            }
+            if let (false, Some(ending)) = (self.session.owes(), &mut self.ending) {
+                return std::mem::replace(ending, Ok(())).err().map(Err);
+            }
+            if self.session.end_turn() {
+                tokio::task::yield_now().await;
+            }
+            let keep_alive_at = self
+                .session
+                .keep_alive_at()
+                .and_then(|at| self.service.gateway.instant(at))
+                .map(Instant::from_std);
+            if let Some(at) = keep_alive_at.filter(|at| *at != self.keep_alive.deadline()) {
+                self.keep_alive.as_mut().reset(at);
+            }
+            let open = self.ending.is_none();
+            // Reading comes before replying, since what is read has the whole pipeline ahead of it.
+            // The credit bounds how long that lasts.
+            tokio::select! {
+                biased;
+                _ = self.pass.revoked.changed(), if open => self.ending = Some(Err(bad_key())),
+                Ok(()) = self.routing.changed() => break,
+                () = &mut self.keep_alive, if keep_alive_at.is_some() => break,
+                message = self.inbound.next(), if open && self.session.has_room() => match message {
+                    Some(Ok(message)) => self.receive(message),
+                    Some(Err(problem)) => self.ending = Some(Err(problem)),
+                    None => self.ending = Some(Ok(())),
+                },
+                Some(first) = self.finished.recv() => break self.finish(first),
+            }
+        }
+        self.routing.mark_unchanged();
+        self.resize_lease();
+        let gateway = &self.service.gateway;
+        let (now, connections) = (gateway.monotonic(), gateway.connections());
+        Some(Ok(self.session.respond(now, &mut gateway.admission(), connections)))
+    }
+
+    /// Fails if the stream is from before the replica was closed, or recovered. Its end sends the client
+    /// to another. The replica itself fails the batches that it holds when it enters a new timeline.
+    fn may_go_on(&self) -> Result<(), Problem> {
+        self.service.gateway.lockout().admit(self.sender)?;
+        self.session.fence().map_or(Ok(()), |timeline| self.service.ensure_timeline(timeline))
+    }
+
+    fn receive(&mut self, message: pb::SubmitRequest) {
+        let gateway = &self.service.gateway;
+        let requests = message.batches.iter().map(|batch| batch.requests.len() as u64).sum();
+        gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
+        self.arrived_at = arrival::current();
+        let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
+        self.ending = received.err().map(Err);
+    }
+
+    /// Gives the replica all the batches that can go in now.
+    fn admit(&mut self) {
+        let gateway = &self.service.gateway;
+        while self.session.is_waiting() && self.may_go_on().is_ok() {
+            let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
+            match verdict {
+                Some(Ok((taken, submission))) => {
+                    let done = self.done.clone();
+                    let finish = move |end| _ = done.send((taken, end));
+                    gateway.forward(self.sender.member, self.arrived_at, submission, finish);
+                }
+                Some(Err(refusal)) => _ = gateway.refuse(self.sender.member, refusal),
+                None => break,
+            }
+        }
+        self.resize_lease();
+    }
+
+    fn resize_lease(&mut self) {
+        self.lease.iter_mut().for_each(|lease| lease.resize(self.session.bytes()));
+    }
+
+    /// Adds `first` to the next response, and whatever else has finished by now and fits.
+    fn finish(&mut self, first: Finished) {
+        let mut next = Some(first);
+        while let Some((batch, end)) = next {
+            let has_room = match end {
+                Ended::Known(end) => self.session.finish(batch, end),
+                Ended::Unknown(problem) => {
+                    self.failure = Some(problem);
+                    true
+                }
+            };
+            next = if has_room { self.finished.try_recv().ok() } else { None };
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Opens a replica's saved snapshots, and its genesis.
+
+use std::{io, sync::Arc};
+
+use kestrel_node::SnapshotReader;
+use kestrel_store::{RealDisk, history::Unavailable, snapshot::SnapshotFile};
+use kestrel_types::{Header, Height};
+
+/// Where a replica's snapshots lie.
+#[derive(Clone)]
+pub(crate) struct SnapshotFiles {
+    pub(crate) saved: SnapshotReader<RealDisk>,
+    /// A directory, and a name in it.
+    pub(crate) genesis: (RealDisk, String),
+}
+
+impl SnapshotFiles {
+    /// The newest snapshot that is not above `height`, or else the genesis.
+    pub(crate) fn open(&self, height: Height) -> io::Result<Option<Arc<SnapshotFile<RealDisk>>>> {
+        if let Some(file) = self.saved.newest_up_to(height) {
+            return Ok(Some(file));
+        }
+        Ok(SnapshotFile::open(&self.genesis.0, &self.genesis.1)?.map(Arc::new))
+    }
+
+    pub(crate) fn genesis_header(&self) -> Result<Header, Unavailable> {
+        let file = sound(SnapshotFile::open(&self.genesis.0, &self.genesis.1))?;
+        Ok(*file.summary().anchor.header())
+    }
+}
+
+pub(crate) fn sound<T>(read: io::Result<Option<T>>) -> Result<T, Unavailable> {
+    let read = read.and_then(|it| it.ok_or_else(|| io::Error::other("a snapshot is damaged")));
+    read.map_err(|error| Unavailable::Unreadable(error.to_string()))
+}

@@ -1,0 +1,13 @@
+//! Sockets, TLS, and the budgets that bound what each connection may cost.
+
+pub(crate) mod arrival;
+pub(crate) mod backlog;
+pub(crate) mod budget;
+pub(crate) mod capped;
+pub(crate) mod identity;
+pub(crate) mod listener;
+pub(crate) mod mailbox;
+pub(crate) mod memory_size;
+pub(crate) mod tcp;
+pub(crate) mod tls;
+pub mod usage;

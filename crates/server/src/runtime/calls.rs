@@ -1,0 +1,95 @@
+//! The clients' calls that wait for a reply from the replica.
+
+use std::{collections::HashMap, sync::atomic::AtomicU64, time::Instant};
+
+use kestrel_admission::turned_away;
+use kestrel_api::Problem;
+use kestrel_replica::{CallId, Reply, Retry};
+use kestrel_types::{Answer, Height, MemberId};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{net::mailbox::Budget, runtime::metrics::Metrics};
+
+/// One answer for each request of a batch, or why the batch must be sent again.
+pub type Submitted = Result<Vec<Answer>, Problem>;
+
+/// How a batch that the replica was given has ended.
+pub(crate) enum Ended {
+    /// It has its answers, or this attempt has recorded nothing.
+    Known(Submitted),
+    /// The replica has let go of it, and it may be recorded all the same.
+    Unknown(Problem),
+}
+
+/// Whoever waits for a [`Reply`].
+pub(crate) enum Caller {
+    /// With the time at which its batch arrived.
+    Submitter(MemberId, Instant, Box<dyn FnOnce(Ended) + Send>),
+    Reader(oneshot::Sender<Result<Height, Retry>>),
+    /// It has been sent elsewhere, since the process is about to end.
+    Dismissed,
+}
+
+/// The calls that have had no reply yet. Admission control bounds the batches, and the replica the reads.
+pub(crate) struct Calls {
+    pub(crate) opened: AtomicU64,
+    pub(crate) waiting: Mutex<HashMap<CallId, Caller, foldhash::fast::RandomState>>,
+    /// Those that wait for the replica's thread.
+    pub(crate) reads: Budget,
+    /// Kept small, since blocks queue behind them.
+    pub(crate) inspections: Budget,
+}
+
+impl Default for Calls {
+    fn default() -> Self {
+        Self {
+            opened: AtomicU64::new(0),
+            waiting: Mutex::default(),
+            reads: Budget::of_items(1 << 16),
+            inspections: Budget::of_items(256),
+        }
+    }
+}
+
+impl Calls {
+    /// Hands a reply to its caller, who may have stopped listening.
+    pub(crate) fn close(&self, reply: Reply, metrics: &Metrics) {
+        let caller =
+            self.waiting.lock().remove(&reply.call()).expect("a call has exactly one reply");
+        if let Reply::Retry(_, retry) = reply {
+            metrics.turned_away(retry);
+        }
+        match (caller, reply) {
+            (Caller::Submitter(member, since, done), Reply::Answered(_, answers)) => {
+                metrics.answered(member, &answers, since.elapsed());
+                done(Ended::Known(Ok(answers)));
+            }
+            (Caller::Submitter(.., done), Reply::Retry(_, retry)) => done(match retry {
+                Retry::Abandoned | Retry::Recovered => Ended::Unknown(turned_away(retry)),
+                _ => Ended::Known(Err(turned_away(retry))),
+            }),
+            (Caller::Reader(sender), Reply::Readable(_, height)) => _ = sender.send(Ok(height)),
+            (Caller::Reader(sender), Reply::Retry(_, retry)) => _ = sender.send(Err(retry)),
+            (Caller::Dismissed, _) => {}
+            (_, reply) => unreachable!("{reply:?} is of another kind than its call"),
+        }
+    }
+
+    /// Tells all who wait to send the same to another replica. Their batches may still settle.
+    pub(crate) fn dismiss_all(&self) {
+        let dismiss = |caller: &mut Caller| std::mem::replace(caller, Caller::Dismissed);
+        let callers = Vec::from_iter(self.waiting.lock().values_mut().map(dismiss));
+        for caller in callers {
+            match caller {
+                Caller::Submitter(.., done) => done(Ended::Unknown(turned_away(Retry::Draining))),
+                Caller::Reader(sender) => _ = sender.send(Err(Retry::Draining)),
+                Caller::Dismissed => {}
+            }
+        }
+    }
+
+    pub(crate) fn unhandled_bytes(&self) -> usize {
+        self.reads.used_bytes()
+    }
+}

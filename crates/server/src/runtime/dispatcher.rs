@@ -1,0 +1,232 @@
+//! Carries each piece of [`Work`] to the thread, link or client that it is for.
+
+use std::{
+    iter,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+
+use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
+use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Standing, Status, Unresolved};
+use kestrel_types::{Height, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::{
+    net::mailbox::Mailbox,
+    peers::{Peers, inbox::Inbox},
+    runtime::{
+        admission::{SharedAdmission, access_change},
+        calls::Calls,
+        metrics::Metrics,
+    },
+    setup::{bootstrap::Bootstrap, lockout::MemberLockout},
+};
+
+/// Planning the snapshot of a large ledger takes a while, but not this long.
+const SNAPSHOT_ROUND_MAX: Duration = Duration::from_secs(5);
+
+/// The process's clock, which starts when the process does.
+#[derive(Clone, Copy)]
+pub(crate) struct ProcessClock(pub(crate) Instant);
+
+impl ProcessClock {
+    pub(crate) fn clock(self) -> Clock {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Clock { monotonic: self.monotonic(), wall: Timestamp(wall.as_micros() as u64) }
+    }
+
+    pub(crate) fn monotonic(self) -> Duration {
+        self.0.elapsed()
+    }
+
+    /// `None` if it is too far off ever to come.
+    pub(crate) fn instant(self, monotonic: Duration) -> Option<Instant> {
+        self.0.checked_add(monotonic)
+    }
+}
+
+/// All that the threads of one replica share.
+pub(crate) struct Dispatcher {
+    pub(crate) process_clock: ProcessClock,
+    pub(crate) replica: Arc<Inbox>,
+    pub(crate) log: Mailbox<LogWork>,
+    pub(crate) execution: Mailbox<ExecutionWork>,
+    pub(crate) archive: Mailbox<ArchiveWork>,
+    pub(crate) resolver: Mailbox<Unresolved>,
+    pub(crate) snapshots: Mailbox<SnapshotWork>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) calls: Calls,
+    pub(crate) admission: SharedAdmission,
+    pub(crate) metrics: Metrics,
+    pub(crate) status: watch::Sender<Arc<Status>>,
+    pub(crate) archived: watch::Sender<Height>,
+    /// The height of the last [`access_change`]. It is set before any worker or client learns of that.
+    pub(crate) access_changed_at: AtomicU64,
+    /// `None` if the replica has been part of the cluster before this process started.
+    pub(crate) bootstrap: Option<Bootstrap>,
+    pub(crate) lockout: Arc<MemberLockout>,
+    /// When a block last became final, or there was last nothing to do.
+    moved: Mutex<Instant>,
+    /// Likewise for the history.
+    archive_moved: Mutex<Instant>,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(
+        process_clock: ProcessClock,
+        replica: Arc<Inbox>,
+        peers: Arc<Peers>,
+        status: Arc<Status>,
+        admission: SharedAdmission,
+        bootstrap: Option<Bootstrap>,
+        lockout: Arc<MemberLockout>,
+    ) -> Self {
+        Self {
+            process_clock,
+            replica,
+            log: Mailbox::default(),
+            execution: Mailbox::default(),
+            archive: Mailbox::default(),
+            resolver: Mailbox::default(),
+            snapshots: Mailbox::default(),
+            peers,
+            calls: Calls::default(),
+            admission,
+            metrics: Metrics::new(),
+            archived: watch::Sender::new(status.archived),
+            access_changed_at: AtomicU64::new(0),
+            status: watch::Sender::new(status),
+            bootstrap,
+            lockout,
+            moved: Mutex::new(Instant::now()),
+            archive_moved: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Whether the cluster is new, as far as this replica can tell. Its empty disks are then no loss.
+    pub(crate) fn awaits_bootstrap(&self) -> bool {
+        self.bootstrap.is_some() && !self.status.borrow().bootstrapped
+    }
+
+    pub(crate) fn tell_replica(&self, event: Event) {
+        self.replica.tell(event, None);
+    }
+
+    pub(crate) fn route(&self, work: Work) {
+        self.route_all(iter::once(work));
+    }
+
+    /// Wakes each worker once for all its jobs.
+    ///
+    /// All workers get theirs at one instant, as in the simulator, and clients hear after that. So
+    /// nothing that one piece causes can overtake another of the same call: a read, say, cannot
+    /// reach execution before the blocks that the archive has already reported as final.
+    pub(crate) fn route_all(&self, work: impl Iterator<Item = Work>) {
+        let (mut log, mut archive, mut snapshots, mut execution) = (vec![], vec![], vec![], vec![]);
+        let (mut repeats, mut replies, mut envelopes) = (vec![], vec![], vec![]);
+        let (mut finalized, mut resolving) = (vec![], vec![]);
+        for work in work {
+            if let Some(height) = access_change(&work) {
+                self.access_changed_at.fetch_max(height.0, Ordering::SeqCst);
+            }
+            let losable = work.losable_bytes();
+            match work {
+                Work::Archive(_) if losable.is_some_and(|it| !self.archive.admits(it)) => {}
+                Work::Snapshot(_) if losable.is_some_and(|it| !self.snapshots.admits(it)) => {}
+                Work::Send(envelope) => envelopes.push(envelope),
+                Work::Log(job) => log.push(job),
+                Work::Archive(job) => archive.push(job),
+                Work::Resolve(job) => {
+                    resolving.push(job.call);
+                    repeats.push(job);
+                }
+                Work::Snapshot(job) => snapshots.push(job),
+                Work::Execution(job) => {
+                    if let ExecutionWork::Job(ExecutionJob::Finalize(blocks)) = &job {
+                        finalized.push(blocks.clone());
+                    }
+                    let refresh = self.admission.refresh_after(&job);
+                    execution.extend(iter::once(job).chain(refresh));
+                }
+                Work::Reply(reply) => replies.push(reply),
+                Work::Notice(Notice::MajorityLost) if self.awaits_bootstrap() => {
+                    tracing::info!("the cluster is new, and awaits `kestrel bootstrap`");
+                }
+                Work::Notice(notice) => {
+                    self.metrics.notice(notice, self.process_clock.clock().wall)
+                }
+                Work::Replica(event) => self.report(event),
+            }
+        }
+        drop((
+            self.execution.deliver(execution),
+            self.log.deliver(log),
+            self.archive.deliver(archive),
+            self.resolver.deliver(repeats),
+            self.snapshots.deliver(snapshots),
+        ));
+        finalized
+            .iter()
+            .for_each(|blocks| self.admission.charge(self.process_clock.monotonic(), blocks));
+        resolving.into_iter().for_each(|call| self.admission.lock().on_resolving(call));
+        for reply in replies {
+            self.admission.lock().on_reply(reply.call());
+            self.calls.close(reply, &self.metrics);
+        }
+        // Last, because it makes system calls, and all the rest can go on meanwhile.
+        self.peers.send(&envelopes);
+    }
+
+    fn report(&self, event: Event) {
+        match event {
+            Event::Executed(_) => _ = self.metrics.blocks_executed.inc(),
+            Event::Archived(height) => _ = self.archived.send_replace(height),
+            _ => {}
+        }
+        self.tell_replica(event);
+    }
+
+    /// Watchers, of whom there is one for each stream, wake only for what they must act on.
+    pub(crate) fn publish(&self, status: Status) {
+        let gist = |status: &Status| {
+            (status.serving_set(), status.standing, status.leader, status.drained)
+        };
+        let status = Arc::new(status);
+        self.admission.lock().on_status(status.clone());
+        self.status.send_if_modified(|known| {
+            let height = status.final_header.height;
+            if height > known.final_header.height || height >= status.ordered {
+                *self.moved.lock() = Instant::now();
+            }
+            if status.archived > known.archived
+                || status.archived >= height
+                || status.standing != Standing::Active
+            {
+                *self.archive_moved.lock() = Instant::now();
+            }
+            let is_news = gist(known) != gist(&status);
+            *known = status;
+            is_news
+        });
+    }
+
+    /// How long the oldest write to the log has waited, or final blocks with none entering the history.
+    /// The archive worker's round counts too, since on an idle ledger no block waits behind its sync.
+    /// So does a long round of the snapshot worker, unless it may be loading what a catch-up has fetched.
+    pub(crate) fn disk_wait(&self, status: &Status) -> Duration {
+        let is_behind = status.archived < status.final_header.height;
+        let archive = is_behind.then(|| self.archive_moved.lock().elapsed());
+        let snapshot = Some(self.snapshots.busy_for())
+            .filter(|it| *it > SNAPSHOT_ROUND_MAX && status.standing == Standing::Active);
+        status.sync_wait.max(archive.max(snapshot).unwrap_or_default()).max(self.archive.busy_for())
+    }
+
+    /// How long blocks have waited without any of them becoming final.
+    pub(crate) fn stuck_for(&self) -> Duration {
+        self.moved.lock().elapsed()
+    }
+}

@@ -1,0 +1,8 @@
+//! What a replica takes from its settings and its machine, and what it reports of itself.
+
+pub(crate) mod bootstrap;
+pub(crate) mod config;
+pub(crate) mod host;
+pub(crate) mod lockout;
+pub(crate) mod report;
+pub(crate) mod restored;

@@ -1,0 +1,190 @@
+//! What a replica tells people about itself.
+//!
+//! Replicas pass their reports to each other, so that any one of them can show the whole cluster.
+//! Nothing in the protocol reads them. The release before must be able to read them too, so a
+//! field is never removed, and a new one has a `#[serde(default)]`.
+
+use std::collections::VecDeque;
+
+use kestrel_replica::{Standing, Status};
+use kestrel_store::history::CopyProgress;
+use kestrel_types::{
+    DiskState, Height, KeyId, MemberId, ReplicaId, RulesSet, RulesVersion, Term, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::net::usage::{Late, Summary};
+
+/// One replica at one moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The replica.
+    pub id: ReplicaId,
+    /// When, by its own clock.
+    pub at: Timestamp,
+    /// What it runs.
+    pub versions: Versions,
+    /// What it is able to do.
+    pub standing: Standing,
+    /// What it made of its disk when it started.
+    #[serde(rename = "provenance")]
+    pub disk_state: DiskState,
+    /// The name of the branch of the cluster's history that it is on.
+    #[serde(default)]
+    pub timeline: Term,
+    /// Whether the cluster is new, as far as it can tell.
+    #[serde(default)]
+    pub awaits_bootstrap: bool,
+    /// Whether it serves only the operator, until `kestrel open`.
+    #[serde(default)]
+    pub is_closed: bool,
+    /// The key of the operator's that it honours meanwhile.
+    #[serde(default)]
+    pub only_key: Option<KeyId>,
+    /// Whether its `witness_dir` is no place for a boot marker.
+    #[serde(default)]
+    pub lacks_boot_marker: bool,
+    /// Whether its own setting requires members' certificates. Its peers then require them too.
+    #[serde(default)]
+    pub requires_member_certificates: bool,
+    /// When its own certificate ends. From then on nobody can connect to it.
+    #[serde(default)]
+    pub certificate_ends: Option<Timestamp>,
+    /// Of the certificates that members use here, when the first ends, and whose that is.
+    #[serde(default)]
+    pub member_certificate_ends: Option<(Timestamp, MemberId)>,
+    /// The first block for which an earlier start computed another header.
+    #[serde(default)]
+    pub disputed: Option<Height>,
+    /// Whether a client should use it.
+    pub serving: bool,
+    /// Its Raft term.
+    pub term: Term,
+    /// The leader of that term, if it knows one.
+    pub leader: Option<ReplicaId>,
+    /// The end of its log.
+    pub ordered: Height,
+    /// How far it has executed.
+    pub executed: Height,
+    /// How far blocks and headers are on its disk.
+    pub durable: Height,
+    /// How far it is final.
+    pub final_height: Height,
+    /// The state digest at that height, in hex.
+    pub final_digest: String,
+    /// How many requests the log holds up to that height.
+    pub requests_total: u64,
+    /// Recent time from a block's arrival until it is executed.
+    pub execute_wait_ms: f64,
+    /// Recent time from a block's arrival until it and its header are synced.
+    pub durable_wait_ms: f64,
+    /// How long its oldest write has been waiting: for a sync, or to enter the history.
+    #[serde(default)]
+    pub sync_wait_ms: u64,
+    /// How long blocks have waited without any of them becoming final.
+    pub stuck_ms: u64,
+    /// The median and the 99th percentile of its members' recent waits, if there were any.
+    pub wait_ms: Option<[f64; 2]>,
+    /// Set while many of its members are answered late.
+    #[serde(default)]
+    pub late: Option<Late>,
+    /// How far the threads that serve members are behind with their sockets.
+    #[serde(default)]
+    pub lag_ms: u64,
+    /// Who used it most in the last few seconds, and whom it refused most.
+    #[serde(default)]
+    pub usage: Summary,
+    /// The blocks that its history still has to fill in from peers.
+    pub history_missing_blocks: u64,
+    /// How that is going.
+    #[serde(default)]
+    pub history_copy: CopyProgress,
+    /// The replicas that its recovery round still needs, while it is suspect.
+    pub waiting_for: Vec<ReplicaId>,
+    /// The peers that it cannot dial.
+    pub links_down: Vec<LinkDown>,
+    /// Its counts since it started.
+    pub counters: Counters,
+    /// The last few things that happened to it, oldest first.
+    pub happenings: VecDeque<Happening>,
+}
+
+impl Report {
+    /// The median of the replicas' clocks, so that a few wrong ones end no certificate.
+    pub(crate) fn median_time(reports: &[Option<Self>]) -> Option<Timestamp> {
+        let mut times = Vec::from_iter(reports.iter().flatten().map(|report| report.at));
+        times.sort_unstable();
+        times.get(times.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// How far it is with copying history, as the end of a sentence.
+    pub(crate) fn copy_outlook(&self) -> String {
+        let CopyProgress { percent, bytes_per_second, seconds_left, .. } = self.history_copy;
+        let left = match seconds_left {
+            None => return format!("{percent}% is here, and none has come lately"),
+            Some(seconds @ ..120) => format!("{seconds} s"),
+            Some(seconds @ ..7200) => format!("{} min", seconds / 60),
+            Some(seconds) => format!("{} h", seconds / 3600),
+        };
+        let rate = bytes_per_second as f64 / 1e6;
+        format!("{percent}% is here, and at {rate:.1} MB/s the rest takes about {left}")
+    }
+}
+
+/// What a replica runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    /// The version of its software.
+    pub release: String,
+    /// The rules in force after its final height.
+    pub rules: RulesVersion,
+    /// The rules that it can run.
+    pub supported_rules: RulesSet,
+}
+
+impl Versions {
+    pub(crate) fn of(status: &Status) -> Self {
+        Self {
+            release: env!("CARGO_PKG_VERSION").into(),
+            rules: status.final_header.next_rules,
+            supported_rules: status.support.0[status.id.index()].expect("a replica knows itself"),
+        }
+    }
+}
+
+/// A peer that cannot be dialed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkDown {
+    /// The peer.
+    pub peer: ReplicaId,
+    /// Where it was dialed.
+    pub address: String,
+    /// What went wrong.
+    pub why: String,
+}
+
+/// Counts since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Blocks executed, whether they arrived through Raft or were pulled.
+    pub blocks_executed: u64,
+    /// Blocks pulled from peers in order to catch up.
+    pub blocks_pulled: u64,
+    /// Snapshots fetched and installed.
+    pub snapshots_installed: u64,
+    /// Times that speculation was undone.
+    pub rollbacks: u64,
+    /// The most blocks undone at once.
+    pub rollback_blocks_max: u64,
+}
+
+/// Something rare, in plain words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Happening {
+    /// When.
+    pub at: Timestamp,
+    /// A stable name for its kind.
+    pub kind: String,
+    /// What.
+    pub text: String,
+}

@@ -1,0 +1,182 @@
+//! A segment's index: where its blocks are, which mention what, and where each request stands.
+//!
+//! It is kept in memory while the segment grows, and is then written a slice at a time. It holds
+//! nothing that cannot be made again from the blocks.
+//!
+//! ```text
+//! ┌──────┬─────────────────────┬─────────────────────┬──────────────────┬──────────┬──────────┐
+//! │ Head │ u32 for each block: │ u32 for each block: │ frame Piece, ... │ table of │ table of │
+//! │      │ where its frame is  │ a checksum of that  │                  │ Runs     │ Postings │
+//! └──────┴─────────────────────┴─────────────────────┴──────────────────┴──────────┴──────────┘
+//! ```
+//!
+//! The blocks' offsets and their checksums are little-endian.
+
+pub(super) mod mentions;
+pub(super) mod merge;
+pub(super) mod runs;
+pub(super) mod skip;
+pub(super) mod table;
+
+use std::{collections::VecDeque, io, vec};
+
+use kestrel_types::{ClientId, Effect, Executed, Height};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    files::{Draft, HEAD_BYTES, IndexFile, Serial, damaged},
+    index::{
+        mentions::{Posting, Postings, Sorter},
+        runs::{Run, Runs},
+        skip::SkipIndex,
+        table::{TableWriter, Tables},
+    },
+    segment::{Placement, Summary, piece::Piece},
+};
+use crate::{Disk, File, frame};
+
+/// How many rows are written between two looks at the writer's queue: under a millisecond's work.
+const SLICE_ROWS: usize = 16 << 10;
+
+/// What an index file is.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Head {
+    Segment(Summary, Tables),
+    /// Such a file holds only the two tables.
+    Skip(SkipIndex),
+}
+
+/// The index of a segment that is not sealed yet.
+#[derive(Default)]
+pub(super) struct Index {
+    /// Where each block's frame starts, by height.
+    offsets: VecDeque<u32>,
+    /// As they will be in the file.
+    pieces: Vec<u8>,
+    pub(super) runs: Runs,
+    pub(super) postings: Postings,
+}
+
+fn piece_salt(serial: Serial, place: u32) -> u64 {
+    !serial.salt(place.into())
+}
+
+fn offset_checksum(serial: Serial, nth: u64, offset: [u8; 4]) -> [u8; 4] {
+    frame::checksum(serial.salt(nth), &offset).to_le_bytes()
+}
+
+impl Index {
+    /// Adds a block. The summary has it at one end already.
+    pub(super) fn add(&mut self, summary: &Summary, block: &Executed, at: Placement) {
+        let offset = at.offset;
+        if block.header.height == summary.last {
+            self.offsets.push_back(offset);
+        } else {
+            self.offsets.push_front(offset);
+        }
+        self.postings.add(block);
+        Piece::cut(block, summary.salt, offset + at.bytes_start, |piece, batches, mut effects| {
+            let is_recorded = |effect: &Effect| matches!(effect, Effect::Recorded(_));
+            if !effects.iter().any(is_recorded) {
+                return;
+            }
+            let place = self.pieces.len() as u32;
+            frame::append(&mut self.pieces, piece_salt(summary.serial, place), piece);
+            for batch in batches {
+                let own;
+                (own, effects) = effects.split_at(batch.requests.len());
+                let used = batch.requests.iter().zip(own).filter(|one| is_recorded(one.1));
+                self.runs.add(batch.client, used.map(|(request, _)| request.seq), place);
+            }
+        });
+    }
+
+    pub(super) fn offset(&self, summary: &Summary, height: Height) -> u32 {
+        self.offsets[height.above(summary.first) as usize]
+    }
+
+    pub(super) fn piece(&self, summary: &Summary, place: u32) -> io::Result<Piece> {
+        let bytes = self.pieces.get(place as usize..).unwrap_or_default();
+        Ok(frame::decode(bytes, piece_salt(summary.serial, place)).ok_or_else(damaged)?.0)
+    }
+}
+
+/// Where the frame of a sealed segment's block starts.
+pub(super) fn read_offset(
+    index: &IndexFile<impl File>,
+    summary: &Summary,
+    height: Height,
+) -> io::Result<u32> {
+    let (nth, mut offset, mut checksum) = (height.above(summary.first), [0; 4], [0; 4]);
+    index.file.read_at(HEAD_BYTES + 4 * nth, &mut offset)?;
+    index.file.read_at(HEAD_BYTES + 4 * (summary.blocks() + nth), &mut checksum)?;
+    let is_sound = checksum == offset_checksum(index.serial, nth, offset);
+    is_sound.then_some(u32::from_le_bytes(offset)).ok_or_else(damaged)
+}
+
+/// The piece of a sealed segment that a run names.
+pub(super) fn read_piece(
+    index: &IndexFile<impl File>,
+    summary: &Summary,
+    place: u32,
+) -> io::Result<Piece> {
+    let offset = HEAD_BYTES + 8 * summary.blocks() + u64::from(place);
+    let payload = frame::read(&index.file, offset, piece_salt(index.serial, place))?;
+    payload.and_then(|payload| kestrel_types::codec::decode(&payload).ok()).ok_or_else(damaged)
+}
+
+/// Writes out the index of a segment that grows no more.
+pub(super) struct IndexWriter<F> {
+    draft: Draft<F>,
+    /// Those whose runs are still to be written.
+    clients: vec::IntoIter<ClientId>,
+    runs: TableWriter<Run>,
+    sorter: Sorter,
+    postings: TableWriter<Posting>,
+}
+
+impl<F: File> IndexWriter<F> {
+    pub(super) fn new(
+        disk: &impl Disk<File = F>,
+        serial: Serial,
+        index: &Index,
+    ) -> io::Result<Self> {
+        let mut draft = Draft::create(disk, serial)?;
+        index.offsets.iter().for_each(|offset| draft.add_bytes(&offset.to_le_bytes()));
+        for (nth, offset) in (0..).zip(&index.offsets) {
+            draft.add_bytes(&offset_checksum(serial, nth, offset.to_le_bytes()));
+        }
+        draft.add_bytes(&index.pieces);
+        let (clients, (runs, postings)) = (index.runs.clients().into_iter(), Default::default());
+        Ok(Self { draft, clients, runs, sorter: index.postings.sorter(), postings })
+    }
+
+    /// Writes another slice, and says whether that was the last.
+    pub(super) fn write_slice(&mut self, summary: &Summary, index: &Index) -> io::Result<bool> {
+        let mut rows = 0;
+        while rows < SLICE_ROWS {
+            if let Some(client) = self.clients.next() {
+                let runs = index.runs.sorted(client);
+                rows += runs.len();
+                runs.for_each(|run| self.runs.push(run, &mut self.draft));
+            } else if let Some(postings) = self.sorter.next(&index.postings, summary.first) {
+                rows += postings.len();
+                postings.into_iter().for_each(|one| self.postings.push(one, &mut self.draft));
+            } else {
+                return Ok(true);
+            }
+        }
+        self.draft.flush().map(|()| false)
+    }
+
+    /// Makes the file durable under its own name, after the last slice. Returns its size too.
+    pub(super) fn publish(
+        mut self,
+        disk: &impl Disk,
+        summary: &Summary,
+    ) -> io::Result<(Tables, u64)> {
+        let runs = self.runs.finish(&mut self.draft);
+        let tables = Tables { runs, postings: self.postings.finish(&mut self.draft) };
+        Ok((tables, self.draft.publish(disk, &Head::Segment(*summary, tables))?))
+    }
+}

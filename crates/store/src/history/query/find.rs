@@ -1,0 +1,90 @@
+//! Finding the first attempt of a request, for a retry or a question about its status.
+
+use kestrel_types::{ClientId, Height, Seq};
+
+use super::visit::Visit;
+use crate::{
+    Disk,
+    history::{
+        HistoryReader, Unavailable,
+        segment::piece::{Attempt, Attempts},
+    },
+};
+
+/// What a lookup counts for even if it reads nothing.
+const LOOKUP_BYTES: usize = 64;
+
+/// Looks up one number after another. It keeps what it last read, so the numbers of one batch cost
+/// little more than the first of them. It also keeps files open, so it should not live long.
+pub struct Finder<'a, D: Disk> {
+    visit: Visit<'a, D>,
+    /// Those of the piece in which the last number was found.
+    attempts: Attempts,
+    lookups: usize,
+}
+
+impl<D: Disk> Finder<'_, D> {
+    /// The work that it has done, in bytes read. Each read counts for a page of the disk at least.
+    pub fn cost(&self) -> usize {
+        self.visit.cost() + self.lookups * LOOKUP_BYTES
+    }
+
+    /// The request that used up this number. `None` means that the whole history is here and holds
+    /// none. If it was not found and the history is not whole, the error says which way.
+    pub fn find(&mut self, client: ClientId, seq: Seq) -> Result<Option<&Attempt>, Unavailable> {
+        self.lookups += 1;
+        if self.attempts.get(client, seq).is_none() {
+            self.attempts = self.search(client, seq)?.unwrap_or_default();
+        }
+        Ok(self.attempts.get(client, seq))
+    }
+
+    /// Starts with the newest segment, which is where nearly every retry ends.
+    fn search(&mut self, client: ClientId, seq: Seq) -> Result<Option<Attempts>, Unavailable> {
+        let catalog = &self.visit.shared.catalog;
+        let (mut next, mut doubt, mut expired) = (catalog.read().newest(), None, None);
+        let mut missing = None;
+        loop {
+            next = self.visit.skip_down(client, seq, next);
+            if next == Height(0) {
+                return doubt.or(expired).map_or(Ok(None), Err);
+            }
+            next = match self.visit.piece_of(client, seq, next) {
+                Ok((summary, Some(place))) => {
+                    return self.visit.attempts(&summary, place).map(Some);
+                }
+                Ok((summary, None)) => summary.first.previous(),
+                Err(given_up @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
+                    // While the peers' words disagree, the gap is only missing.
+                    let is_too_old = matches!(given_up, Unavailable::Expired { .. });
+                    let gap = if is_too_old { expired } else { missing };
+                    return Err(doubt.or(gap).unwrap_or(given_up));
+                }
+                Err(error) => {
+                    let catalog = catalog.read();
+                    match catalog.expired_gap(next) {
+                        Some(gap) => {
+                            expired
+                                .get_or_insert(Unavailable::Expired { oldest: gap.end().next() });
+                            missing = Some(error);
+                        }
+                        None => doubt = Some(error),
+                    }
+                    catalog.held_below(next).min(next.previous())
+                }
+            };
+        }
+    }
+}
+
+impl<D: Disk> HistoryReader<D> {
+    /// For looking up many numbers.
+    pub fn finder(&self) -> Finder<'_, D> {
+        Finder { visit: self.visit(), attempts: Attempts::default(), lookups: 0 }
+    }
+
+    /// Looks up one number: see [`Finder::find`].
+    pub fn find(&self, client: ClientId, seq: Seq) -> Result<Option<Attempt>, Unavailable> {
+        Ok(self.finder().find(client, seq)?.cloned())
+    }
+}

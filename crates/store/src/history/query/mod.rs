@@ -1,0 +1,9 @@
+//! Lookups in the history: blocks, requests, statements and feeds.
+
+pub(super) mod cache;
+pub(super) mod feed;
+pub(super) mod find;
+pub(super) mod movement;
+pub(super) mod reader;
+pub(super) mod statement;
+pub(super) mod visit;

@@ -1,0 +1,236 @@
+//! Reading blocks by height, by time and by what they mention.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use kestrel_types::{FinalBlock, Finality, Header, Height, Timestamp};
+
+use super::{cache::Decoded, visit::Visit};
+use crate::{
+    Disk,
+    history::{Extent, StoredBlock, Unavailable, index::mentions::Key, shared::Shared},
+};
+
+/// What finding a block in another segment counts for, in requests scanned.
+const SEGMENT_REQUESTS: usize = 4096;
+
+/// How many blocks a page asks the disk for at once.
+const PREFETCH_BLOCKS: usize = 32;
+
+/// A reading end of the history, for any thread. Its methods may wait for the disk.
+#[derive(Clone)]
+pub struct HistoryReader<D: Disk> {
+    pub(in crate::history) shared: Arc<Shared<D>>,
+}
+
+impl<D: Disk> HistoryReader<D> {
+    /// How much there is.
+    pub fn extent(&self) -> Extent {
+        let extent = self.shared.catalog.read().extent();
+        let unreadable = self.shared.unreadable.lock().len() as u64;
+        Extent { missing_blocks: extent.missing_blocks + unreadable, ..extent }
+    }
+
+    /// The first height that this replica or a peer may keep. A read of all that there is starts here.
+    pub fn oldest_anywhere(&self) -> Height {
+        self.shared.catalog.read().oldest_anywhere()
+    }
+
+    /// Likewise, without the peers that are down.
+    pub fn oldest_in_reach(&self) -> Height {
+        let catalog = self.shared.catalog.read();
+        catalog.kept_in_reach.clamp(catalog.oldest_anywhere(), catalog.floor.next())
+    }
+
+    /// The last height that is known to be final.
+    pub fn newest(&self) -> Height {
+        self.shared.catalog.read().newest()
+    }
+
+    /// The runs of heights that are neither held nor past retention, lowest first.
+    pub fn gaps(&self) -> Vec<RangeInclusive<Height>> {
+        self.shared.catalog.read().gaps().collect()
+    }
+
+    /// The block at this height.
+    pub fn block(&self, height: Height) -> Result<FinalBlock, Unavailable> {
+        Ok(self.visit().decoded(height)?.block.clone())
+    }
+
+    /// The blocks at these heights, not decoded.
+    pub fn stored(
+        &self,
+        heights: impl IntoIterator<Item = u64>,
+    ) -> impl Iterator<Item = Result<StoredBlock, Unavailable>> {
+        let mut visit = self.visit();
+        heights.into_iter().map(move |height| visit.stored(Height(height)))
+    }
+
+    /// As [`Self::stored`], for blocks that will enter a log or go to a peer. Each must match its own
+    /// header, and the block above it, if that is here, must name it as its parent. If that names
+    /// another, either may be the false one, and the item is `None`.
+    pub fn checked(
+        &self,
+        heights: impl IntoIterator<Item = u64>,
+    ) -> impl Iterator<Item = Result<Option<StoredBlock>, Unavailable>> {
+        // In either direction, one of the last two blocks that were read is needed again.
+        let (mut visit, mut recent) = (self.visit(), Vec::<StoredBlock>::new());
+        heights.into_iter().map(Height).map(move |height| {
+            let mut read = |height| {
+                let found = recent.iter().find(|it| it.header.height == height);
+                found.cloned().map_or_else(|| visit.stored(height), Ok)
+            };
+            let block = read(height)?;
+            let child = match read(height.next()) {
+                Err(failure @ Unavailable::Unreadable(_)) => return Err(failure),
+                child => child.ok(),
+            };
+            let hash = block.header.hash();
+            if block.check(hash).is_none() {
+                return Err(visit.refute(height));
+            }
+            if child.as_ref().is_some_and(|child| child.header.parent != hash) {
+                tracing::error!(%height, "a block of the history is not the parent of the next");
+                return Ok(None);
+            }
+            recent = child.into_iter().chain([block.clone()]).collect();
+            Ok(Some(block))
+        })
+    }
+
+    /// The header at this height.
+    pub fn header(&self, height: Height) -> Result<Header, Unavailable> {
+        let tip = self.shared.catalog.read().tip.filter(|tip| tip.height == height);
+        tip.map_or_else(|| Ok(self.visit().stored(height)?.header), Ok)
+    }
+
+    /// The proof that the header at this height is final.
+    pub fn finality(&self, height: Height) -> Result<Finality, Unavailable> {
+        let mut visit = self.visit();
+        let mut last = visit.stored(height)?;
+        let (header, mut descendants) = (last.header, Vec::new());
+        loop {
+            if let Some(certificate) = last.certificate {
+                return Ok(Finality { header, descendants, certificate });
+            }
+            last = visit.stored(last.header.height.next())?;
+            descendants.push(last.header);
+        }
+    }
+
+    /// The highest block below this height that is held, and has a certificate of its own.
+    pub fn certified_below(&self, mut height: Height) -> Result<Option<Height>, Unavailable> {
+        let mut visit = self.visit();
+        loop {
+            let catalog = self.shared.catalog.read();
+            let is_held = catalog.segment(height.previous()).is_ok();
+            height =
+                if is_held { height.previous() } else { catalog.held_below(height.previous()) };
+            if height <= catalog.floor {
+                return Ok(None);
+            }
+            drop(catalog);
+            if visit.stored(height)?.certificate.is_some() {
+                return Ok(Some(height));
+            }
+        }
+    }
+
+    /// The first height whose time is not before `time`, or else the height after the newest.
+    pub fn height_at(&self, time: Timestamp) -> Result<Height, Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let (mut low, mut high) = match catalog.segment_at(time).map(|one| one.summary) {
+            Some(summary) if summary.first_time < time => (summary.first.next(), summary.last),
+            found => {
+                // The answer is a boundary, and only the block before it can show that.
+                let height = found.map_or(catalog.newest().next(), |summary| summary.first);
+                if height > Height(1) {
+                    catalog.segment(height.previous())?;
+                }
+                return Ok(height);
+            }
+        };
+        drop(catalog);
+        let mut visit = self.visit();
+        while low < high {
+            let middle = Height(low.0.midpoint(high.0));
+            if visit.stored(middle)?.header.time < time {
+                low = middle.next();
+            } else {
+                high = middle;
+            }
+        }
+        Ok(low)
+    }
+
+    pub(in crate::history) fn visit(&self) -> Visit<'_, D> {
+        Visit::new(&self.shared)
+    }
+
+    /// The blocks between two heights that may mention `key`.
+    pub(in crate::history) fn mentions(
+        &self,
+        key: Key,
+        from: Height,
+        through: Height,
+    ) -> Mentions<'_, D> {
+        let (visit, heights) = (self.visit(), Vec::new());
+        Mentions { visit, key, from, through, heights, prefetched: 0, segments: 0, requests: 0 }
+    }
+}
+
+/// Blocks that may mention a key, in order. It ends at an error.
+pub(in crate::history) struct Mentions<'a, D: Disk> {
+    visit: Visit<'a, D>,
+    key: Key,
+    /// What has not been looked up yet.
+    from: Height,
+    through: Height,
+    /// What is left of the last segment's, in reverse.
+    heights: Vec<Height>,
+    /// How many of those the disk has been asked for.
+    prefetched: usize,
+    /// How many segments it has looked in, and how many requests its blocks have held.
+    segments: usize,
+    requests: usize,
+}
+
+impl<D: Disk> Mentions<'_, D> {
+    /// Whether it has done as much work as one page may take.
+    pub(in crate::history) fn is_page_spent(&self) -> bool {
+        let scanned = self.requests + SEGMENT_REQUESTS * self.segments.saturating_sub(1);
+        scanned >= self.visit.shared.options.page_scan_requests_max
+    }
+
+    fn advance(&mut self) -> Result<Option<Arc<Decoded>>, Unavailable> {
+        while self.heights.is_empty() {
+            self.from = self.visit.skip_up(self.key, self.from, self.through);
+            if self.from > self.through {
+                return Ok(None);
+            }
+            let (summary, found) = self.visit.mentions(self.key, self.from)?;
+            self.heights.extend(found.into_iter().rev().filter(|height| *height <= self.through));
+            self.from = summary.last.next();
+            self.segments += 1;
+        }
+        if self.prefetched == 0 {
+            self.prefetched = self.heights.len().min(PREFETCH_BLOCKS);
+            self.visit.prefetch(&self.heights[self.heights.len() - self.prefetched..]);
+        }
+        self.prefetched -= 1;
+        let decoded = self.heights.pop().map(|height| self.visit.decoded(height)).transpose()?;
+        self.requests += decoded.as_deref().map_or(0, Decoded::requests);
+        Ok(decoded)
+    }
+}
+
+impl<D: Disk> Iterator for Mentions<'_, D> {
+    type Item = Result<Arc<Decoded>, Unavailable>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let next = self.advance();
+        if next.is_err() {
+            (self.from, self.heights) = (self.through.next(), Vec::new());
+        }
+        next.transpose()
+    }
+}

@@ -1,0 +1,274 @@
+//! One call's reading of the history's files.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use kestrel_types::{ClientId, Height, Seq};
+
+use super::cache::Decoded;
+use crate::{
+    Disk, File,
+    history::{
+        StoredBlock, Unavailable,
+        catalog::Stage,
+        files::{IndexFile, Page, Serial, is_damage},
+        index,
+        index::{
+            mentions::{Key, Posting},
+            runs::Run,
+            skip::SkipIndex,
+            table::{Cursor, Root},
+        },
+        segment,
+        segment::{Summary, piece::Attempts},
+        shared::Shared,
+    },
+};
+
+/// What one read counts for besides its bytes, since the disk fetches at least this much.
+const READ_BYTES: usize = 4096;
+/// Large blocks gain little from being fetched early, and a page may end before it needs them.
+const PREFETCH_BYTES_MAX: u64 = 512 << 10;
+
+/// It keeps the files that it last read open, and no lock while it reads them.
+pub(in crate::history) struct Visit<'a, D: Disk> {
+    pub(in crate::history) shared: &'a Shared<D>,
+    files: Files<'a, D>,
+    /// The pages that it last read in each table of runs.
+    runs: BTreeMap<Serial, Cursor<Run>>,
+    /// Likewise in the postings of each skip index.
+    postings: BTreeMap<Serial, Cursor<Posting>>,
+}
+
+struct Files<'a, D: Disk> {
+    disk: &'a D,
+    blocks: Option<(Serial, D::File)>,
+    index: Option<IndexFile<D::File>>,
+    cost: usize,
+}
+
+impl<D: Disk> Files<'_, D> {
+    /// A file of blocks, for one read.
+    fn blocks(&mut self, serial: Serial) -> io::Result<&D::File> {
+        self.cost += READ_BYTES;
+        let kept = self.blocks.take().filter(|kept| kept.0 == serial).map(|kept| Ok(kept.1));
+        let file = kept.unwrap_or_else(|| self.disk.open(&serial.blocks_file()))?;
+        Ok(&self.blocks.insert((serial, file)).1)
+    }
+
+    /// An index file, for one read.
+    fn index(&mut self, serial: Serial) -> io::Result<&IndexFile<D::File>> {
+        self.cost += READ_BYTES;
+        let kept = self.index.take().filter(|kept| kept.serial == serial);
+        Ok(self.index.insert(kept.map_or_else(|| IndexFile::open(self.disk, serial), Ok)?))
+    }
+
+    fn pages(&mut self, serial: Serial) -> impl FnMut(Page) -> io::Result<Vec<u8>> {
+        move |page| self.index(serial)?.page(page)
+    }
+}
+
+impl<'a, D: Disk> Visit<'a, D> {
+    pub(in crate::history) fn new(shared: &'a Shared<D>) -> Self {
+        let files = Files { disk: &shared.disk, blocks: None, index: None, cost: 0 };
+        Self { shared, files, runs: BTreeMap::new(), postings: BTreeMap::new() }
+    }
+
+    /// The work that it has done, in bytes read.
+    pub(in crate::history) fn cost(&self) -> usize {
+        self.files.cost
+    }
+
+    /// The first height from `from` on at which no skip index rules out a mention of `key`, or
+    /// some height above `through`.
+    pub(in crate::history) fn skip_up(
+        &mut self,
+        key: Key,
+        mut from: Height,
+        through: Height,
+    ) -> Height {
+        while from <= through {
+            let Some(further) = self.spanning(from).iter().find_map(|skip| {
+                let new = || Cursor::new(skip.tables.postings);
+                let cursor = self.postings.entry(skip.serial).or_insert_with(new);
+                let found = cursor.range(key.postings_from(0), &mut self.files.pages(skip.serial));
+                let found = found.map_err(|error| self.report(skip.serial, from, &error)).ok()?;
+                let mut children = found.iter().filter_map(|one| skip.child(one.position()));
+                let next = children.find(|child| *child.end() >= from);
+                Some(next.map_or(skip.last().next(), |it| *it.start())).filter(|it| *it > from)
+            }) else {
+                break;
+            };
+            from = further;
+        }
+        from
+    }
+
+    /// The last height up to `through` at which no skip index rules out the use of this number.
+    pub(in crate::history) fn skip_down(
+        &mut self,
+        client: ClientId,
+        seq: Seq,
+        mut through: Height,
+    ) -> Height {
+        while let Some(further) = self.spanning(through).iter().find_map(|skip| {
+            let child = self.place_of(skip.serial, skip.tables.runs, client, seq);
+            let child = child.map_err(|error| self.report(skip.serial, through, &error)).ok()?;
+            let next = child.and_then(|nth| skip.child(nth)).filter(|it| *it.start() <= through);
+            Some(next.map_or(skip.first().previous(), |it| *it.end())).filter(|it| *it < through)
+        }) {
+            through = further;
+        }
+        through
+    }
+
+    /// The skip indexes over a height. Past retention there are none, so that the answer is that
+    /// the height has expired, however long one of them outlives it.
+    fn spanning(&self, height: Height) -> Vec<Arc<SkipIndex>> {
+        let catalog = self.shared.catalog.read();
+        if height > catalog.floor { catalog.skips.spanning(height) } else { Vec::new() }
+    }
+
+    fn place_of(
+        &mut self,
+        serial: Serial,
+        runs: Root,
+        client: ClientId,
+        seq: Seq,
+    ) -> io::Result<Option<u32>> {
+        let cursor = self.runs.entry(serial).or_insert_with(|| Cursor::new(runs));
+        let run = cursor.floor(Run::ceiling(client, seq), &mut self.files.pages(serial))?;
+        Ok(run.and_then(|run| run.place_of(client, seq)))
+    }
+
+    /// The segment that holds `from`, and its blocks from there on that may mention `key`.
+    pub(in crate::history) fn mentions(
+        &mut self,
+        key: Key,
+        from: Height,
+    ) -> Result<(Summary, Vec<Height>), Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(from)?;
+        let summary @ Summary { serial, first, .. } = segment.summary;
+        let range = key.postings_from(from.above(first) as u32);
+        let postings = match &segment.stage {
+            Stage::Unsealed(index) => index.postings.range(first, range),
+            &Stage::Sealed { tables, .. } => {
+                drop(catalog);
+                let found =
+                    Cursor::new(tables.postings).range(range, &mut self.files.pages(serial));
+                found.map_err(|error| self.report(serial, from, &error))?
+            }
+        };
+        let heights = postings.iter().map(|one| Height(first.0 + u64::from(one.position())));
+        Ok((summary, heights.collect()))
+    }
+
+    /// The segment that holds this height, and its piece in which the number was used, if any.
+    pub(in crate::history) fn piece_of(
+        &mut self,
+        client: ClientId,
+        seq: Seq,
+        height: Height,
+    ) -> Result<(Summary, Option<u32>), Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(height)?;
+        let summary @ Summary { serial, .. } = segment.summary;
+        let root = match &segment.stage {
+            Stage::Unsealed(index) => return Ok((summary, index.runs.place_of(client, seq))),
+            Stage::Sealed { tables, .. } => tables.runs,
+        };
+        drop(catalog);
+        let place = self.place_of(serial, root, client, seq);
+        Ok((summary, place.map_err(|error| self.report(serial, height, &error))?))
+    }
+
+    /// The attempts in a piece that [`Visit::piece_of`] named.
+    pub(in crate::history) fn attempts(
+        &mut self,
+        of: &Summary,
+        place: u32,
+    ) -> Result<Attempts, Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(of.last)?;
+        let summary = segment.summary;
+        if summary.serial != of.serial {
+            return Err(Unavailable::Missing(of.last));
+        }
+        let kept = segment.index().map(|index| index.piece(&summary, place));
+        drop(catalog);
+        let read = || {
+            let from_file = || index::read_piece(self.files.index(of.serial)?, &summary, place);
+            let piece = kept.unwrap_or_else(from_file)?;
+            self.files.cost += piece.bytes();
+            piece.read(self.files.blocks(of.serial)?, &summary)
+        };
+        read().map_err(|error| self.report(of.serial, of.last, &error))
+    }
+
+    /// Asks the disk for these blocks of one segment all at once, the last first. Errors are left for the reads.
+    pub(in crate::history) fn prefetch(&mut self, heights: &[Height]) -> Option<()> {
+        let catalog = self.shared.catalog.read();
+        let sealed = catalog.segment(*heights.first()?).ok().filter(|it| it.index().is_none());
+        let summary @ Summary { serial, first, last, .. } = sealed?.summary;
+        drop(catalog);
+        let usual_bytes = u64::from(summary.bytes) / summary.blocks();
+        let few = (PREFETCH_BYTES_MAX / usual_bytes.max(1)) as usize;
+        for &height in heights.iter().rev().take(few).filter(|it| (first..=last).contains(it)) {
+            let offset = index::read_offset(self.files.index(serial).ok()?, &summary, height);
+            let offset = u64::from(offset.ok()?);
+            self.files
+                .blocks(serial)
+                .ok()?
+                .prefetch(offset..offset + usual_bytes + usual_bytes / 4);
+        }
+        Some(())
+    }
+
+    pub(in crate::history) fn decoded(
+        &mut self,
+        height: Height,
+    ) -> Result<Arc<Decoded>, Unavailable> {
+        if let Some(decoded) = self.shared.cache.read().get(height) {
+            return Ok(decoded);
+        }
+        let block = self.stored(height)?.decode().ok_or(Unavailable::Missing(height))?;
+        let decoded = Arc::new(Decoded::new(block));
+        let evicted =
+            self.shared.cache.write().insert(height, &decoded, self.shared.options.cache_bytes_max);
+        drop(evicted);
+        Ok(decoded)
+    }
+
+    pub(in crate::history) fn stored(
+        &mut self,
+        height: Height,
+    ) -> Result<StoredBlock, Unavailable> {
+        let catalog = self.shared.catalog.read();
+        let segment = catalog.segment(height)?;
+        let summary @ Summary { serial, .. } = segment.summary;
+        let kept = segment.index().map(|index| Ok(index.offset(&summary, height)));
+        drop(catalog);
+        let read = || {
+            let from_file = || index::read_offset(self.files.index(serial)?, &summary, height);
+            let offset = kept.unwrap_or_else(from_file)?;
+            segment::read_block(self.files.blocks(serial)?, summary.salt, offset, height)
+        };
+        read().map_err(|error| self.report(serial, height, &error))
+    }
+
+    /// Has the writer drop a block that passes its checksum, and is false all the same.
+    pub(in crate::history) fn refute(&self, height: Height) -> Unavailable {
+        tracing::error!(%height, "a block of the history is not the one that was certified");
+        self.shared.discard(height);
+        Unavailable::Missing(height)
+    }
+
+    fn report(&self, serial: Serial, height: Height, error: &io::Error) -> Unavailable {
+        if !is_damage(error) {
+            self.shared.unreadable.lock().insert(serial);
+            return Unavailable::Unreadable(error.to_string());
+        }
+        self.shared.damaged.lock().insert(serial);
+        Unavailable::Missing(height)
+    }
+}

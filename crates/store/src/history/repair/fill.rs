@@ -1,0 +1,202 @@
+//! Filling gaps, with blocks from peers or from this replica's own *tails*.
+//!
+//! A gap is filled from its top downwards, so that each block is checked against the parent hash of
+//! one that is already believed.
+//!
+//! A tail is the part of the log that was not known to be final when a snapshot took the log's
+//! place. The replica may have signed those blocks, and may hold their last copy, but it cannot tell
+//! which of them are final until it has the headers between them and the snapshot. So each tail is
+//! kept in a file until the history has some block at every one of its heights.
+//!
+//! ```text
+//! tail-HEIGHT-HASH     frame (version, StoredBlock, ...)     named for its last block
+//! ```
+
+use std::{
+    collections::BTreeMap,
+    io, mem,
+    sync::{Arc, mpsc},
+    thread,
+};
+
+use kestrel_types::{Certificate, Digest, Executed, FinalBlock, Finality, Height, Verifier};
+
+use crate::{
+    Disk,
+    history::{CopyProgress, History, HistoryReader, StoredBlock},
+    version::Format,
+};
+
+const FORMAT: Format = Format { kind: *b"KSTLTAIL", version: 1 };
+const PREFIX: &str = "tail-";
+
+impl<D: Disk> HistoryReader<D> {
+    /// What the writer last said of its copying.
+    pub fn copy_progress(&self) -> CopyProgress {
+        *self.shared.copy_progress.lock()
+    }
+}
+
+/// What is remembered of the tails on disk.
+#[derive(Default)]
+pub(in crate::history) struct Tails {
+    /// The hashes of each file's headers.
+    files: BTreeMap<String, BTreeMap<Height, Digest>>,
+    /// That of the newest snapshot. Tails hold none, and no later block may exist to prove them.
+    certificate: Option<Certificate>,
+    /// The highest height in a file that could not be read. It is left for the next start.
+    pub(in crate::history) unread_through: Height,
+}
+
+impl Tails {
+    pub(in crate::history) fn open(disk: &impl Disk) -> io::Result<Self> {
+        let mut tails = Self::default();
+        for name in disk.list()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
+            // A draft was interrupted, so no snapshot has replaced the log that it was made from.
+            if name.ends_with(".draft") {
+                disk.remove(&name)?;
+                continue;
+            }
+            match read(disk, &name).or_else(|_| read(disk, &name)) {
+                Ok(blocks) => _ = tails.files.insert(name, hashes(&blocks)),
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "passing over a tail that cannot be read");
+                    let last = name.split('-').nth(1).and_then(|it| it.parse().ok());
+                    tails.unread_through = tails.unread_through.max(last.unwrap_or_default());
+                }
+            }
+        }
+        Ok(tails)
+    }
+}
+
+/// The blocks of a tail, or none if it is damaged.
+fn read(disk: &impl Disk, name: &str) -> io::Result<Vec<StoredBlock>> {
+    Ok(FORMAT.read(disk, name)?.unwrap_or_default())
+}
+
+fn hashes(blocks: &[StoredBlock]) -> BTreeMap<Height, Digest> {
+    blocks.iter().map(|block| (block.header.height, block.header.hash())).collect()
+}
+
+impl<D: Disk> History<D> {
+    /// Durably keeps these consecutive blocks, which may or may not be final. Readers see none of
+    /// them until the header chain has proven it.
+    pub fn keep_tail(&mut self, blocks: &[Arc<Executed>]) -> io::Result<()> {
+        let Some(last) = blocks.last() else { return Ok(()) };
+        let name = format!("{PREFIX}{:020}-{:.16}", last.header.height.0, last.header.hash());
+        let first = blocks[0].header.height;
+        if !self.tails.files.get(&name).is_some_and(|kept| kept.contains_key(&first)) {
+            let stored = |executed: &Arc<Executed>| {
+                StoredBlock::new(&FinalBlock { executed: executed.clone(), certificate: None })
+            };
+            let blocks: Vec<_> = blocks.iter().map(stored).collect();
+            self.shared.disk.replace(&name, &FORMAT.encode(&blocks))?;
+            self.tails.files.insert(name, hashes(&blocks));
+        }
+        Ok(())
+    }
+
+    /// Notes that the state is that of this snapshot. What the history lacks below it is a gap.
+    pub fn skip_to_snapshot(&mut self, snapshot: &Finality) {
+        self.skip_to(snapshot.header);
+        self.tails.certificate = Some(snapshot.certificate.clone());
+    }
+
+    /// Adds blocks to the top of a gap, highest first, for as long as each is the parent of the one
+    /// before. Returns how many were.
+    pub fn fill(&mut self, blocks: &[StoredBlock]) -> io::Result<usize> {
+        let Some(mut hash) = blocks.first().and_then(|top| self.hash_at(top.header.height)) else {
+            return Ok(0);
+        };
+        self.shared.catalog.write().has_unsynced_fill = true;
+        let mut proven = blocks
+            .iter()
+            .map_while(move |stored| stored.check(mem::replace(&mut hash, stored.header.parent)));
+        // Checking costs nearly as much as indexing, and one core would limit the copy. The
+        // thread only computes, in order, so a simulation still repeats.
+        let filled = thread::scope(|scope| {
+            let (sender, receiver) = mpsc::channel();
+            scope.spawn(move || proven.try_for_each(|block| sender.send(block).ok()));
+            blocks.iter().zip(receiver).try_fold(0, |filled, (stored, block)| {
+                self.append_stored(stored, &block.executed).map(|()| filled + 1)
+            })
+        })?;
+        // These are proven from above, so a block below them that they do not name is false.
+        if let Some(lowest) = blocks[..filled].last().map(|block| block.header) {
+            let (reader, below) = (self.reader(), lowest.height.previous());
+            if reader.header(below).is_ok_and(|it| it.hash() != lowest.parent) {
+                reader.visit().refute(below);
+            }
+        }
+        Ok(filled)
+    }
+
+    /// Adds a block anywhere in a gap, if its own certificate proves it.
+    pub fn fill_certified(
+        &mut self,
+        stored: &StoredBlock,
+        verifier: &dyn Verifier,
+    ) -> io::Result<()> {
+        let certificate = stored.certificate.as_ref().filter(|it| it.verify(verifier).is_ok());
+        let Some(block) = certificate.and_then(|it| stored.check(it.claim.header)) else {
+            return Ok(());
+        };
+        self.shared.catalog.write().has_unsynced_fill = true;
+        self.append_stored(stored, &block.executed)
+    }
+
+    /// Makes the filled blocks durable once no gap is left. Only then does the history count as
+    /// whole, because no log holds them.
+    pub fn finish_filling(&mut self) -> io::Result<()> {
+        let catalog = self.shared.catalog.read();
+        let is_due = catalog.has_unsynced_fill && catalog.missing_blocks() == 0;
+        drop(catalog);
+        if is_due { self.sync() } else { Ok(()) }
+    }
+
+    /// Tells readers how the copying is going.
+    pub fn set_copy_progress(&self, progress: CopyProgress) {
+        *self.shared.copy_progress.lock() = progress;
+    }
+
+    /// Fills gaps from the tails as far as they are proven, and removes those that are spent.
+    pub fn fill_from_tails(&mut self) -> io::Result<()> {
+        for name in Vec::from_iter(self.tails.files.keys().rev().cloned()) {
+            let proven = self.tails.files[&name].iter().rev().find(|(height, hash)| {
+                self.lacks(**height) && self.hash_at(**height) == Some(**hash)
+            });
+            if let Some((&top, _)) = proven {
+                let mut blocks = read(&self.shared.disk, &name)?;
+                self.tails.files.insert(name.clone(), hashes(&blocks));
+                blocks.retain(|block| block.header.height <= top);
+                blocks.reverse();
+                for block in &mut blocks {
+                    let snapshots = self.tails.certificate.as_ref();
+                    block.certificate =
+                        snapshots.filter(|it| it.claim.block == block.header.id()).cloned();
+                }
+                self.fill(&blocks)?;
+            }
+            if !self.tails.files[&name].keys().any(|height| self.lacks(*height)) {
+                self.sync()?;
+                self.shared.disk.remove(&name)?;
+                self.tails.files.remove(&name);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this block is neither held nor past retention. It reads no file.
+    pub fn lacks(&self, height: Height) -> bool {
+        self.shared.catalog.read().lacks(height, height)
+    }
+
+    /// The hash that the header at this height must have, if that or its child is known.
+    fn hash_at(&self, height: Height) -> Option<Digest> {
+        let reader = self.reader();
+        let child = || reader.header(Height(height.0.saturating_add(1))).map(|child| child.parent);
+        reader.header(height).map(|header| header.hash()).or_else(|_| child()).ok()
+    }
+}

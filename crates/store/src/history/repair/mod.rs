@@ -1,0 +1,7 @@
+//! Finding blocks that are damaged, missing or of another timeline, and replacing them.
+
+pub(super) mod fill;
+pub(super) mod lineage;
+pub(super) mod salvage;
+pub(super) mod scrub;
+pub(super) mod unproven;

@@ -1,0 +1,95 @@
+//! What execution added to a block, in few bytes.
+//!
+//! ```text
+//! [(index, Effect)]     each effect other than "settled"
+//! currencies            of the amounts that settled, as runs
+//! count                 of openings, and then for each:
+//!   hint u8             0: nothing is implied
+//!                       else bits 1-7: how far to go on among the accounts that the block's payments
+//!                       name, to reach this one; bit 0: its owner sent that payment
+//!   account             unless implied
+//!   owner               unless implied
+//!   balance
+//! ```
+//!
+//! Execution lists openings about as payments first name them, so nearly every account is implied.
+//! Any other order only takes more room.
+
+use kestrel_types::{
+    AccountId, Body, Currencies, Effect, Executed, MemberId, Opening, Outcome,
+    codec::{self, Malformed},
+};
+use serde::de::DeserializeOwned;
+
+use crate::history::varint;
+
+const USUAL: Effect = Effect::Recorded(Outcome::Settled);
+const STEPS_MAX: usize = 127;
+
+/// Each payment's payer and payee, with the member that sent it.
+fn names(body: &Body) -> Vec<(AccountId, MemberId)> {
+    let mut names =
+        Vec::with_capacity(2 * body.batches.iter().map(|it| it.requests.len()).sum::<usize>());
+    for batch in &body.batches {
+        for payment in batch.requests.iter().flat_map(|request| request.operation.payments()) {
+            names.extend([payment.from, payment.to].map(|account| (account, batch.client.member)));
+        }
+    }
+    names
+}
+
+pub(in crate::history) fn encode(executed: &Executed) -> Vec<u8> {
+    let Executed { body, effects, currencies, openings, .. } = executed;
+    let unusual: Vec<_> = (0u32..).zip(effects).filter(|(_, effect)| **effect != USUAL).collect();
+    let mut bytes = Vec::with_capacity(8 * unusual.len() + 12 * openings.len() + 8);
+    codec::encode_into(&(unusual, currencies, openings.len()), &mut bytes);
+    let names = names(body);
+    let mut ahead = &names[..];
+    for Opening { account, owner, balance } in openings {
+        let Some(found) = ahead.iter().take(STEPS_MAX).position(|name| name.0 == *account) else {
+            codec::encode_into(&(0u8, account, owner, balance), &mut bytes);
+            continue;
+        };
+        let is_sender = ahead[found].1 == *owner;
+        bytes.push((found as u8 + 1) << 1 | u8::from(is_sender));
+        if !is_sender {
+            varint::put(owner.0, &mut bytes);
+        }
+        varint::put_signed(balance.0, &mut bytes);
+        ahead = &ahead[found + 1..];
+    }
+    bytes
+}
+
+pub(in crate::history) fn decode(
+    body: &Body,
+    mut bytes: &[u8],
+) -> Result<(Vec<Effect>, Currencies, Vec<Opening>), Malformed> {
+    let bytes = &mut bytes;
+    let (unusual, currencies, count): (Vec<(u32, Effect)>, _, usize) = take(bytes)?;
+    let mut effects = vec![USUAL; body.batches.iter().map(|batch| batch.requests.len()).sum()];
+    for (index, effect) in unusual {
+        *effects.get_mut(index as usize).ok_or(Malformed)? = effect;
+    }
+    let mut names = names(body).into_iter();
+    let mut openings = Vec::with_capacity(count.min(bytes.len()));
+    for _ in 0..count {
+        let hint: u8 = take(bytes)?;
+        let (account, owner) = match usize::from(hint >> 1).checked_sub(1) {
+            Some(skipped) => {
+                let (account, sender) = names.nth(skipped).ok_or(Malformed)?;
+                (account, if hint & 1 == 1 { sender } else { take(bytes)? })
+            }
+            None => take(bytes)?,
+        };
+        openings.push(Opening { account, owner, balance: take(bytes)? });
+    }
+    Ok((effects, currencies, openings))
+}
+
+#[inline]
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
+    let value;
+    (value, *bytes) = codec::decode_prefix(bytes)?;
+    Ok(value)
+}
