@@ -109,7 +109,7 @@ fn forgeries(
         ("a sequence number beside a seal", link, "/request/seq", json!("4")),
         ("an index beyond the tree", plain, "/path/index", json!(1 << 20)),
         ("another time", plain, "/finality/header/time_us", json!("1")),
-        ("other rules", plain, "/finality/header/rules", json!(2)),
+        ("other rules", plain, "/finality/header/rules", json!(1)),
         ("three signers", plain, "/finality/votes", json!(votes[..3])),
         ("a repeated signer", plain, "/finality/votes/3", votes[0].clone()),
         ("a signature under another's name", plain, "/finality/votes/3/replica", json!(5)),

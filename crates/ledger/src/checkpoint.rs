@@ -1,7 +1,7 @@
 //! The final state in chunks, and what has changed in each.
 //!
 //! ```text
-//! header.state  <-  manifest: secret, limits, each table's length and its chunks' roots, the groups' root
+//! header.state  <-  manifest: secret, limits, globals, each table's length and its chunks' roots, the groups' root
 //! chunk's root  <-  chunk: up to 16,384 rows of one table, encoded end to end
 //!                   then any number of deltas: (offset, row) for each row that changed later
 //! ```
@@ -14,7 +14,7 @@
 
 use std::{collections::VecDeque, fmt, mem, sync::Arc};
 
-use kestrel_types::{Digest, Header, Height, merkle, state_digest};
+use kestrel_types::{Digest, Globals, Header, Height, merkle, state_digest};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,7 @@ const INTERVALS_MAX: usize = 4;
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub(crate) charter: Charter,
+    pub(crate) globals: Globals,
     pub(crate) lens: [usize; TABLES],
     pub(crate) roots: [Vec<Digest>; TABLES],
     groups_root: Digest,
@@ -41,6 +42,11 @@ impl Manifest {
     /// How many chunks there are. They are numbered from 0.
     pub fn chunks(&self) -> usize {
         self.roots.iter().map(Vec::len).sum()
+    }
+
+    /// The state that belongs to no table.
+    pub fn globals(&self) -> Globals {
+        self.globals
     }
 
     /// A chunk's table, and its number within that table.
@@ -65,8 +71,8 @@ impl Manifest {
         let fits =
             tables.all(|(len, all)| *len <= ROWS_MAX && len.div_ceil(CHUNK_ROWS) == all.len());
         let root = |roots: &Vec<Digest>| merkle::root(roots.iter().map(|root| root.0).collect());
-        let rest = self.charter.rest(self.lens, self.roots.each_ref().map(root));
-        fits && state_digest(self.groups_root, rest) == header.state
+        let tables = self.charter.tables(self.lens, self.roots.each_ref().map(root));
+        fits && state_digest(self.groups_root, self.globals.rest(tables)) == header.state
     }
 }
 
@@ -145,6 +151,7 @@ pub struct Checkpoint {
 impl Checkpoint {
     pub(crate) fn new(
         header: Header,
+        globals: Globals,
         state: &Arc<RwLock<State>>,
         forest: &Forest,
         intervals: &mut Intervals,
@@ -157,7 +164,8 @@ impl Checkpoint {
         intervals.end(header.height, state.write().tables_mut().map(|table| table.take_dirty()));
         let roots = forest.trees.each_ref().map(Tree::final_chunk_roots);
         let groups_root = forest.groups.final_root();
-        let manifest = Arc::new(Manifest { charter: forest.charter, lens, roots, groups_root });
+        let manifest =
+            Arc::new(Manifest { charter: forest.charter, globals, lens, roots, groups_root });
         Self { header, manifest, state: Arc::clone(state), pin, intervals: intervals.clone() }
     }
 

@@ -1,8 +1,9 @@
 //! From the rows that a block changed to the `state` of its header.
 //!
 //! ```text
-//! state = H(the groups' root, rest)
-//! rest  = H(secret, limits, each table's length, each table's root)
+//! state  = H(the groups' root, rest)
+//! rest   = H(H(globals), tables)
+//! tables = H(secret, limits, each table's length, each table's root)
 //! ```
 //!
 //! A balance proof shows nodes of the [`Groups`], and `rest`. Each account's leaf is blinded
@@ -12,7 +13,7 @@
 //! tables' own trees are never shown.
 
 use kestrel_types::{
-    Account, Digest, codec,
+    Account, Digest, Globals, codec,
     merkle::{Blind, Domain, HASHES_AT_ONCE, Node},
     state_digest,
 };
@@ -28,7 +29,7 @@ use crate::{
 };
 
 const ROW: Domain = Domain::named("kestrel row v1");
-const REST: Domain = Domain::named("kestrel rest v1");
+const ALL_TABLES: Domain = Domain::named("kestrel tables v2");
 
 /// What genesis fixes for ever, besides rows.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,11 +46,11 @@ impl Charter {
     }
 
     /// The digest of all the tables, given each one's length and root.
-    pub(crate) fn rest(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
+    pub(crate) fn tables(&self, lens: [usize; TABLES], roots: [Digest; TABLES]) -> Digest {
         let mut bytes = Vec::with_capacity(512);
         codec::encode_into(&(self, lens), &mut bytes);
         roots.iter().for_each(|root| bytes.extend_from_slice(&root.0));
-        Digest(REST.hash(&bytes))
+        Digest(ALL_TABLES.hash(&bytes))
     }
 
     /// Hashes a chunk's rows into its subtree, and returns its root.
@@ -99,17 +100,21 @@ impl Forest {
     }
 
     /// Completes a blank forest whose trees have been filled. Returns the state's digest.
-    pub(crate) fn complete(&mut self, state: &State, lanes: Lanes) -> Digest {
+    pub(crate) fn complete(&mut self, state: &State, globals: &Globals, lanes: Lanes) -> Digest {
         self.groups = Groups::of(state.accounts.rows(), &self.trees[ACCOUNTS], lanes);
-        let rest = self.final_rest(state.tables().map(AnyTable::final_len));
+        let rest = self.final_rest(globals, state.tables().map(AnyTable::final_len));
         state_digest(self.groups.seal(&self.charter, rest), rest)
     }
 
     /// Applies some blocks, and returns the state's digest after each.
-    pub(crate) fn update(&mut self, blocks: &mut [[Changes; TABLES]], lanes: Lanes) -> Vec<Digest> {
+    pub(crate) fn update(
+        &mut self,
+        blocks: &mut [([Changes; TABLES], Globals)],
+        lanes: Lanes,
+    ) -> Vec<Digest> {
         let Self { charter, trees, groups } = self;
         let mut by_table: [Vec<&mut Changes>; TABLES] = Default::default();
-        for block in blocks.iter_mut() {
+        for (block, _) in blocks.iter_mut() {
             by_table.iter_mut().zip(block).for_each(|(list, changes)| list.push(changes));
         }
         let mut roots: [Vec<Digest>; TABLES] = Default::default();
@@ -121,9 +126,9 @@ impl Forest {
         };
         lanes.join(|| accounts.for_each(update), || tables.for_each(update));
 
-        let digests = blocks.iter().enumerate().map(|(nth, block)| {
+        let digests = blocks.iter().enumerate().map(|(nth, (block, globals))| {
             let lens = block.each_ref().map(|changes| changes.len);
-            let rest = charter.rest(lens, roots.each_ref().map(|roots| roots[nth]));
+            let rest = globals.rest(charter.tables(lens, roots.each_ref().map(|roots| roots[nth])));
             groups.update(&block[ACCOUNTS]);
             state_digest(groups.seal(charter, rest), rest)
         });
@@ -142,8 +147,8 @@ impl Forest {
         self.groups.finalize();
     }
 
-    /// The final state's `rest`, given the length of each of its tables.
-    pub(crate) fn final_rest(&self, lens: [usize; TABLES]) -> Digest {
-        self.charter.rest(lens, self.trees.each_ref().map(Tree::final_root))
+    /// The final state's `rest`, given its globals and the length of each of its tables.
+    pub(crate) fn final_rest(&self, globals: &Globals, lens: [usize; TABLES]) -> Digest {
+        globals.rest(self.charter.tables(lens, self.trees.each_ref().map(Tree::final_root)))
     }
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use kestrel_types::{
     Account, AccountId, Amount, Balance, BalanceProof, ClientId, Currency, Digest, Finality,
-    Header, HoldId, Identity, KeyId, MemberId, MemberKey, MemberLimits, Seq, Timestamp,
+    Globals, Header, HoldId, Identity, KeyId, MemberId, MemberKey, MemberLimits, Seq, Timestamp,
 };
 use parking_lot::RwLockReadGuard;
 
@@ -74,6 +74,7 @@ pub struct OpenHold {
 /// The state after the last final block. It checks nobody's right to see what they ask for.
 pub struct FinalState<'a> {
     header: &'a Header,
+    globals: Globals,
     state: RwLockReadGuard<'a, State>,
     hasher: &'a Hasher,
 }
@@ -81,15 +82,21 @@ pub struct FinalState<'a> {
 impl<'a> FinalState<'a> {
     pub(crate) fn new(
         header: &'a Header,
+        globals: Globals,
         state: RwLockReadGuard<'a, State>,
         hasher: &'a Hasher,
     ) -> Self {
-        Self { header, state, hasher }
+        Self { header, globals, state, hasher }
     }
 
     /// The header of that block.
     pub fn header(&self) -> &'a Header {
         self.header
+    }
+
+    /// The state that belongs to no table.
+    pub fn globals(&self) -> Globals {
+        self.globals
     }
 
     /// Who holds `key`, if it is genuine and in force.
@@ -215,7 +222,7 @@ impl<'a> FinalState<'a> {
         let slot = self.state.account(id).filter(|_| finality.header == *self.header)?;
         let account = self.state.accounts.final_row(slot)?;
         let forest = self.hasher.forest();
-        let rest = forest.final_rest(self.state.tables().map(AnyTable::final_len));
+        let rest = forest.final_rest(&self.globals, self.state.tables().map(AnyTable::final_len));
         Some(BalanceProof {
             account: account.view(),
             blind: forest.charter.blind(account),

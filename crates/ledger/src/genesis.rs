@@ -3,8 +3,8 @@
 use std::io::Read;
 
 use kestrel_types::{
-    AccountId, Amount, ClusterId, Currency, Digest, Header, KeyId, MemberId, Refusal, Timestamp,
-    merkle::Node,
+    AccountId, Amount, ClusterId, Currency, Digest, Globals, Header, KeyId, MemberId, Refusal,
+    Timestamp, merkle::Node,
 };
 
 use crate::{
@@ -178,6 +178,7 @@ impl Ledger {
             return Err(GenesisError::Account(twin.id, Refusal::AccountExists));
         }
 
+        let globals = Globals::default();
         let lens = state.tables().map(AnyTable::final_len);
         let (digest, forest) = pool.run(usize::MAX, |lanes| {
             let mut forest = Forest::blank(Charter { secret, limits }, lens, lanes);
@@ -191,10 +192,10 @@ impl Ledger {
                 });
                 tree.top().fill(roots);
             }
-            (forest.complete(&state, lanes), forest)
+            (forest.complete(&state, &globals, lanes), forest)
         });
         let header = Header { cluster, time, state: digest, ..Header::default() };
-        Ok(Self::new(header, state, forest, pool))
+        Ok(Self::new(header, globals, state, forest, pool))
     }
 }
 

@@ -6,8 +6,8 @@ use std::{
 };
 
 use kestrel_types::{
-    Block, ClusterId, Currencies, Digest, Effect, Executed, Header, Height, RulesSet, Term,
-    UpgradeNeeded,
+    Block, ClusterId, Currencies, Digest, Effect, Executed, Globals, Header, Height, RulesSet,
+    Term, UpgradeNeeded,
 };
 use parking_lot::RwLock;
 
@@ -42,6 +42,8 @@ pub struct Ledger {
     final_header: Header,
     /// The header of the newest block that the tables have taken. Its digests may be missing.
     applied: Header,
+    /// The final globals, then those after each speculative block.
+    globals: VecDeque<Globals>,
     /// Shared with checkpoints, which lock it only to copy a chunk.
     state: Arc<RwLock<State>>,
     limits: Limits,
@@ -57,10 +59,17 @@ pub(crate) trait Executor: Fn(&mut Rules<'_>, &Prepared) -> Vec<Effect> {}
 impl<T: Fn(&mut Rules<'_>, &Prepared) -> Vec<Effect>> Executor for T {}
 
 impl Ledger {
-    pub(crate) fn new(header: Header, state: State, forest: Forest, pool: Pool) -> Self {
+    pub(crate) fn new(
+        header: Header,
+        globals: Globals,
+        state: State,
+        forest: Forest,
+        pool: Pool,
+    ) -> Self {
         Self {
             final_header: header,
             applied: header,
+            globals: [globals].into(),
             state: Arc::new(RwLock::new(state)),
             limits: forest.charter.limits,
             hasher: Hasher::new(header, forest),
@@ -190,20 +199,27 @@ impl Ledger {
         }
 
         let (block, prepared) = block.prepare(rules, &index);
-        let executed = self.decide(block, prepared, executor);
+        let (executed, globals) = self.decide(block, prepared, executor);
+        self.globals.push_back(globals);
         let state = trusted.map(StateChange::Trusted).unwrap_or_else(|| {
             let committed = self.state.write().tables_mut().map(|table| table.commit());
-            StateChange::Rows(Task::new(|| committed.map(|changes| changes())))
+            StateChange::Rows(Task::new(|| committed.map(|changes| changes())), globals)
         });
         self.hasher.push(Applied::new(executed, state, report), is_shared.then_some(&self.pool));
     }
 
     /// Changes the tables. The header of the result lacks its digests.
-    fn decide(&mut self, block: Block, prepared: Prepared, executor: impl Executor) -> Executed {
+    fn decide(
+        &mut self,
+        block: Block,
+        prepared: Prepared,
+        executor: impl Executor,
+    ) -> (Executed, Globals) {
         let (parent, body) = (self.applied, &prepared.body);
         let time = parent.time.max(body.time);
         let mut rules = Rules {
             state: &mut self.state.write(),
+            globals: self.globals[self.globals.len() - 1],
             limits: self.limits,
             version: parent.next_rules,
             next_version: parent.next_rules,
@@ -225,7 +241,8 @@ impl Ledger {
             ..parent
         };
         let (currencies, openings) = (rules.currencies, rules.openings.take());
-        Executed { block, body: prepared.body, header: self.applied, effects, currencies, openings }
+        let (header, globals) = (self.applied, rules.globals);
+        (Executed { block, body: prepared.body, header, effects, currencies, openings }, globals)
     }
 
     /// Undoes every block above `height`.
@@ -240,6 +257,7 @@ impl Ledger {
             self.hasher.undo();
         }
         self.applied = self.hasher.header(height.min(self.applied.height));
+        self.globals.truncate(1 + self.applied.height.above(self.final_header.height) as usize);
     }
 
     /// Makes every block up to `height` final.
@@ -256,6 +274,7 @@ impl Ledger {
 
     /// To the tables and trees, `height` is this many changes above the final state.
     fn finalize_changes(&mut self, height: Height, changes: u64) {
+        self.globals.drain(..height.above(self.final_header.height) as usize);
         self.final_header = self.hasher.header(height);
         self.hasher.finalize(height, changes);
         for table in self.state.write().tables_mut() {
@@ -265,14 +284,15 @@ impl Ledger {
 
     /// The state after the last final block.
     pub fn final_state(&self) -> FinalState<'_> {
-        FinalState::new(self.final_header(), self.state.read(), &self.hasher)
+        FinalState::new(self.final_header(), self.globals[0], self.state.read(), &self.hasher)
     }
 
     /// The state after the last final block, to be read at leisure and on any thread.
     ///
     /// It copies no table. While it lives, it keeps the old value of each row that changes.
     pub fn checkpoint(&mut self) -> Checkpoint {
-        Checkpoint::new(self.final_header, &self.state, &self.hasher.forest(), &mut self.intervals)
+        let (header, globals) = (self.final_header, self.globals[0]);
+        Checkpoint::new(header, globals, &self.state, &self.hasher.forest(), &mut self.intervals)
     }
 
     /// How many of its checkpoints, and clones of them, are alive.

@@ -103,13 +103,13 @@ impl Restore {
         let digest = self.pool.run(usize::MAX, |lanes| {
             lanes.each(self.state.tables_mut().into_iter(), |table| table.open(lanes));
             link_positions(&mut self.state, lanes);
-            self.forest.complete(&self.state, lanes)
+            self.forest.complete(&self.state, &self.manifest.globals, lanes)
         });
         // No chunk could be checked against the manifest's root of the groups.
         if digest != self.header.state {
             return Err(RestoreError::Manifest);
         }
-        Ok(Ledger::new(self.header, self.state, self.forest, self.pool))
+        Ok(Ledger::new(self.header, self.manifest.globals, self.state, self.forest, self.pool))
     }
 }
 

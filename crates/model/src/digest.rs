@@ -9,9 +9,10 @@ type Hash = [u8; 32];
 impl Model {
     pub(crate) fn digest(&self) -> Digest {
         let tables = self.tables();
-        let mut rest = codec::encode(&(self.secret, self.limits, tables.each_ref().map(Vec::len)));
-        rest.extend(tables.clone().map(root).concat());
-        let rest = hash("kestrel rest v1", &rest);
+        let mut all = codec::encode(&(self.secret, self.limits, tables.each_ref().map(Vec::len)));
+        all.extend(tables.clone().map(root).concat());
+        let globals = hash("kestrel globals v2", &codec::encode(&self.globals));
+        let rest = hash("kestrel rest v2", &[globals, hash("kestrel tables v2", &all)].concat());
 
         // No owner has enough accounts here to need a second group.
         let mut groups = Vec::<(MemberId, Vec<Hash>)>::new();

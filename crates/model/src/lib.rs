@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
     Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currencies, Currency,
-    Digest, Effect, Executed, Header, HoldId, KeyId, MemberId, MemberLimits, Opening, Operation,
-    Outcome, Request, RequestTree, RulesSet, Timestamp,
+    Digest, Effect, Executed, Globals, Header, HoldId, KeyId, MemberId, MemberLimits, Opening,
+    Operation, Outcome, Request, RequestTree, RulesSet, Timestamp,
 };
 pub use traffic::{Shape, Traffic, attested_block, block, key};
 
@@ -23,6 +23,8 @@ pub use traffic::{Shape, Traffic, attested_block, block, key};
 pub struct Model {
     /// The header of the last block.
     pub header: Header,
+    /// The state that belongs to no table.
+    pub globals: Globals,
     /// Every account.
     pub accounts: Vec<Account>,
     /// Every hold that is not yet released, expired or not.
@@ -80,6 +82,7 @@ impl Model {
         });
         let mut model = Self {
             header: Header { cluster: genesis.cluster, time: genesis.time, ..Header::default() },
+            globals: Globals::default(),
             holds_from: genesis.time,
             accounts: Vec::new(),
             holds: Vec::new(),

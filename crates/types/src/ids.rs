@@ -53,6 +53,8 @@ numbers! {
     Balance(i64);
     /// Microseconds since the Unix epoch, by the clock of the leader that cut a block.
     Timestamp(u64);
+    /// Microseconds for which a ledger has run, by its leaders' monotonic clocks.
+    Elapsed(u64);
 }
 
 impl Term {

@@ -15,11 +15,14 @@ use crate::{Header, Height, ReplicaId, quorum};
 pub struct RulesVersion(pub u32);
 
 impl RulesVersion {
-    /// The first rules.
+    /// The rules of release 0.1.0. Their blocks are still read, but no replica executes them.
     pub const V1: Self = Self(1);
 
-    /// The newest rules of this release. It runs all older ones too.
-    pub const NEWEST: Self = Self::V1;
+    /// The oldest rules that a replica runs. `kestrel migrate` brings an older ledger to them.
+    pub const V2: Self = Self(2);
+
+    /// The newest rules of this release.
+    pub const NEWEST: Self = Self::V2;
 
     /// For rehearsing an upgrade on a cluster that will be thrown away: the newest rules, except
     /// that a transfer of one minor unit is refused. A replica runs them only if configured to.
@@ -81,10 +84,10 @@ impl RulesSet {
     }
 }
 
-/// As in `1`, `1-3` or `1-3,9999`.
+/// The versions that run live, as in `2`, `2-3` or `2-3,9999`.
 impl fmt::Display for RulesSet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let from = if self.newest > RulesVersion::V1 { "1-" } else { "" };
+        let from = if self.newest > RulesVersion::V2 { "2-" } else { "" };
         let trial = if self.has_trial { format!(",{}", RulesVersion::TRIAL) } else { "".into() };
         f.pad(&format!("{from}{}{trial}", self.newest))
     }

@@ -19,13 +19,13 @@ use kestrel_server::Report;
 use kestrel_store::{History, HistoryOptions, SimDisk};
 use kestrel_types::*;
 
-use crate::release::for_each_release;
+use crate::release::{for_each_live_release, for_each_release};
 
 const UNKNOWN: RulesVersion = RulesVersion(RulesVersion::NEWEST.0 + 1);
 
 #[test]
 fn every_block_executes_as_it_did() -> Result<()> {
-    for_each_release(|release| {
+    for_each_live_release(|release| {
         let mut ledger = release.genesis()?;
         for pinned in release.history()? {
             let ours = ledger.execute(std::slice::from_ref(&pinned.block)).remove(0);
@@ -63,7 +63,7 @@ fn every_rules_version_is_pinned_with_each_operation_and_refusal() -> Result<()>
 /// before would have written.
 #[test]
 fn the_same_blocks_are_written_as_the_same_files() -> Result<()> {
-    for_each_release(|release| {
+    for_each_live_release(|release| {
         let blocks: Vec<_> = release.history()?.iter().map(|it| it.block.clone()).collect();
         let ours = files::write(release.genesis()?, &blocks)?;
         let pinned = release.files.iter().filter(|(name, _)| !name.starts_with("peers/"));
@@ -76,7 +76,7 @@ fn the_same_blocks_are_written_as_the_same_files() -> Result<()> {
 
 #[test]
 fn every_backup_passes_an_audit_from_each_of_its_snapshots() -> Result<()> {
-    for_each_release(|release| {
+    for_each_live_release(|release| {
         let backup = Backup::on(release.disk("backup")?, files::CLUSTER, files::keys())?;
         let audit = |start: &Height| backup.verify(*start, |_| Ok(())).map(drop);
         backup.manifest.snapshots.iter().try_for_each(audit)
@@ -85,7 +85,7 @@ fn every_backup_passes_an_audit_from_each_of_its_snapshots() -> Result<()> {
 
 #[test]
 fn a_replica_boots_on_every_disk_and_loses_nothing() -> Result<()> {
-    for_each_release(|release| {
+    for_each_live_release(|release| {
         let config = Config {
             id: files::REPLICA,
             incarnation: Incarnation(1),
@@ -126,7 +126,7 @@ fn every_receipt_verifies() -> Result<()> {
 
 #[test]
 fn what_its_replicas_said_is_understood_and_said_alike() -> Result<()> {
-    for_each_release(|release| {
+    for_each_live_release(|release| {
         for line in release.lines("peers/messages.hex")? {
             let bytes = hex::decode(line)?;
             let envelope: Envelope = codec::decode(&bytes).context("a message has changed")?;

@@ -55,7 +55,16 @@ pub(crate) fn for_each_release(mut check: impl FnMut(&Release) -> Result<()>) ->
     Ok(())
 }
 
+/// As [`for_each_release`], without the one release that reaches this build by `kestrel migrate`.
+pub(crate) fn for_each_live_release(mut check: impl FnMut(&Release) -> Result<()>) -> Result<()> {
+    for_each_release(|release| if release.is_format_1() { Ok(()) } else { check(release) })
+}
+
 impl Release {
+    pub(crate) fn is_format_1(&self) -> bool {
+        self.version == "0.1.0"
+    }
+
     pub(crate) fn file(&self, name: &str) -> Result<&[u8]> {
         self.files.get(name).map(Vec::as_slice).with_context(|| format!("{name} is missing"))
     }

@@ -16,7 +16,8 @@ mod holds;
 mod payments;
 
 use kestrel_types::{
-    Admin, Currencies, MemberId, Opening, Operation, Refusal, RulesVersion, Support, Timestamp,
+    Admin, Currencies, Globals, MemberId, Opening, Operation, Refusal, RulesVersion, Support,
+    Timestamp,
 };
 
 use crate::{
@@ -34,6 +35,8 @@ pub(crate) type Guess = [Slot; 2];
 /// The state, while one block is applied to it.
 pub(crate) struct Rules<'a> {
     pub(crate) state: &'a mut State,
+    /// The parent's globals, with this block's changes so far.
+    pub(crate) globals: Globals,
     pub(crate) limits: Limits,
     /// The rules of this block.
     pub(crate) version: RulesVersion,

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
-use kestrel_types::{Digest, Executed, Header, Height};
+use kestrel_types::{Digest, Executed, Globals, Header, Height};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::{THREAD_BYTES_MIN, Task};
@@ -27,7 +27,7 @@ pub(crate) struct Applied {
 
 /// Where a header's `state` comes from.
 pub(crate) enum StateChange {
-    Rows(Task<[Changes; TABLES]>),
+    Rows(Task<[Changes; TABLES]>, Globals),
     /// It is taken on trust. To the tables and trees, this block and the next are one.
     Trusted(Digest),
 }
@@ -86,7 +86,7 @@ impl Hasher {
         let mut chain = self.chain.lock();
         let was_busy = mem::replace(&mut chain.is_busy, true);
         if let Some(pool) = pool {
-            if let StateChange::Rows(changes) = &block.state
+            if let StateChange::Rows(changes, _) = &block.state
                 && was_busy
             {
                 changes.offer(pool);
@@ -121,8 +121,8 @@ impl Hasher {
         let (mut changes, mut rest) = (Vec::new(), Vec::new());
         for Applied { executed, state, report, .. } in blocks {
             let trusted = match state {
-                StateChange::Rows(rows) => {
-                    changes.push(rows.finish());
+                StateChange::Rows(rows, globals) => {
+                    changes.push((rows.finish(), globals));
                     None
                 }
                 StateChange::Trusted(digest) => Some(digest),

@@ -29,7 +29,7 @@ use tokio::{
 
 const MAGIC: [u8; 8] = *b"KESTREL\0";
 /// A release that changes any message adds a version, and still speaks that of the release before.
-const VERSIONS: RangeInclusive<u32> = 4..=4;
+const VERSIONS: RangeInclusive<u32> = 5..=5;
 const LENGTH_BYTES: usize = 4;
 
 /// Each end sends something at least this often.

@@ -19,7 +19,7 @@ use kestrel_types::Height;
 use super::summary::Summary;
 use crate::{Disk, File, frame, version::Format};
 
-pub(super) const FORMAT: Format = Format { kind: *b"KSTL-SNP", version: 4 };
+pub(super) const FORMAT: Format = Format { kind: *b"KSTL-SNP", version: 5 };
 const PREFIX: &str = "snapshot-";
 const LOWER_PREFIX: &str = "snapshot-layer-";
 const TABLE_SALT: u64 = u64::MAX;
