@@ -103,13 +103,13 @@ impl Restore {
         let digest = self.pool.run(usize::MAX, |parallelism| {
             parallelism.each(self.state.tables_mut().into_iter(), |table| table.open(parallelism));
             link_positions(&mut self.state, parallelism);
-            self.forest.complete(&self.state, parallelism)
+            self.forest.complete(&self.state, &self.manifest.globals, parallelism)
         });
         // No chunk could be checked against the manifest's root of the groups.
         if digest != self.header.state {
             return Err(RestoreError::Manifest);
         }
-        Ok(Ledger::new(self.header, self.state, self.forest, self.pool))
+        Ok(Ledger::new(self.header, self.manifest.globals, self.state, self.forest, self.pool))
     }
 }
 
