@@ -3,6 +3,9 @@
 
 use kestrel_sim::{Failure, Hardship, run_each, run_hard_seed};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SEEDS: u64 = 120;
 
 fn failures(hardship: Hardship) -> Vec<Failure> {

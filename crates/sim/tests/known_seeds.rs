@@ -3,6 +3,9 @@
 use kestrel_sim::{Failure, Hardship, run_hard_seed, timed::overload};
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn failures(seeds: &[u64]) -> Vec<Failure> {
     seeds.par_iter().with_max_len(1).flat_map(|seed| overload::run_seed(*seed).failures).collect()
 }

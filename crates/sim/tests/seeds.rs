@@ -3,6 +3,9 @@
 
 use kestrel_sim::{run_seed, run_seeds};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[test]
 fn two_thousand_seeds_keep_every_promise() {
     let tally = run_seeds(0..2000, |_| {});

@@ -18,6 +18,9 @@ use kestrel_sim::timed::{Call, Cluster, Setup};
 
 use self::seed::launch;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const MS: Duration = Duration::from_millis(1);
 
 /// One transfer a millisecond at each site that is not cut off, from a member of its own.
