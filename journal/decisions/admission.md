@@ -82,7 +82,7 @@ The cause was that the Rust client gave a batch's credit back at its deadline, w
 
 The first simulated test of a member's rate let in 34,940 transfers where 30,000 were due. The timed simulation's stand-in for execution had never advanced the header's time.
 
-[30 patches](../../experiments/planted/admission) each take out one rule, and a test fails for each. Seventeen were applied and tested one at a time after the review. The rest were checked
+[30 patches](../../check/planted/admission) each take out one rule, and a test fails for each. Seventeen were applied and tested one at a time after the review. The rest were checked
 before it, as switches in one build. None has been through `run.py`.
 
 ## What a review found

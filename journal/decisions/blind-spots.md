@@ -42,7 +42,7 @@ cover its area.
 | Another test, 13 | blocks cut before the clock is set; descendants that are no chain; no sync of files, of the data directory, or of a backup's blocks; a snapshot without proof; backfill unchecked; a loss forgotten; a peer under another's name; no lock on the directory; a minimum height not awaited, or from the future; a balance proof not verified |
 | **Nothing, 6** | no allowance for drift; `init` does not sync its files; a boot does not sync the history; the client takes a true receipt of another request, or a true proof of another balance; its session forgets what it read |
 
-Each of the six now has a test, and a patch in [`experiments/planted/missed`](../../experiments/planted/missed). Two of the simulator's twelve, the peers' bounds and the
+Each of the six now has a test, and a patch in [`check/planted/missed`](../../check/planted/missed). Two of the simulator's twelve, the peers' bounds and the
 heartbeat's age, failed only one seed in 200.
 
 **A wrong guess.** Our first patch for a stale backup passed its new test. The test was sound, and the patch was no bug: a session that has seen nothing

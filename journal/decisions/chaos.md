@@ -17,7 +17,7 @@ in 25 ways and demand the right promise's name for each.
 replica that answers when it should not is just what we are looking for. So half of the transfers and most reads are
 single gRPC calls to any replica, with no delay, and partitions never part members from replicas.
 
-**Can it fail?** The seven bugs of `experiments/planted`, one run each with seed 1, on a busy machine:
+**Can it fail?** The seven bugs of `check/planted`, one run each with seed 1, on a busy machine:
 
 | Planted bug | Faults, seconds | Violations | First sign |
 |---|---|---|---|

@@ -37,7 +37,7 @@ oracle demands that each stream delivers each message once, unaltered and in ord
 network, because it reorders and repeats messages in ways that the transport would hide from the replicas. Congestion control is left to the timed
 simulation.
 
-[The planted bugs](../../experiments/planted/README.md#clients-credits-and-the-transport) show what the new tests catch.
+[The planted bugs](../../check/planted/README.md#clients-credits-and-the-transport) show what the new tests catch.
 
 ## A restored test found a defect
 

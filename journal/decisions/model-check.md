@@ -77,7 +77,7 @@ An audit planted the model's own `StaleHeartbeat` in the replica, and no test fa
 | Keep the copy, and test that both give the same output for every small input | Two implementations to maintain, and a third thing that maps one to the other. |
 | **Make the rules a pure value, and let the model call them** | The replica's `recovery/protocol.rs` has no timers, messages or disk, and can be hashed. |
 
-The model's five bugs of recovery are now patches to that file, and CI demands that the checker finds each (`.ci/model-bugs`). The counts of states above
+The model's five bugs of recovery are now patches to that file, and CI demands that the checker finds each (`check/planted/run --model`). The counts of states above
 are from before this change. Elections and signing are still a copy, since raft-rs cannot be hashed; their one bug, `older-term`, is caught by the simulator when it is planted.
 What the pure rules leave to their caller, such as syncing a generation before it is announced, has direct tests in `recovery/tests`.
 

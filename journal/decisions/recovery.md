@@ -65,4 +65,4 @@ copy was made, and nobody can then vouch for it.
 **The planted bugs.** The simulator had missed a recovery round that copies the longest log. It seldom joined a long stale tail, a lost
 disk and a blackout, and its check compared only the log's height with what the replica had signed. It now plots that schedule, and
 compares the last block's term too. A constant boot id is outside the simulator, which supplies its own, so a test on a real process
-reads the marker. The counts are in [`experiments/planted`](../../experiments/planted/README.md).
+reads the marker. The counts are in [`check/planted`](../../check/planted/README.md).

@@ -65,7 +65,7 @@ see [changed tests](../reviews/changed-tests/README.md).
 
 ## How strong it is
 
-[Planted bugs](../../experiments/planted/README.md) measure that. All seven of the obvious ones were caught at once, and also
+[Planted bugs](../../check/planted/README.md) measure that. All seven of the obvious ones were caught at once, and also
 by their outcomes alone. Of twelve smaller ones, six were missed at first, and each miss taught something:
 
 | Missed | Because | Added |

@@ -51,7 +51,7 @@ So the execution thread binds, near 1,900,000/s. The timed simulation now charge
 | The meter's best sample | Included the blocks in front, by marks | One block, from its dispatch to its result |
 | Constants | 11 | 9 |
 
-Each rule that remains has a patch in [`experiments/planted/flow`](../../experiments/planted/flow) that takes it out, and a test that then fails.
+Each rule that remains has a patch in [`check/planted/flow`](../../check/planted/flow) that takes it out, and a test that then fails.
 
 One trade-off remains, and we ran both sides on real processes. The step lasted 5 s, and ten members flooded at 3,000,000/s. Only runs in which the host withheld 3% or less are shown.
 

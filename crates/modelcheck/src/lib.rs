@@ -71,7 +71,7 @@ pub struct Bounds {
 }
 
 /// A mistake to put into the model's own rules, which shows that the check can fail. Those of
-/// recovery are planted in the replica's code instead: see `experiments/planted/recovery`.
+/// recovery are planted in the replica's code instead: see `check/planted/model`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     /// A replica signs blocks of earlier terms: Figure 8 of the Raft paper.

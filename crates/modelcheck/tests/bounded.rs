@@ -1,6 +1,6 @@
 //! The model checker's share of the test suite. Each bug is found within the very bounds in which
 //! the protocol itself holds, so those bounds are wide enough to show something. The bugs of recovery
-//! are patches to the replica, in `experiments/planted/model`, and each names its test here.
+//! are edits to the replica, in `check/planted/model`, and each names its test here.
 //! `examples/explore.rs` goes further.
 
 use kestrel_modelcheck::{Fault::*, *};

@@ -46,6 +46,6 @@ A review forked the log in three more ways, with five replicas. They are in `cra
 One more way followed by reasoning: a replica that had missed the new generation could count the old process together with a peer that knew of it. A vote or a ballot now carries
 its sender's generations to any replica that has not shown that it knows them.
 
-Six of these rules could be taken out without failing a test. Each now has a test and a [planted bug](../../../experiments/planted/README.md#recovery).
+Six of these rules could be taken out without failing a test. Each now has a test and a [planted bug](../../../check/planted/README.md#recovery).
 
 The model checker runs these rules, but has only one process for each replica at a time.

@@ -22,7 +22,7 @@ The other tests that call `leader_first` do not need the lead to stay in order t
 ## Test
 
 The test itself, in `crates/lab/tests/promises/speculation.rs`. It passed 20 runs of 20 on a crowded machine. With a handover forced in the first cluster it passed in the second, and with one forced in each it failed.
-It fails with `speculative-read.patch` and with `rollback-keeps-numbers.patch`, both in `experiments/planted`.
+It fails with `speculative-read.patch` and with `rollback-keeps-numbers.patch`, both in `check/planted`.
 
 ## Cost
 

@@ -46,7 +46,7 @@
 | `seven_are_upgraded_in_turn…` reads `supported_rules` from `rules show`, and the ledger's tests of versions pass sets | Support became a set | They demand the same | A second engineer: the same demands, in the new type |
 | `a_copy_cannot_pass_by_holding_writes_that_the_original_lost` expects `Unknown`, and not `WentBack` | The same evidence arises when a disk has moved away and back, and convicting on it [was a defect](../../decisions/boot-marker.md) | The copy is still not believed. It can now be vouched for, and does not count towards a lost majority. A new test demands `WentBack` for an older generation | A second engineer: rightly replaced, and weaker by necessity: a disk that moved away and back leaves the same evidence, so no test can demand both. It still demands that the copy is not `Witnessed`, and the case that can be told has a test |
 | The tests of `bootstrap` expect other words from a new cluster; the boot marker's file has another name; the outsider's check keeps its markers in `/dev/shm` | A new cluster must not read as data loss, and a marker on a disk is no longer believed | Each still demands its words in `status`, the log and `/readyz`, and a new cluster's logs must not say "lost" | A second engineer: as strict. But `an_interrupted_bootstrap_does_not_go_on_with_other_disks` is of a cluster that has served, and now expects "It is new" too. Its replicas cannot tell, and it still demands that `bootstrap` refuses and that none serves. The test of `status`'s words likewise expects `recover`, and not `bootstrap`, for wiped disks |
-| The model checker's tests no longer put back five bugs of recovery, and were renamed | The model runs the replica's rules, which have no switches for bugs | The same bounds must hold, and `.ci/model-bugs` plants the five in the replica. It accepts any violated property, where the tests named one | A second engineer: **not as strict.** All five are caught, but three by a lesser property than before: `marker-alone` and `announce-to-few` by the marker's, and `empty-majority` by one leader a term. The tests demanded a fork of each, which showed that the bounds reach one. `stale-heartbeat` is demanded of one test where it was of two, though both still catch it. Each patch should name its property and all its tests. *They now do* |
+| The model checker's tests no longer put back five bugs of recovery, and were renamed | The model runs the replica's rules, which have no switches for bugs | The same bounds must hold, and `check/planted/run --model` plants the five in the replica. It accepts any violated property, where the tests named one | A second engineer: **not as strict.** All five are caught, but three by a lesser property than before: `marker-alone` and `announce-to-few` by the marker's, and `empty-majority` by one leader a term. The tests demanded a fork of each, which showed that the bounds reach one. `stale-heartbeat` is demanded of one test where it was of two, though both still catch it. Each patch should name its property and all its tests. *They now do* |
 | `a_ballot_passes_a_link_that_is_jammed` waits for the first message, and not for the first event | The news that the receiver's own link is up is an event too, and on a busy machine it once came first | The first messages to arrive must still be the ballot alone, and a ballot that never comes still fails it | A second engineer: the old test was wrong, and the new one is as strict. `until_linked` waits only for the sender's end, so `Reconnected` could reach the receiver's inbox first, and `messages` then gave an empty list. The first messages must still equal the ballot alone, and each wait still ends after 60 s |
 | **Undone:** 991835a doubled a newcomer's limit of 5 s after each timeout in the attack tests | It did not have to. The change was not declared, and an audit found it | The code is as it was before 991835a: 5 s for every attempt | A second engineer: restored. The file is byte for byte what it was before 991835a. |
 | **Undone:** 5c9ee30 dropped `a_repeat_counts_until_the_history_has_answered_it` | The unit that it tested was replaced, but the promise was not. The change was not declared | It is now a scenario on whole replicas, with the same three steps, for the bound on bytes and for that on transfers. It [failed, and the system was fixed](../../decisions/many-seeds.md#a-restored-test-found-a-defect). `a_repeat_counts…` catches `guards/repeat-released-early` | A second engineer: restored, and it fails with `guards/repeat-released-early`. One difference: the old test was refused at the budget, and this one at twice the budget, which is where every refusal now begins. |
