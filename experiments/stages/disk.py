@@ -1,6 +1,11 @@
 #!/usr/bin/env python3
 """Seven logs on one disk, each synced every 2 ms: by way of writing, and while files are freed."""
-import mmap, multiprocessing, os, tempfile, time
+
+import mmap
+import multiprocessing
+import os
+import tempfile
+import time
 
 WRITE, STRIDE, LARGE = 2500, 128 << 10, 40 << 20
 

@@ -3,7 +3,14 @@
 
 Each batch is followed along its critical path: through the replica whose vote came fourth.
 """
-import bisect, collections, json, os, subprocess, sys, tempfile
+
+import bisect
+import collections
+import json
+import os
+import subprocess
+import sys
+import tempfile
 
 WAN = [[int(ms) * 1000 for ms in line.split(",")] for line in open("crates/wan/wan7.csv")]
 GATEWAY, LEADER = 6, 3
@@ -35,7 +42,7 @@ def paths(all_notes):
         votes[height].append((at, voter))
     sealed = first(sealed)
     marks = [{what: first(notes[what]) for what in ("block<", "execute", "executed")} for notes in all_notes]
-    for mark, notes in zip(marks, all_notes):
+    for mark, notes in zip(marks, all_notes, strict=False):
         mark["vote>"] = first(notes["vote>"])
         mark["write"] = {height: (at, write) for at, height, write in notes["write"]}
         mark["synced"] = [write for _, write, _ in notes["synced"]]
@@ -49,12 +56,24 @@ def paths(all_notes):
             written, write = mark["write"][height]
             synced = notes["synced"][bisect.bisect_left(mark["synced"], write)][0]
             ended, took, _ = notes["log"][bisect.bisect_left(mark["rounds"], synced)]
-            times = [start, sealed[number], arrived[number], cut[height], mark["block<"].get(height, cut[height]),
-                     mark["execute"][height], mark["executed"][height], written, max(written, ended - took), synced,
-                     mark["vote>"][height], heard, answered]
+            times = [
+                start,
+                sealed[number],
+                arrived[number],
+                cut[height],
+                mark["block<"].get(height, cut[height]),
+                mark["execute"][height],
+                mark["executed"][height],
+                written,
+                max(written, ended - took),
+                synced,
+                mark["vote>"][height],
+                heard,
+                answered,
+            ]
         except (KeyError, IndexError):
             continue
-        spent = [b - a for a, b in zip(times, times[1:])]
+        spent = [b - a for a, b in zip(times, times[1:], strict=False)]
         spent[1] -= WAN[GATEWAY][LEADER]
         spent[3] -= WAN[LEADER][voter]
         spent[10] -= WAN[voter][GATEWAY]
@@ -69,19 +88,33 @@ def quantile(values, share):
 
 with tempfile.TemporaryDirectory(dir="/dev/shm") as traces:
     command = [os.environ.get("B", "target/release") + "/kestrel-lab", "bench", "--json", *sys.argv[1:]]
-    run = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env={**os.environ, "KESTREL_TRACE": traces})
+    run = subprocess.run(
+        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, env={**os.environ, "KESTREL_TRACE": traces}
+    )
     all_notes = [read(f"{traces}/{replica}") for replica in range(7)]
 report = json.loads(run.stdout)
 batches = [(start, spent) for start, requests, _, spent in paths(all_notes) for _ in range(requests)]
 batches.sort(key=lambda batch: sum(batch[1]))
 tail, totals = batches[len(batches) * 99 // 100 :], [115_000 + sum(spent) for _, spent in batches]
 print("stage: median/p99/mean in the slowest 1%")
-print(*(f"{name} {quantile(column, 0.5):.2f}/{quantile(column, 0.99):.1f}/{sum(column[-len(tail):]) / len(tail) / 1000:.1f}"
-        for name, column in zip(STAGES + ["detour"], zip(*(spent for _, spent in batches)))), sep="; ")
+print(
+    *(
+        f"{name} {quantile(column, 0.5):.2f}/{quantile(column, 0.99):.1f}/"
+        f"{sum(column[-len(tail) :]) / len(tail) / 1000:.1f}"
+        for name, column in zip(STAGES + ["detour"], zip(*(spent for _, spent in batches), strict=False), strict=False)
+    ),
+    sep="; ",
+)
 zero, spells = min(start for start, _ in batches), {}
 for start, spent in batches[len(batches) * 995 // 1000 :]:
     spells[(start - zero) // 200_000] = (sum(spent), (STAGES + ["detour"])[spent.index(max(spent))])
-print("spells:", *(f"{at / 5}s+{us // 1000}{why}" for at, (us, why) in sorted(sorted(spells.items(), key=lambda it: -it[1][0])[:12])))
+print(
+    "spells:",
+    *(
+        f"{at / 5}s+{us // 1000}{why}"
+        for at, (us, why) in sorted(sorted(spells.items(), key=lambda it: -it[1][0])[:12])
+    ),
+)
 for worker, least in (("snapshots", 15_000), ("archive", 15_000), ("execution", 5000), ("log", 8000)):
     slow = collections.defaultdict(list)
     for notes in all_notes:
@@ -91,5 +124,16 @@ for worker, least in (("snapshots", 15_000), ("archive", 15_000), ("execution", 
     worst = sorted(sorted(slow.items(), key=lambda it: -sum(it[1]))[:7])
     print(f"slow {worker}:", *(f"{at / 5}s:{len(took)}x{max(took) // 1000}" for at, took in worst))
 site = report["sites"][GATEWAY]
-print("gateway", *(f"{quantile(totals, share):.1f}" for share in (0.5, 0.99, 0.999)), "member", site["p50_ms"], site["p99_ms"], site["p999_ms"],
-      "cores", report["leader_cores"], report["follower_cores_max"], "wrong", report["wrong"])
+print(
+    "gateway",
+    *(f"{quantile(totals, share):.1f}" for share in (0.5, 0.99, 0.999)),
+    "member",
+    site["p50_ms"],
+    site["p99_ms"],
+    site["p999_ms"],
+    "cores",
+    report["leader_cores"],
+    report["follower_cores_max"],
+    "wrong",
+    report["wrong"],
+)

@@ -4,7 +4,17 @@
 OLD is `kestrel` at cb06436, and NEW the same with rules-2.patch. Later commits need `bootstrap`.
 """
 
-import collections, http.client, json, os, pathlib, ssl, subprocess, sys, tempfile, threading, time
+import collections
+import http.client
+import json
+import os
+import pathlib
+import ssl
+import subprocess
+import sys
+import tempfile
+import threading
+import time
 
 OLD, NEW = map(os.path.abspath, sys.argv[1:])
 PORT, running, told, stop = 29100, {}, collections.Counter(), threading.Event()
@@ -43,7 +53,11 @@ def start(replica, binary, **env):
 
 def ready(replica):
     url = f"http://127.0.0.1:{PORT + 3 * replica + 2}/readyz"
-    subprocess.run(["curl", "-fs", "--retry", "30", "--retry-delay", "1", "--retry-all-errors", url], check=True, capture_output=True)
+    subprocess.run(
+        ["curl", "-fs", "--retry", "30", "--retry-delay", "1", "--retry-all-errors", url],
+        check=True,
+        capture_output=True,
+    )
 
 
 def pay(client):
