@@ -19,8 +19,8 @@ from kestrel.v1 import ledger_pb2, ledger_pb2_grpc, operation_pb2
 
 profile, client = tomllib.loads(Path(sys.argv[1]).read_text()), int(sys.argv[3])
 metadata = [("authorization", f"Bearer {Path(sys.argv[2]).read_text().strip()}")]
-waiting = deque()  # The requests that have no answer and are on no stream.
-alone = set()  # Numbers that may be over bound, and would hold up the rest of a batch.
+waiting: deque = deque()  # The requests that have no answer and are on no stream.
+alone: set[int] = set()  # Numbers that may be over bound, and would hold up the rest of a batch.
 reading = [1]  # The number of the line that is being read. Empty once all have been.
 
 
@@ -89,9 +89,9 @@ def use(channel, timeout_s):
 tls, failures = grpc.ssl_channel_credentials(profile["ca_certificate"].encode()), 0
 for id, replica in itertools.cycle(enumerate(profile["replica"])):  # Rule 4
     backoff = 2 ** min(failures // len(profile["replica"]), 4)
-    options = {"grpc.ssl_target_name_override": f"replica-{id}.kestrel"}
+    options: dict = {"grpc.ssl_target_name_override": f"replica-{id}.kestrel"}
     options |= {"grpc.max_receive_message_length": 16 << 20, "grpc.use_local_subchannel_pool": 1}
-    with grpc.secure_channel(replica["address"], tls, options.items()) as channel:
+    with grpc.secure_channel(replica["address"], tls, [*options.items()]) as channel:
         failures = 0 if use(channel, 2 * backoff) else failures + 1
     if not (reader.is_alive() or waiting):
         sys.exit(f"cannot read line {reading[0]}: nothing from it on was sent" if reading else 0)

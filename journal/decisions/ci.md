@@ -1,0 +1,40 @@
+# The schedule of CI
+
+**Status:** current.
+
+**Summary:** The steps of `.ci/run` run side by side. Those with limits in real time get cores of their own, and the simulator runs beneath them on every core, under `SCHED_IDLE`.
+
+## The problem
+
+A run took 40 minutes on 32 cores, because its phases ran in turn: 155 s for clippy and the test build, 1,070 s for `cargo test`, 700 s for the seeds and the release build,
+446 s for the clients and the outside check, and then the cases. `cargo test` runs its 40 binaries one after another, and most of that time is spent asleep.
+
+The lower bound is the CPU time. Scaled from samples on a busy machine, the simulator needs about 340 core-minutes: 77 for the fault seeds, and 130 each for the overloads and the scenarios.
+The builds need about 70. So no schedule takes less than 13 minutes on 32 cores, before any test on real processes is counted.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Divide the cores: 16 for the simulator, and 16 for real processes | Not built. Half the machine would mostly sleep, and the tests on real processes would have half the cores that they had. We estimated 21 to 25 minutes. |
+| Run the simulator everywhere under `nice` | Not built. The kernel does not treat such a core as idle, and a thread that wakes may wait for the rest of a time slice. |
+| Run the simulator everywhere under `SCHED_IDLE` | Chosen. A thread that wakes preempts it at once. |
+| Skip a simulator binary that has passed before | Not built. Nearly every change alters that binary. |
+
+The real-time steps keep the share of cores that they had: one Rust test for each core, and one case for every two. Each step is a process group and not a session,
+since Linux's autogroups share the cores equally among sessions, whatever their priorities. The simulator still shares caches, memory bandwidth and hyperthreads with them, as it would on cores of its own.
+
+## mimalloc in the simulator's tests
+
+CPU seconds, in three pairs of runs on a busy machine, at `opt-level = 2`:
+
+| Test | glibc | mimalloc |
+|---|---|---|
+| Five overloads | 52.2, 60.0, 48.5 | 41.2, 46.9, 38.8 |
+| 200 fault seeds | 46.7, 47.3, 47.4 | 48.3, 49.0, 44.2 |
+
+It saves a fifth of the timed simulation. We had expected the fault seeds to gain too, and they did not.
+
+## Planted bugs
+
+As patches, the 138 bugs broke whenever a line within three of theirs changed. Each is now the exact text to replace, with only as much context as makes it unique.
