@@ -2,6 +2,7 @@
 
 use std::io;
 
+use kestrel_replica::Restored;
 use kestrel_types::UpgradeNeeded;
 
 const DIVERGED: &str = "Delete nothing. The file `diverged` in its data directory holds the \
@@ -37,6 +38,12 @@ pub enum Fatal {
          here again only if it no longer runs there"
     )]
     Replaced,
+    /// The process's memory may have gone back. Its boot marker is void, and it starts again by itself.
+    #[error(
+        "this machine was paused or restored from a snapshot: {0}. The replica starts again, and \
+         recovers as after a reboot. If the machine was restored, do not vouch for it"
+    )]
+    Restored(Restored),
     /// This replica cannot reproduce what a majority certified, although every checksum passes. The
     /// fault may be in its files, or in the program, the settings or the genesis.
     #[error("{0}. {DIVERGED}")]

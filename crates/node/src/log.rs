@@ -31,7 +31,7 @@ impl LogWork {
         };
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
-            Self::Job(LogJob::Superseded) | Self::Halt(Halt::Replaced) => false,
+            Self::Job(LogJob::Superseded) | Self::Halt(Halt::Replaced | Halt::Restored(_)) => false,
             _ => true,
         }
     }
@@ -112,6 +112,13 @@ impl<D: Disk> LogWorker<D> {
                 LogWork::Halt(Halt::Replaced) => {
                     self.log.went_back(SUPERSEDED)?;
                     return Err(Fatal::Replaced);
+                }
+                LogWork::Halt(Halt::Restored(evidence)) => {
+                    self.log.void_boot_marker()?;
+                    if evidence.is_certain() {
+                        self.log.went_back("its machine was restored from a snapshot")?;
+                    }
+                    return Err(Fatal::Restored(evidence));
                 }
                 LogWork::Halt(Halt::Upgrade(needed)) => return Err(needed.into()),
                 LogWork::Halt(Halt::Diverged(divergence)) => {

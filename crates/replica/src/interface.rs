@@ -219,6 +219,35 @@ pub enum Halt {
     Upgrade(UpgradeNeeded),
     /// Another process has recovered as this replica, on another disk.
     Replaced,
+    /// Its memory may have gone back. It must void its boot marker, and start again.
+    Restored(Restored),
+}
+
+/// The evidence that a machine was restored from a snapshot with its memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Restored {
+    /// The gateway found one of its tickets on other bytes.
+    #[error("a final block holds a batch of this process that it does not remember sending")]
+    Ticket,
+    /// A peer repeated a heartbeat that the process has forgotten.
+    #[error("replica {0} has had a heartbeat that this process does not remember sending")]
+    Heartbeat(ReplicaId),
+    /// The machine's clock has lost this much against the peers'. A pause can cause that too.
+    #[error("its clock has lost {:.1} s against those of its peers", .0.as_secs_f64())]
+    LostTime(Duration),
+    /// The machine's clock has lost time, and a later process has recovered as this replica.
+    #[error("its clock has lost time, in which a later process of this replica has run")]
+    Successor,
+    /// The hypervisor says so.
+    #[error("the hypervisor's generation counter has changed")]
+    Hypervisor,
+}
+
+impl Restored {
+    /// Whether the replica has surely forgotten something, so that nobody may vouch for its disk.
+    pub fn is_certain(self) -> bool {
+        matches!(self, Self::Heartbeat(_) | Self::Successor)
+    }
 }
 
 /// The end of a call.

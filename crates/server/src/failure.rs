@@ -1,6 +1,15 @@
 //! How a replica's process ends when it cannot go on.
 
-use std::{backtrace::Backtrace, fmt::Display, io, panic, process, thread};
+use std::{
+    backtrace::Backtrace,
+    env,
+    fmt::Display,
+    io,
+    os::unix::process::CommandExt,
+    panic, process,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
 
 use kestrel_node::Fatal;
 
@@ -18,6 +27,9 @@ impl ConfigError {
         Self { key: key.into(), problem: problem.to_string(), remedy: remedy.to_string() }
     }
 }
+
+/// Set once the operator has asked the process to stop, which a restart must not undo.
+pub(crate) static IS_STOPPING: AtomicBool = AtomicBool::new(false);
 
 /// Why a replica did not start, or stopped by itself.
 #[derive(Debug, thiserror::Error)]
@@ -52,7 +64,7 @@ impl Failure {
             Self::Fatal(Fatal::Diverged(_)) => 65,
             Self::Bug(_) => 70,
             Self::Fatal(Fatal::Disk(_)) => 74,
-            Self::Occupied(_) | Self::Untimely(_) => 75,
+            Self::Occupied(_) | Self::Untimely(_) | Self::Fatal(Fatal::Restored(_)) => 75,
             Self::Config(_)
             | Self::Fatal(Fatal::Unusable(_) | Fatal::Upgrade(_) | Fatal::Replaced) => 78,
         }
@@ -60,8 +72,24 @@ impl Failure {
 
     /// Ends the whole process now. Stopping at any moment is safe, and going on is not.
     pub fn exit(self) -> ! {
+        if matches!(self, Self::Fatal(Fatal::Restored(_))) && !IS_STOPPING.load(Ordering::SeqCst) {
+            tracing::error!("the replica restarts: {self}");
+            restart();
+        }
         tracing::error!(exit_code = self.exit_code(), "the replica stops: {self}");
         process::exit(self.exit_code().into())
+    }
+}
+
+/// Runs the same command in place of this process, under its process id, so that no supervisor is needed
+/// and none is disturbed. Returns only if that fails.
+fn restart() {
+    let arguments = Vec::from_iter(env::args_os());
+    let Some((name, arguments)) = arguments.split_first() else { return };
+    // The link still leads to this build if an upgrade has replaced its file.
+    for program in env::current_exe().into_iter().chain(["/proc/self/exe".into()]) {
+        let error = process::Command::new(&program).arg0(name).args(arguments).exec();
+        tracing::warn!(%error, program = %program.display(), "cannot run the program again");
     }
 }
 

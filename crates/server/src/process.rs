@@ -4,7 +4,7 @@ use std::{
     io,
     num::NonZero,
     os::unix::fs::MetadataExt,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -281,8 +281,8 @@ fn boot(
     restored::adopt(&from, data, || restored::is_restored(config))?;
     let replica = kestrel_replica::Config {
         id: config.id,
-        incarnation: Incarnation(rand::random()),
-        entropy: rand::random(),
+        incarnation: Incarnation(u64::from_le_bytes(host::fresh_random())),
+        entropy: host::fresh_random(),
         signer: Box::new(move |claim| claim.sign(cluster, &signing_key)),
         verifier: Arc::new(config.keys()),
         supported_rules: config.supported_rules(),
@@ -357,6 +357,7 @@ fn stop_signal() -> io::Result<impl Future<Output = ()>> {
 }
 
 async fn drain(dispatcher: &Dispatcher) {
+    failure::IS_STOPPING.store(true, Ordering::SeqCst);
     tracing::info!("draining");
     dispatcher.tell_replica(Event::Drain);
     let mut status = dispatcher.status.subscribe();

@@ -12,6 +12,19 @@ use crate::{
 };
 
 impl Gateway {
+    /// Whether a block has a ticket of this incarnation on something that it does not remember sending.
+    /// Such a block must not be [answered](Self::answer), since its outcomes are those of other batches.
+    pub(crate) fn disowns(&self, block: &FinalBlock) -> bool {
+        let (body, bytes) = (&block.executed.body, &block.executed.block.bytes);
+        body.parcels.iter().filter(|parcel| self.forwarder.issued(&parcel.ticket)).any(|parcel| {
+            let spans = body.spans[parcel.batches.clone()].iter();
+            let batches = spans.map(|span| Some(&bytes[span.start as usize..span.end as usize]));
+            let barrier = (parcel.batches.is_empty() && !parcel.is_cut_short).then_some(None);
+            let mut numbered = batches.chain(barrier).zip(parcel.ticket.number..=u64::MAX);
+            numbered.any(|(batch, number)| self.forwarder.disowns(number, batch))
+        })
+    }
+
     /// Answers this gateway's batches in a block, and releases the reads behind them. Returns whether
     /// the block holds a parcel of this incarnation that can serve as its barrier.
     pub(crate) fn answer(&mut self, block: &FinalBlock, cx: &mut Context<'_>) -> bool {

@@ -10,8 +10,17 @@
 //! as a *probe*. The link keeps the order, so once the leader has that, whatever it lacks was lost and is
 //! not still queued. Messages go only while the [link](Uplink) has room. If its rate is configured or has been
 //! measured, they are paced too, so that heartbeats get through.
+//!
+//! A process whose [memory](crate::memory) has gone back gives out its numbers a second time. So a number
+//! in a block is not enough: a batch is recognised by its bytes. A barrier has none, so the gateway skips an
+//! unpredictable count of numbers before each barrier that a read waits for.
 
-use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Range,
+    time::Duration,
+};
 
 use kestrel_types::{ReplicaId, Term, Ticket};
 use rangemap::RangeSet;
@@ -35,6 +44,11 @@ const MESSAGE_BYTES_MAX: usize = 256 << 10;
 const MESSAGE_TIME_MAX: Duration = Duration::from_millis(8);
 /// Batches get one part in this many of a link whose rate is known.
 const LINK_DIVISOR: u64 = 2;
+/// How many numbers are skipped is the clock's nanoseconds modulo this prime. A random generator would not
+/// do, because it goes back with the memory. When the next read arrives does not.
+const SKIP_MODULUS: u32 = 1_000_003;
+/// How many skipped ranges are remembered while nothing becomes final. Their reads time out long before.
+const SKIPS_MAX: usize = 1 << 16;
 
 /// Where batches go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +64,10 @@ pub(crate) struct Forwarder {
     /// Admitted, and waiting to be numbered.
     unsealed: Vec<Submission>,
     is_barrier_wanted: bool,
+    /// Whether a read waits for that barrier.
+    is_skip_wanted: bool,
+    /// The numbers that were skipped above the last that became final, in order.
+    skipped: VecDeque<Range<u64>>,
     /// The least time between two messages.
     interval: Duration,
     sealed_at: Duration,
@@ -91,6 +109,8 @@ impl Forwarder {
             me,
             unsealed: Vec::new(),
             is_barrier_wanted: false,
+            is_skip_wanted: false,
+            skipped: VecDeque::new(),
             interval: tuning.parcel_interval,
             sealed_at: Duration::ZERO,
             next_number: 0,
@@ -133,6 +153,12 @@ impl Forwarder {
         self.next_number
     }
 
+    /// As [`barrier`](Self::barrier), under numbers that no other run from the same memory would choose.
+    pub(super) fn read_barrier(&mut self) -> u64 {
+        self.is_skip_wanted = true;
+        self.barrier()
+    }
+
     pub(crate) fn set_interval(&mut self, interval: Duration) {
         self.interval = interval;
     }
@@ -153,6 +179,13 @@ impl Forwarder {
     pub(crate) fn seal(&mut self, now: Duration) {
         if !self.is_waiting() {
             self.waiting_since = now;
+        }
+        if mem::take(&mut self.is_skip_wanted) {
+            let next = self.next_number + u64::from(now.subsec_nanos() % SKIP_MODULUS);
+            if self.skipped.len() == SKIPS_MAX {
+                self.skipped.pop_front();
+            }
+            self.skipped.push_back(mem::replace(&mut self.next_number, next)..next);
         }
         for batch in self.unsealed.drain(..) {
             self.outstanding.insert(self.next_number, Some(batch));
@@ -355,11 +388,24 @@ impl Forwarder {
     }
 
     /// Lets go of a batch that is final under this number, which may since have been replaced.
-    pub(super) fn finish(&mut self, mut number: u64) -> Option<Submission> {
+    pub(super) fn finish(&mut self, number: u64) -> Option<Submission> {
+        self.outstanding.remove(&self.present_number(number)).flatten()
+    }
+
+    /// Whether this process did not send `batch` under this number, as far as it remembers. `None` is a barrier.
+    pub(super) fn disowns(&self, number: u64, batch: Option<&[u8]>) -> bool {
+        let skipped = self.skipped.get(self.skipped.partition_point(|range| range.end <= number));
+        let held = self.outstanding.get(&self.present_number(number.min(self.next_number)));
+        number >= self.next_number
+            || skipped.is_some_and(|range| range.contains(&number))
+            || held.is_some_and(|held| held.as_ref().map(Submission::bytes) != batch)
+    }
+
+    fn present_number(&self, mut number: u64) -> u64 {
         for range in &self.replaced {
             number += if range.contains(&number) { length(range) } else { 0 };
         }
-        self.outstanding.remove(&number).flatten()
+        number
     }
 
     /// Lets go of every batch, and of the term that they needed.
@@ -371,6 +417,7 @@ impl Forwarder {
 
     /// Lets go of the barrier, if that is what became final.
     pub(super) fn pass_barrier(&mut self, number: u64) {
+        while self.skipped.pop_front_if(|range| range.end <= number).is_some() {}
         if number == self.barrier {
             self.outstanding.remove(&number);
         }
@@ -451,6 +498,33 @@ mod tests {
             assert_eq!(finished, is_open.then_some(call), "number {number}");
             assert!(forwarder.finish(number).is_none());
         }
+    }
+
+    #[test]
+    fn a_number_is_owned_only_with_the_bytes_that_were_sent_under_it() {
+        let (forwarder, tickets) = renumbered();
+        let open = outstanding(&forwarder);
+        let sent = forwarder.outstanding[&open[0].0].as_ref().map(Submission::bytes);
+        for (number, _) in tickets.iter().filter(|(_, call)| open.iter().any(|it| it.1 == *call)) {
+            assert!(!forwarder.disowns(*number, sent));
+            assert!(forwarder.disowns(*number, Some(b"another batch")));
+            assert!(forwarder.disowns(*number, None));
+        }
+        assert!(!forwarder.disowns(forwarder.barrier, None));
+        assert!(forwarder.disowns(forwarder.barrier, sent));
+        assert!(forwarder.disowns(forwarder.next_number, None));
+    }
+
+    #[test]
+    fn two_runs_from_one_memory_disown_each_others_barriers() {
+        let [first, second] = [7_000, 7_001].map(|nanoseconds| {
+            let (mut forwarder, _) = renumbered();
+            forwarder.read_barrier();
+            forwarder.seal(Duration::from_nanos(nanoseconds));
+            forwarder
+        });
+        assert!(first.disowns(second.barrier, None) && second.disowns(first.barrier, None));
+        assert!(!first.disowns(first.barrier, None));
     }
 
     #[test]

@@ -90,7 +90,7 @@ impl Gateway {
             }
             Freshness::AtLeast(height) => self.reads.wait_for_height(call, height, cx.now),
             Freshness::Linearizable => {
-                self.reads.wait_for_barrier(call, self.forwarder.barrier(), cx.now);
+                self.reads.wait_for_barrier(call, self.forwarder.read_barrier(), cx.now);
             }
         }
     }

@@ -16,8 +16,8 @@ use crate::{
     gateway::{Gateway, Target},
     health::Health,
     interface::{
-        ArchiveJob, CallId, Clock, Command, Event, Halt, Notice, Reply, Retry, SnapshotJob, Tick,
-        WakeFilter,
+        ArchiveJob, CallId, Clock, Command, Event, Halt, Notice, Reply, Restored, Retry,
+        SnapshotJob, Tick, WakeFilter,
     },
     ledger_time::LedgerClock,
     log::{Chain, EarlierHeaders, Log},
@@ -432,6 +432,9 @@ impl Replica {
                 Ok(blocks) => blocks,
                 Err(divergence) => return self.halt(Halt::Diverged(divergence)),
             };
+            if blocks.iter().any(|block| self.gateway.disowns(block)) {
+                return self.halt(Halt::Restored(Restored::Ticket));
+            }
             let own = Vec::from_iter(blocks.iter().filter(|block| self.gateway.answer(block, cx)));
             // A stale leader may have cut a block of an earlier term than its certificate's.
             let Header { term, time, .. } = *self.log.chain().final_header();
@@ -461,7 +464,10 @@ impl Replica {
 
     fn halt(&mut self, reason: Halt) {
         let cx = &mut self.shell.context();
-        self.log.writer.flush(cx);
+        // If only the memory went back, a write would land on newer records.
+        if !matches!(reason, Halt::Restored(_)) {
+            self.log.writer.flush(cx);
+        }
         cx.command(Command::Halt(reason));
         self.is_halted = true;
     }

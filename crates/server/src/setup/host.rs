@@ -6,6 +6,7 @@ use std::{
     net::{SocketAddr, TcpListener},
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
+    time::SystemTime,
 };
 
 use kestrel_store::RealDisk;
@@ -71,9 +72,18 @@ pub(crate) fn boot_id(config: &Config) -> String {
         Ok(id) if keeps_boot_marker(config) => id.trim().into(),
         _ => {
             tracing::warn!("this replica {NO_BOOT_MARKER}");
-            hex::encode(rand::random::<[u8; 16]>())
+            hex::encode(fresh_random::<16>())
         }
     }
+}
+
+/// Random bytes that differ between two runs from one snapshot of the machine. The kernel's generator is
+/// restored with the memory, so the nanosecond of this call is mixed in.
+pub(crate) fn fresh_random<const BYTES: usize>() -> [u8; BYTES] {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let (mut hasher, mut bytes) = (blake3::Hasher::new_keyed(&rand::random()), [0; BYTES]);
+    hasher.update(&now.as_nanos().to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
 }
 
 /// The release, and a hash of the program's file, since two builds can claim the same release.

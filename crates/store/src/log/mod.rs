@@ -239,6 +239,11 @@ impl<D: Disk> Log<D> {
         self.boot_marker.delete()
     }
 
+    /// Makes the next start count as a reboot.
+    pub fn void_boot_marker(&mut self) -> io::Result<()> {
+        self.boot_marker.delete()
+    }
+
     /// Copies the segments to files named `cut-log-*`, before the blocks in them are given up.
     pub fn keep_copy(&self) -> io::Result<()> {
         self.segments.iter().try_for_each(|Segment { name, .. }| {
