@@ -1,11 +1,12 @@
 //! `kestrel bootstrap`: brings a cluster into being, once.
 //!
 //! A second bootstrap, on disks that were wiped, would start the ledger again from its genesis under
-//! the same keys. So the command works in three steps, and may be interrupted anywhere:
+//! the same keys. So the command works in four steps, and may be interrupted anywhere:
 //!
 //! 1. It asks every replica for its disk's id, and durably records those ids beside the key.
 //! 2. It tells each replica that the recorded disk is the cluster's first.
 //! 3. Once a majority serves, it deletes the key.
+//! 4. It waits for the other replicas to serve too.
 //!
 //! A run that finds a record goes on from the second step, so no other disk is ever bootstrapped.
 
@@ -21,7 +22,11 @@ use kestrel_types::{MemberId, ReplicaId, quorum};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{layout::Layout, output::show};
+use crate::{
+    layout::Layout,
+    output::show,
+    stragglers::{Progress, Unreachable, wait_for_stragglers},
+};
 
 /// The ids of the cluster's first disks, a line for each replica.
 const DISKS_FILE: &str = "bootstrap.disks";
@@ -46,10 +51,13 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir);
     let profile = Profile::load(layout.profile())?;
-    bootstrap(&layout, &profile, Duration::from_secs(args.timeout.into())).await?;
+    let unreachable =
+        bootstrap(&layout, &profile, Duration::from_secs(args.timeout.into())).await?;
     let cluster = profile.cluster.0;
-    let summary = json!({ "cluster": cluster.to_string(), "bootstrapped": true });
-    show(json, &summary, format_args!("Cluster {cluster:.12} is bootstrapped, and serves."))
+    let mut summary = json!({ "cluster": cluster.to_string(), "bootstrapped": true });
+    let mut text = format!("Cluster {cluster:.12} is bootstrapped, and serves.");
+    unreachable.report(&mut summary, &mut text);
+    show(json, &summary, text)
 }
 
 /// Makes a new cluster's key, and gives each of its replicas the hash.
@@ -60,8 +68,12 @@ pub(crate) fn write_key(layout: &Layout, replicas: usize) -> io::Result<()> {
     write_secret(&layout.bootstrap_key(), &(key + "\n"))
 }
 
-/// Returns once a majority serves.
-pub(crate) async fn bootstrap(layout: &Layout, profile: &Profile, wait: Duration) -> Result<()> {
+/// Returns once every replica that still answers serves.
+pub(crate) async fn bootstrap(
+    layout: &Layout,
+    profile: &Profile,
+    wait: Duration,
+) -> Result<Unreachable> {
     let path = layout.bootstrap_key();
     let key = match fs::read_to_string(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => bail!(
@@ -84,7 +96,11 @@ pub(crate) async fn bootstrap(layout: &Layout, profile: &Profile, wait: Duration
     // The copies here are what a replacement machine is given.
     ids(profile.replicas.len()).for_each(|id| _ = fs::remove_file(hash_path(layout, id)));
     fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
-    Ok(dir.sync()?)
+    dir.sync()?;
+    wait_for_stragglers(replicas.deadline, || replicas.progress()).await.context(
+        "the cluster is bootstrapped, so do not run this command again. But stop no replica until \
+         all of them serve",
+    )
 }
 
 struct Replicas<'a> {
@@ -134,6 +150,11 @@ impl Replicas<'_> {
             );
             self.pause(&answers).await?;
         }
+    }
+
+    async fn progress(&self) -> Vec<Progress> {
+        let answers = self.call_all(&[]).await.into_iter();
+        answers.map(|it| it.map_or(Progress::Unreachable, |it| Progress::of(it.serving))).collect()
     }
 
     /// A replica for which `disks` has no entry is only asked.

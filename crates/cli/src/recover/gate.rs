@@ -3,6 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     process::ExitCode,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -13,7 +14,7 @@ use kestrel_client::set_replica_closed;
 use kestrel_server::{lockout_order, mark_closed};
 use kestrel_types::{Identity, KeyId, MemberId, ReplicaId};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{CALL_TIMEOUT, Replicas};
 use crate::{layout::Layout, member::session::read_key, output::show};
@@ -25,14 +26,27 @@ pub(crate) struct OpenArgs {
     /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
     #[arg(long)]
     dir: PathBuf,
+    /// How long to wait for every replica to serve, in seconds.
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    timeout: u32,
 }
 
 pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir);
-    let opened = Replicas::of(&layout)?.set_closed(&layout, None).await;
+    let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
+    let replicas = Replicas::of(&layout)?;
+    let opened = replicas.set_closed(&layout, None).await;
     opened
         .context("these replicas may still be closed, and the others are open. Run this again")?;
-    show(json, &json!({ "open": true }), "Every replica is open to members.")
+    // The members do not wait for this: to them a straggler is like a replica that is down.
+    let unreachable = replicas.wait_for_stragglers(deadline).await.context(
+        "every replica is open to members, but not every one serves yet. Stop no replica that does, \
+         and run this again",
+    )?;
+    let mut summary = json!({ "open": true });
+    let mut text = "Every replica is open to members.".to_owned();
+    unreachable.report(&mut summary, &mut text);
+    show(json, &summary, text)
 }
 
 impl Replicas {

@@ -25,7 +25,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::gate::{OpenArgs, open};
 use self::plan::{Disk, Plan};
-use crate::{certificate::replace, layout::Layout, member::time, output::show};
+use crate::{
+    certificate::replace,
+    layout::Layout,
+    member::time,
+    output::show,
+    stragglers::{Progress, Unreachable, wait_for_stragglers},
+};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -54,7 +60,7 @@ pub(crate) struct Args {
     /// The one key of the operator's that is honoured until `kestrel open` [default: keys/operator.key in --dir]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// How long to wait for the cluster to serve, in seconds.
+    /// How long to wait for every replica to serve, in seconds.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
 }
@@ -73,7 +79,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     }
     let (table, mut summary) =
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
-    let text = match replicas.plan(&disks)? {
+    let mut text = match replicas.plan(&disks)? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &layout)?,
         Plan::Branch { best, timeline } => {
             let height = kept_for_sure(&disks);
@@ -93,6 +99,15 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             }
         }
     };
+    if args.continue_from.is_some() {
+        let unreachable = replicas.wait_for_stragglers(deadline).await.with_context(|| {
+            format!(
+                "{text}\n\nBut not every replica serves yet. Stop no replica that does, and run this \
+                 command again"
+            )
+        })?;
+        unreachable.report(&mut summary, &mut text);
+    }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
 }
 
@@ -255,10 +270,30 @@ impl Replicas {
         Ok(true)
     }
 
-    async fn inspect(&self) -> Result<Vec<Disk>> {
+    async fn ask_all(&self) -> Vec<Result<Disk>> {
         let ids = (0..self.keys.len() as u8).map(ReplicaId);
         let nothing = RecoveryOrder::default();
-        let answers = join_all(ids.map(|id| self.call(id, &nothing))).await;
+        join_all(ids.map(|id| self.call(id, &nothing))).await
+    }
+
+    async fn wait_for_stragglers(&self, deadline: Instant) -> Result<Unreachable> {
+        let probe = async || {
+            let answers = self.ask_all().await;
+            // The others may hear a replica that this command cannot reach.
+            let is_heard =
+                |id| answers.iter().flatten().any(|it| it.recovering_peers.contains(&id));
+            let progress = |(id, answer): (u8, &Result<Disk>)| match answer {
+                Ok(disk) => Progress::of(disk.is_serving),
+                Err(_) if is_heard(ReplicaId(id)) => Progress::Straggling,
+                Err(_) => Progress::Unreachable,
+            };
+            (0..).zip(&answers).map(progress).collect()
+        };
+        wait_for_stragglers(deadline, probe).await
+    }
+
+    async fn inspect(&self) -> Result<Vec<Disk>> {
+        let answers = self.ask_all().await;
         let why = String::from_iter(
             answers
                 .iter()
@@ -354,10 +389,12 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
     let header = Header::try_from(status.final_header.context("its answer lacks its header")?)?;
     let stranded =
         BlockId { term: Term(response.stranded_term), height: Height(response.stranded_height) };
+    let recovering = status.peers.iter().filter(|peer| peer.standing() == pb::Standing::Suspect);
     Ok(Disk {
         replica,
         incarnation: Incarnation(response.incarnation),
         is_serving: status.serving,
+        recovering_peers: recovering.map(|peer| ReplicaId(peer.replica as u8)).collect(),
         is_lost,
         is_blank: response.blank,
         stranded: Some(stranded).filter(|_| response.stranded_height > 0),

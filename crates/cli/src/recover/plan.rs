@@ -12,6 +12,8 @@ pub(super) struct Disk {
     pub(super) replica: ReplicaId,
     pub(super) incarnation: Incarnation,
     pub(super) is_serving: bool,
+    /// The replicas that it hears, and that are not yet trusted.
+    pub(super) recovering_peers: Vec<ReplicaId>,
     /// Whether it was empty, or is known to have lost records.
     pub(super) is_lost: bool,
     /// Whether it holds no block.

@@ -22,7 +22,7 @@ fn revoke(cluster: &Cluster) -> Result<()> {
 }
 
 /// The options of the command that `kestrel recover` advises.
-fn advice(cluster: &Cluster) -> Result<String> {
+pub(super) fn advice(cluster: &Cluster) -> Result<String> {
     let shown = recover(cluster, "")?.1;
     Ok(shown.trim_end().rsplit_once("kestrel recover --dir .").expect(&shown).1.into())
 }

@@ -11,7 +11,7 @@ use hyper_util::{
     rt::TokioExecutor,
 };
 use kestrel_store::history::CopyProgress;
-use kestrel_types::{Height, ReplicaId, Term};
+use kestrel_types::{DiskState, Height, ReplicaId, Term};
 use serde::Deserialize;
 use tokio::{
     process::Command,
@@ -73,6 +73,8 @@ impl Status {
 pub struct ReplicaView {
     /// The replica.
     pub id: ReplicaId,
+    /// What it made of its disk before it was trusted.
+    pub disk_state: DiskState,
     /// `suspect`, `catching_up`, `active` or `draining`.
     pub standing: String,
     /// Whether it is active and in touch with a majority.
