@@ -10,6 +10,9 @@ use crate::Quota;
 /// The wait that is suggested when there is nothing better to go by.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// Room comes back only when the archiver or the operator acts.
+const DISKS_FULL_WAIT: Duration = Duration::from_secs(1);
+
 /// Why a batch or a call was not let in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
@@ -21,6 +24,8 @@ pub enum Refusal {
     History(u64, Duration),
     /// The member holds its share of the gateway. It should wait this long.
     Load(Duration),
+    /// Too few replicas have room on their disks.
+    DisksFull,
     /// The member has as many of these open as it may.
     Quota(Quota),
 }
@@ -33,6 +38,7 @@ impl Refusal {
             Self::Rate(..) => "over_rate",
             Self::History(..) => "over_history",
             Self::Load(_) => "overloaded",
+            Self::DisksFull => "disks_full",
             Self::Quota(_) => "too_many_calls",
         }
     }
@@ -52,6 +58,11 @@ impl From<Refusal> for Problem {
                               settled: once the suspension is lifted, send the same again, under \
                               the same numbers";
                 return Self::new(ProblemCode::Suspended, detail);
+            }
+            Refusal::DisksFull => {
+                let detail = "the replicas' disks are nearly full, until the operator makes room. An earlier \
+                              attempt may have settled: wait, and send the same again, under the same numbers";
+                (detail.into(), DISKS_FULL_WAIT)
             }
             Refusal::Load(wait) => return turned_away(Retry::Overloaded(wait)),
             Refusal::Rate(limit, wait) => (over(limit, "transfers a second"), wait),

@@ -4,7 +4,7 @@
 //! the ledger refuses it, and the refusal has a place in the log.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Hold, HoldId, KeyId,
+    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId, KeyId,
     LINKED_TRANSFERS_MAX, MemberId, Operation, REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq,
     TEXT_BYTES_MAX, Timestamp, Transfer,
 };
@@ -153,6 +153,9 @@ impl From<&Admin> for pb::Admin {
                 currency: currency.to_string(),
                 cap: cap.map(|cap| cap.0),
             }),
+            Admin::SetFloor { height, parent } => {
+                Command::SetFloor(pb::SetFloor { height: height.0, parent: parent.0.into() })
+            }
             Admin::ActivateRules { rules, ref without } => {
                 let without = without.iter().map(|replica| replica.0.into()).collect();
                 Command::ActivateRules(pb::ActivateRules { rules: rules.0, without })
@@ -206,6 +209,9 @@ impl TryFrom<pb::Admin> for Admin {
                 currency: currency(&set.currency)?,
                 cap: set.cap.map(Amount),
             },
+            Command::SetFloor(pb::SetFloor { height, parent }) => {
+                Self::SetFloor { height: Height(height), parent: digest(&parent)? }
+            }
             Command::ActivateRules(pb::ActivateRules { rules, without }) => {
                 Self::ActivateRules { rules: RulesVersion(rules), without: replicas(&without)? }
             }
@@ -254,6 +260,7 @@ mod tests {
             Admin::SetOverdraft { account, limit: amount },
             Admin::SetDebitCap { member, currency, cap: Some(Amount(0)) },
             Admin::SetDebitCap { member, currency, cap: None },
+            Admin::SetFloor { height: Height(9), parent: Digest([8; 32]) },
             Admin::ActivateRules { rules: RulesVersion(2), without: [ReplicaId(6)].into() },
             Admin::SetLimits { member, change },
             Admin::RetireClients { member, first: 6, last: 7 },

@@ -171,6 +171,7 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         admin("an overdraft", Admin::SetOverdraft { account: AccountId(2), limit: Amount(40) }),
         admin("a cap", Admin::SetDebitCap { member, currency, cap: Some(Amount(5000)) }),
         admin("a lifted cap", Admin::SetDebitCap { member, currency, cap: None }),
+        admin("a floor", Admin::SetFloor { height: Height(2), parent: Digest([8; 32]) }),
         admin("a refused activation", Admin::ActivateRules { rules: RulesVersion(2), without }),
         admin("new limits", Admin::SetLimits { member, change }),
         admin("retired clients", Admin::RetireClients { member, first: 10, last: 99 }),

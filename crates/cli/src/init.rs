@@ -108,6 +108,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          {dir}/cluster.toml   give it to every member\n  \
          {dir}/keys/member-*  give each member its own files, and then delete them\n  \
          {dir}/keys/operator* keep it safe: it is the only key that administers the ledger\n  \
+         {dir}/keys/archiver* give it to `kestrel archive`: it reads and trims the history\n  \
          {dir}/authority/     keep it safe, and on none of the replicas\n\n\
          Once every replica has started, run `kestrel bootstrap --dir {dir}`.",
         sites.len(),
@@ -134,10 +135,15 @@ pub(crate) fn create(
         secret: rand::random(),
     };
     let keys: Vec<_> = members.iter().map(|(id, _)| new_key(*id)).collect();
+    let archiver = MemberKey { identity: Identity::FIRST_ARCHIVER, secret: rand::random() };
     let members = members.into_iter().zip(&keys).map(|((id, name), key)| GenesisMember {
         id,
         name: name.into(),
-        keys: vec![(key.identity.key, key.hash())],
+        keys: [key, &archiver]
+            .into_iter()
+            .filter(|key| key.identity.member == id)
+            .map(|key| (key.identity.key, key.hash()))
+            .collect(),
     });
     let genesis = Genesis {
         cluster: ClusterId(Digest(rand::random())),
@@ -151,6 +157,7 @@ pub(crate) fn create(
     let threads = std::thread::available_parallelism()?.get().min(8);
     let mut ledger = Ledger::genesis(genesis, kestrel_ledger::Options { threads })?;
     create_private_dir(&layout.keys())?;
+    write_secret(&layout.archiver_key(), &(archiver.reveal() + "\n"))?;
     for key in keys {
         write_secret(&layout.key(key.identity.member), &(key.reveal() + "\n"))?;
     }

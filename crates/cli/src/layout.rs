@@ -46,6 +46,10 @@ impl Layout {
         }
     }
 
+    pub(crate) fn archiver_key(&self) -> PathBuf {
+        self.keys().join("archiver.key")
+    }
+
     /// A member's client certificate, with its private key.
     pub(crate) fn certificate(&self, member: MemberId) -> PathBuf {
         self.key(member).with_extension("pem")

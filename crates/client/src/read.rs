@@ -40,6 +40,10 @@ pub struct Member {
     pub keys: Vec<KeyId>,
     /// Those that were revoked, whose ids cannot be used again.
     pub revoked_keys: Vec<KeyId>,
+    /// The operator's archiver keys that are in force. The other lists leave archiver keys out.
+    pub archiver_keys: Vec<KeyId>,
+    /// Those that were revoked.
+    pub revoked_archiver_keys: Vec<KeyId>,
     /// Where it stands with the other members.
     pub positions: Vec<Position>,
     /// What the operator allows it.
@@ -128,6 +132,8 @@ impl Client {
             name: member.name,
             keys: member.keys.into_iter().map(KeyId).collect(),
             revoked_keys: member.revoked_keys.into_iter().map(KeyId).collect(),
+            archiver_keys: member.archiver_keys.into_iter().map(KeyId).collect(),
+            revoked_archiver_keys: member.revoked_archiver_keys.into_iter().map(KeyId).collect(),
             positions: member.positions.into_iter().map(position).collect::<Result<_, _>>()?,
             limits: member.limits.ok_or(Invalid("the limits are missing"))?.into(),
             ranges: member.ranges,

@@ -221,6 +221,7 @@ impl Ledger {
             state: &mut self.state.write(),
             globals: self.globals[self.globals.len() - 1],
             limits: self.limits,
+            height: block.id.height,
             version: parent.next_rules,
             next_version: parent.next_rules,
             support: &body.support,

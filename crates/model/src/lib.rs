@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 
 use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
-    Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currencies, Currency,
-    Digest, Effect, Executed, Globals, Header, HoldId, KeyId, MemberId, MemberLimits, Opening,
-    Operation, Outcome, Request, RequestTree, RulesSet, Timestamp,
+    Account, AccountId, AccountStatus, Admin, Amount, Balance, Batch, Block, ClientId, Currencies,
+    Currency, Digest, Effect, Executed, Globals, Header, HoldId, KeyId, MemberId, MemberLimits,
+    Opening, Operation, Outcome, Request, RequestTree, RulesSet, Timestamp,
 };
 pub use traffic::{Shape, Traffic, attested_block, block, key};
 
@@ -125,7 +125,11 @@ impl Model {
             let first = effects.len();
             for (at, request) in batch.requests.iter().enumerate() {
                 let must_wait = effects[first..].contains(&Effect::OverBound);
-                let effect = self.admit(batch.client, batch.key, &batch.requests[at..], must_wait);
+                let effect = if is_beyond_its_key(batch) {
+                    Effect::KeyRevoked
+                } else {
+                    self.admit(batch.client, batch.key, &batch.requests[at..], must_wait)
+                };
                 effects.push(effect);
                 if effect != Effect::Recorded(Outcome::Settled) {
                     continue;
@@ -300,4 +304,12 @@ fn credited_or_debited(operation: &Operation) -> Vec<AccountId> {
         return vec![account];
     }
     operation.payments().iter().flat_map(|payment| [payment.from, payment.to]).collect()
+}
+
+/// An archiver key is in force only for batches that set floors, under the client that bears its number.
+fn is_beyond_its_key(batch: &Batch) -> bool {
+    let is_floor = |request: &Request| matches!(&request.operation, Operation::Admin(it) if matches!(**it, Admin::SetFloor { .. }));
+    batch.client.member.0 == 0
+        && batch.key.0 / 1000 == 4_000_000
+        && (batch.client.number != u64::from(batch.key.0) || !batch.requests.iter().all(is_floor))
 }

@@ -161,7 +161,10 @@ impl Model {
                 let in_force = self.keys.iter_mut().filter(|one| one.0 == member && !one.3);
                 let (named, others): (Vec<_>, Vec<_>) = in_force.partition(|one| one.1 == key);
                 let named = named.into_iter().next().ok_or(UnknownKey)?;
-                refuse_if([(member.0 == 0 && others.is_empty(), LastOperatorKey)])?;
+                refuse_if([(
+                    member.0 == 0 && others.iter().all(|one| one.1.0 / 1000 == 4_000_000),
+                    LastOperatorKey,
+                )])?;
                 named.3 = true;
             }
             Admin::OpenAccount { account, owner, currency } => {
@@ -198,6 +201,13 @@ impl Model {
             Admin::SetDebitCap { member, currency, cap } => {
                 self.member(member)?;
                 self.position(member, currency).cap = cap;
+            }
+            Admin::SetFloor { height, .. } => {
+                refuse_if([
+                    (height.0 < 2 || height <= self.globals.floor, FloorNotHigher),
+                    (height.0 > self.header.height.0 + 1, FloorTooHigh),
+                ])?;
+                self.globals.floor = height;
             }
             Admin::ActivateRules { rules, ref without } => {
                 let mut counted = self.support.clone();

@@ -23,10 +23,6 @@ impl<D: Disk> Reporter<D> {
         Self { disk, build: options.build, cluster: options.cluster }
     }
 
-    pub(crate) fn disk(&self) -> &D {
-        &self.disk
-    }
-
     /// Adds to the report, unless it has this entry already, as it would in a crash loop.
     pub(crate) fn report(&self, finding: &dyn Display, evidence: &dyn Debug) -> Fatal {
         let (build, cluster) = (self.build.map_or("unknown".into(), |name| name()), self.cluster.0);

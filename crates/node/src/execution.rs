@@ -7,7 +7,7 @@ use std::{
 };
 
 use kestrel_ledger::{FinalState, Ledger, QueuedBlock};
-use kestrel_replica::{Event, ExecutionJob};
+use kestrel_replica::{ArchiveJob, Event, ExecutionJob};
 use kestrel_types::{Executed, FinalBlock, Finality, Header, Height, RulesSet};
 
 use crate::{ArchiveWork, Fatal, Options, Schedule, SnapshotWork, Work, Worker};
@@ -39,6 +39,8 @@ pub struct ExecutionWorker {
     staged: Option<Box<(Ledger, Finality)>>,
     schedule: Schedule,
     last_snapshot: Header,
+    /// The floor that the archive worker was last told of.
+    floor: Height,
     slowdown: Duration,
     outlet: Option<Outlet>,
     queue: VecDeque<Queued>,
@@ -66,6 +68,7 @@ impl ExecutionWorker {
             supported_rules,
             finality,
             staged: None,
+            floor: Height(0),
             schedule: options.schedule,
             slowdown: options.slowdown,
             queue: VecDeque::new(),
@@ -158,10 +161,21 @@ impl ExecutionWorker {
                     let height = self.ledger.final_header().height;
                     out(Work::Archive(ArchiveWork::SyncThen(height, save)));
                 }
+                self.report_floor(out);
             }
-            ExecutionWork::Job(ExecutionJob::Install { wanted }) => self.install(wanted),
+            ExecutionWork::Job(ExecutionJob::Install { wanted }) => {
+                self.install(wanted);
+                self.report_floor(out);
+            }
             ExecutionWork::Inspect(look) => look(&self.final_state(), self.finality()),
             ExecutionWork::Stage(staged) => self.staged = Some(staged),
+        }
+    }
+
+    fn report_floor(&mut self, out: &mut dyn FnMut(Work)) {
+        let floor = self.final_state().globals().floor;
+        if floor > std::mem::replace(&mut self.floor, floor) {
+            out(Work::Archive(ArchiveWork::Job(ArchiveJob::RaiseFloor(floor))));
         }
     }
 

@@ -19,9 +19,9 @@ pub enum Fatal {
     /// dropped the pages and will report success.
     #[error(
         "the disk failed: {0}. Free some space outside the data directory, or copy that directory \
-         to a larger or sound disk, and start the replica again. As a last resort for a full disk, \
-         set a retention by size: the next start then deletes the oldest history for good. Delete no file \
-         yourself"
+         to a larger or sound disk, and start the replica again. If it is only full, a start frees \
+         the ballast, and the replica then waits for `kestrel archive` or `kestrel floor` to raise the \
+         floor. Delete no file yourself"
     )]
     Disk(io::Error),
     /// The files are sound but not for this replica, this cluster or this version.

@@ -15,16 +15,14 @@
 //! the history has durably taken every block that the replica may have signed up to there.
 
 mod archive;
-mod archived;
 mod boot;
-mod builds;
 mod divergence;
 mod execution;
 mod fatal;
 mod log;
-mod replay;
 mod salvage;
 mod snapshots;
+mod space;
 
 use std::time::Duration;
 
@@ -43,6 +41,8 @@ pub use snapshots::{
     Schedule, SnapshotOptions, SnapshotReader, SnapshotWork, SnapshotWorker, load_snapshot,
     save_snapshot,
 };
+
+pub use space::SpaceOptions;
 
 /// What a replica or a worker hands on. Each kind has its own first-in, first-out queue.
 pub enum Work {
@@ -155,8 +155,10 @@ pub struct Options {
     pub schedule: Schedule,
     /// How they are written and fetched.
     pub snapshots: SnapshotOptions,
-    /// The history's segments and retention.
+    /// The history's segments.
     pub history: HistoryOptions,
+    /// How much of the disk is held back.
+    pub space: SpaceOptions,
     /// Has the boot set aside every block on the disk that the log cannot reach. That is the operator's
     /// decision, since a disk that has lost something may hold their last copy.
     pub give_up_stranded: bool,

@@ -6,7 +6,7 @@ use kestrel_replica::{Event, Halt, LogJob};
 use kestrel_store::{Disk, Log};
 use kestrel_types::{BlockId, Height, Record};
 
-use crate::{Fatal, SnapshotWork, Work, Worker, builds::make_room_after, divergence::Reporter};
+use crate::{Fatal, SnapshotWork, Work, Worker, divergence::Reporter};
 
 /// Lazy records get a sync of their own once they come to this much.
 const LAZY_BYTES_MAX: usize = 1 << 20;
@@ -72,17 +72,6 @@ impl<D: Disk> Worker for LogWorker<D> {
     type Job = LogWork;
 
     fn run(
-        &mut self,
-        now: Duration,
-        jobs: Vec<LogWork>,
-        out: &mut dyn FnMut(Work),
-    ) -> Result<Option<Duration>, Fatal> {
-        self.work(now, jobs, out).inspect_err(|error| make_room_after(error, self.reporter.disk()))
-    }
-}
-
-impl<D: Disk> LogWorker<D> {
-    fn work(
         &mut self,
         _now: Duration,
         jobs: Vec<LogWork>,

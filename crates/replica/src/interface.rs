@@ -17,6 +17,7 @@ use kestrel_types::{
 };
 
 use crate::message::{Envelope, Message, Route};
+use crate::storage::Room;
 
 /// The time, as the caller tells it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -154,8 +155,10 @@ pub enum Event {
     Resolving,
     /// The history can be read up to this height.
     Archived(Height),
-    /// Peers may refer their clients here for the history from this height on. It is 1 at first.
-    KeepsFrom(Height),
+    /// This first retained height is final.
+    Floor(Height),
+    /// The room on the disk has changed.
+    Room(Room),
     /// The end of a [`SnapshotJob::Fetch`]: the verified snapshot that is now on disk, if any peer
     /// had one. Execution already holds its state, ready for [`ExecutionJob::Install`].
     SnapshotFetched(Option<Box<Finality>>),
@@ -311,14 +314,8 @@ pub enum ArchiveJob {
     /// This snapshot was installed: the history up to it is to be filled in from peers. Report
     /// [`Event::Archived`] at once.
     SkipTo(Box<Finality>),
-    /// Some peer may keep the history from this height on, so none of that is too old. It is 1 at first.
-    KeptElsewhere(Height),
-    /// Likewise, of the peers that are in touch.
-    KeptInReach(Height),
-    /// What the wall clock says, or the latest that the replicas together hold the time to be if that is earlier.
-    /// Retention counts the age of blocks up to this time at most. With it comes the lead of that latest time over the
-    /// monotonic clock, once it is known.
-    AgeUntil(Timestamp, Option<Duration>),
+    /// This first retained height is final. Report [`Event::Floor`].
+    RaiseFloor(Height),
     /// Answer a batch that holds a repeat, by looking up the first attempts.
     Resolve(Unresolved),
     /// Send a [`Message::FinalBlocks`] of what follows this height along the route.

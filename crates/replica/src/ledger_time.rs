@@ -124,16 +124,6 @@ impl LedgerClock {
         self.known.is_set()
     }
 
-    /// The latest that the true time can be. It has no limit until the clock is set.
-    pub(crate) fn latest(&self, now: Duration) -> Timestamp {
-        timestamp(self.known.aged(Duration::ZERO, now - self.as_of).latest)
-    }
-
-    /// How far the latest that the true time can be is ahead of the monotonic clock, once this clock is set.
-    pub(crate) fn lead(&self) -> Option<Duration> {
-        self.is_set().then(|| self.known.latest.saturating_sub(self.as_of))
-    }
-
     /// The times for a block that is cut now, by the leader of `term`.
     pub(crate) fn stamp(&mut self, term: Term, wall: Timestamp, now: Duration) -> BlockTime {
         let TimeBounds { earliest, latest } = self.report(wall, now).bounds;

@@ -29,6 +29,7 @@ mod message;
 
 mod interface;
 mod status;
+mod storage;
 
 // What the stages share.
 mod peers;
@@ -67,3 +68,4 @@ pub use message::*;
 pub use recovery::protocol as recovery_protocol;
 pub use replica::Replica;
 pub use status::{PeerStatus, Status};
+pub use storage::{Room, Storage};

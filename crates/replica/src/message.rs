@@ -9,6 +9,7 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::storage::Storage;
 use crate::{
     flow::{Admission, Capacity},
     ledger_time::TimeReport,
@@ -197,8 +198,8 @@ pub struct Heartbeat {
     pub final_height: Height,
     /// How many requests the log holds that far.
     pub final_requests: u64,
-    /// Clients may be referred to it for the history from this height on.
-    pub keeps_from: Height,
+    /// Its floor, and the room on its disk.
+    pub storage: Storage,
     /// Its newest vote, unless that block is certified already.
     pub vote: Option<Vote>,
     /// The newest certificate that it knows.

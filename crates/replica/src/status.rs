@@ -7,7 +7,7 @@ use kestrel_types::{
 };
 use serde::Serialize;
 
-use crate::{flow::Admission, gateway::STALLED_AFTER, message::Standing};
+use crate::{flow::Admission, gateway::STALLED_AFTER, message::Standing, storage::Storage};
 
 /// A replica's view at one moment.
 #[derive(Clone, Debug, Serialize)]
@@ -90,6 +90,8 @@ pub struct Status {
     pub disputed: Option<Height>,
     /// Whether a majority of the disks are known to be empty or to have gone back.
     pub majority_lost: bool,
+    /// Its floor, and the room on its disk.
+    pub storage: Storage,
     /// The other replicas.
     pub peers: Vec<PeerStatus>,
 }

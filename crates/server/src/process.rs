@@ -11,9 +11,9 @@ use std::{
 
 use axum::Router;
 use kestrel_admission::AdmissionControl;
-use kestrel_node::{Node, Options, Schedule, SnapshotOptions};
+use kestrel_node::{Node, Options, Schedule, SnapshotOptions, SpaceOptions};
 use kestrel_replica::Event;
-use kestrel_store::{HistoryOptions, RealDisk, Retention, Salt};
+use kestrel_store::{HistoryOptions, RealDisk, Salt};
 use kestrel_types::{Incarnation, SigningKey};
 use tokio::{
     runtime,
@@ -248,7 +248,7 @@ fn connect(
         lockout,
     ));
     let (history, keys) = (node.history.clone(), Arc::new(config.keys()));
-    Ok((dispatcher.clone(), Gateway::new(dispatcher, history, files, keys)))
+    Ok((dispatcher.clone(), Gateway::new(dispatcher, history, files, keys, config.storage.clone())))
 }
 
 fn cores() -> usize {
@@ -306,18 +306,13 @@ fn node_options(config: &Config) -> Options {
     let (execution, storage) = (&config.execution, &config.storage);
     let threads = execution.threads.map_or((cores() / 2).clamp(1, 8), NonZero::get);
     let threads_at_boot = execution.threads.map_or(cores().clamp(1, 16), NonZero::get);
-    let retention = Retention {
-        bytes_max: None,
-        age_max: storage
-            .retention_days
-            .map(|days| Duration::from_secs(days.get().saturating_mul(86_400))),
-    };
     // As at the senders, bulk gets half of the link.
     let copy_bytes_per_second = u64::from(config.link_mbit()) * 1_000_000 / 8 / 2;
-    let mut history =
-        HistoryOptions { retention, copy_bytes_per_second, ..HistoryOptions::default() };
+    let mut history = HistoryOptions { copy_bytes_per_second, ..HistoryOptions::default() };
     if let Some(mib) = storage.retention_mib {
-        history = history.keeping_bytes(mib.get().saturating_mul(1 << 20));
+        // Space is freed a segment at a time, so a small history gets small segments.
+        let share = u32::try_from(mib.get().saturating_mul(1 << 20) / 32).unwrap_or(u32::MAX);
+        history.segment_bytes_max = history.segment_bytes_max.min(share);
     }
     // On a thinner link than this, a window of chunks would be given up and asked for again before it had come.
     let mut snapshots = SnapshotOptions::default();
@@ -333,6 +328,7 @@ fn node_options(config: &Config) -> Options {
         schedule: interval.map_or_else(Schedule::default, |n| Schedule::every_blocks(n.get())),
         snapshots,
         history,
+        space: SpaceOptions::PRODUCTION,
         ..Options::default()
     }
 }

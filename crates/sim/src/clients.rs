@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kestrel_replica::{CallId, Event, Freshness, Reply, Retry};
 use kestrel_types::{
-    Answer, Batch, ClientId, Height, MemberId, Operation, ReplicaId, Request, Seq,
+    Admin, Answer, Batch, ClientId, Height, MemberId, Operation, ReplicaId, Request, Seq,
 };
 
 use crate::{
@@ -20,6 +20,8 @@ use crate::{
 
 /// A client with this many errands open starts no more.
 const ERRANDS_MAX: usize = 12;
+/// The chance at each step that the floor is raised, in a scenario that trims the history.
+const TRIM_CHANCE: f64 = 0.2;
 /// The chance that a real client is given a batch too, whenever a client is stirred.
 const REAL_CLIENT_CHANCE: f64 = 0.3;
 /// Which of the clients acts for the operator, if there are that many.
@@ -126,6 +128,7 @@ impl World {
         }
         let pause = self.rng.spread(us(200), self.scenario.client_pause_max);
         self.event_queue.after(pause, Happening::StirClients);
+        self.trim_history();
         let real = self.rng.index(self.real_clients.count());
         if self.rng.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
             self.begin_real_batch(real);
@@ -140,6 +143,20 @@ impl World {
             } else {
                 self.begin_batch(client, replica);
             }
+        }
+    }
+
+    /// Now and then has the operator raise the floor, as an archiver would.
+    fn trim_history(&mut self) {
+        let Some(kept) = self.scenario.retained_blocks else { return };
+        let height = Height(self.chain.height().next().0.saturating_sub(kept));
+        if height > self.chain.floor()
+            && self.clients.all[OPERATORS_CLIENT].errands.len() < ERRANDS_MAX
+            && self.rng.chance(TRIM_CHANCE)
+        {
+            let parent = self.chain.header(height.previous()).expect("it is final").hash();
+            let replica = self.rng.pick(&self.clients.gateways);
+            self.command(replica, Operation::Admin(Admin::SetFloor { height, parent }.into()));
         }
     }
 
@@ -312,8 +329,7 @@ impl World {
             self.check_acknowledged(height)?;
         }
         let oldest = self.too_old_below(replica);
-        let gaps = self.expired_gaps(replica);
-        self.answers.check_batch((&self.chain, oldest, &gaps), batch, answers, &mut self.marks)
+        self.answers.check_batch((&self.chain, oldest), batch, answers, &mut self.marks)
     }
 
     fn take_answers(&mut self, client: usize, errand: ErrandId, batch: &Batch, answers: &[Answer]) {

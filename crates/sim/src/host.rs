@@ -50,12 +50,11 @@ impl World {
             supported_rules: self.upgrade.start(replica),
             tuning: self.scenario.tuning.clone(),
         };
-        let options = self.scenario.options(replica, machine.boot);
+        let options = self.scenario.options(machine.boot);
         let (disk, boot_marker) = (machine.disk.clone(), machine.boot_marker.clone());
         let genesis = || Ok(self.genesis_ledger());
-        let history = self.history_on_disk(replica);
         let booted = kestrel_node::boot(config, options, disk, boot_marker, genesis, clock);
-        self.check_retention_at_start(replica, history)?;
+        self.check_retention_at_start(replica)?;
         let node = match booted {
             Ok(node) => node,
             Err(fatal) => return self.fail(replica, None, &fatal),
@@ -162,7 +161,6 @@ impl World {
             return Ok(());
         }
         let (clock, mut out) = (self.clock(replica, started), Vec::new());
-        let baseline = (thread == WorkerThread::Archive).then(|| self.history_baseline(replica));
         let Machine { process, disk, failing_thread, .. } = &mut self.machines[replica.index()];
         let process = process.as_mut().expect("it is running");
         let (term, syncs_fail) = (process.term, *failing_thread == Some(thread));
@@ -176,7 +174,9 @@ impl World {
         self.trace.absorb(u64::from(replica.0) << 32 | (thread as u64) << 24 | out.len() as u64);
         self.check_signatures(replica, term, &out)?;
         self.check_sightings(replica)?;
-        baseline.map_or(Ok(()), |baseline| self.check_retention(replica, baseline))?;
+        if thread == WorkerThread::Archive {
+            self.check_retention(replica)?;
+        }
         for work in out {
             self.observe(replica, &work)?;
             self.route(replica, work)?;

@@ -97,8 +97,8 @@ marks! {
     HistoryMissing,
     /// A repeat came after its outcome had passed retention.
     TooOld,
-    /// A replica referred a reader elsewhere, while a peer had no retention.
-    KeptElsewhere,
+    /// A floor rose above blocks that a replica no longer needed.
+    HistoryTrimmed,
     /// A batch was ordered after its key's revocation.
     KeyRevoked,
     /// A number would have opened one gap too many.

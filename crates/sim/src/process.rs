@@ -127,8 +127,6 @@ pub(crate) struct Process {
     pub(crate) final_height: Height,
     pub(crate) transfer: Option<Transfer>,
     pub(crate) knows_time: Option<KnowsTime>,
-    /// Whether a long pause came between a reading of the wall clock and the archive's use of it.
-    pub(crate) paused_with_a_reading: bool,
     /// What was durable before each time that its disk was damaged under it.
     pub(crate) before_damage: Vec<SimDisk>,
 }
@@ -159,7 +157,6 @@ impl Process {
             final_height: status.final_header.height,
             transfer: None,
             knows_time: None,
-            paused_with_a_reading: false,
             before_damage: Vec::new(),
         }
     }

@@ -6,8 +6,9 @@ use std::{sync::Arc, time::Duration};
 use kestrel_ledger::Ledger;
 use kestrel_store::{History, HistoryOptions, HistoryOwner, Salt, SimDisk};
 use kestrel_types::{
-    Batch, Block, BlockId, Certificate, Claim, ClientId, Executed, FinalBlock, Header, Height,
-    Incarnation, Parcel, ReplicaId, Request, Seq, Term, Ticket, Timestamp, Verifier, codec, quorum,
+    Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, Digest, Executed, FinalBlock,
+    Header, Height, Incarnation, MemberId, Operation, Parcel, ReplicaId, Request, Seq, Term,
+    Ticket, Timestamp, Verifier, codec, quorum,
 };
 
 use crate::{
@@ -37,6 +38,7 @@ impl Past {
     pub(crate) fn draw(mut ledger: Ledger, clients: &[ClientId], rng: &mut Rng) -> Self {
         let (kept, lost) = (rng.within(1..=12), rng.within(0..=LOST_BLOCKS_MAX));
         let (mut blocks, mut requests) = (Vec::new(), vec![Vec::new(); clients.len()]);
+        let floor = if rng.chance(0.5) { 0 } else { rng.within(1..=kept) - 1 };
         for height in 1..=kept + lost {
             let batches = clients.iter().zip(&mut requests).map(|(&client, made)| {
                 let (first, more) = (made.len(), rng.within(0..=BATCH_REQUESTS_MAX) as usize);
@@ -47,9 +49,12 @@ impl Past {
                 Batch { client, key: LASTING_KEY, requests: made[first..].to_vec() }
             });
             let time = EPOCH - BLOCK_INTERVAL * (kept + lost - height) as u32;
-            blocks.push(block(Height(height), time, batches));
+            blocks.push(block(
+                Height(height),
+                time,
+                batches.chain((height == kept).then(|| raise_floor(floor + 1))),
+            ));
         }
-        let floor = if rng.chance(0.5) { 0 } else { rng.within(1..=kept) };
         Self { kept: ledger.execute(&blocks[..kept as usize]), floor: Height(floor), requests }
     }
 
@@ -65,7 +70,7 @@ impl Past {
         let mut blocks = endorsed.chain([FinalBlock::founding(founding)]);
         let owner =
             HistoryOwner { cluster: Some(CLUSTER), replica: None, salt: Salt(*b"restored") };
-        let opened = History::open_at(disk.clone(), HistoryOptions::default(), owner, None);
+        let opened = History::open_at(disk.clone(), HistoryOptions::default(), owner);
         let written = opened.and_then(|mut it| {
             it.give_up_through(self.floor)?;
             blocks.try_for_each(|block| it.append(&block))?;
@@ -96,6 +101,14 @@ impl World {
             self.resume(client, made, (LOST_BLOCKS_MAX * BATCH_REQUESTS_MAX) as usize);
         }
     }
+}
+
+/// A restore raises the floor to the backup's first block. Execution does not read the hash.
+fn raise_floor(height: u64) -> Batch {
+    let raise = Admin::SetFloor { height: Height(height), parent: Digest::default() };
+    let request = Request { seq: Seq(0), operation: Operation::Admin(raise.into()) };
+    let client = ClientId { member: MemberId::OPERATOR, number: u64::MAX };
+    Batch { client, key: LASTING_KEY, requests: vec![request] }
 }
 
 fn block(height: Height, time: Duration, batches: impl Iterator<Item = Batch>) -> Block {

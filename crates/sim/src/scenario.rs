@@ -6,9 +6,9 @@ use std::{num::NonZero, time::Duration};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_node::{Options, Schedule, SnapshotOptions};
 use kestrel_replica::{Pipeline, Tuning};
-use kestrel_store::{HistoryOptions, LogOptions, Retention};
+use kestrel_store::{HistoryOptions, LogOptions};
 use kestrel_types::{
-    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, ReplicaId, Timestamp,
+    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Timestamp,
 };
 
 use crate::{
@@ -32,8 +32,8 @@ pub(crate) struct Scenario {
     pub(crate) replicas: usize,
     pub(crate) tuning: Tuning,
     options: Options,
-    /// How many replicas, from the first on, have the retention of `options`. The others have none.
-    trimmed: usize,
+    /// The operator keeps the floor about this many blocks below the newest, or else never raises it.
+    pub(crate) retained_blocks: Option<u64>,
     limits: Limits,
     /// Whether the cluster was created from a backup, and so begins at some height and term.
     pub(crate) restored: bool,
@@ -81,8 +81,8 @@ impl Scenario {
         Self {
             replicas,
             tuning,
+            retained_blocks: draw_retained_blocks(rng),
             options: draw_options(rng),
-            trimmed: replicas,
             limits: if rng.chance(0.1) { tight_limits() } else { Limits::default() },
             restored: rng.chance(0.1),
             real_signatures: replicas <= 3 && rng.chance(0.02),
@@ -106,15 +106,6 @@ impl Scenario {
         }
     }
 
-    /// In a third of the seeds, leaves the retention to one replica or to a few. It has dice of its
-    /// own, so that it changes nothing else about a seed.
-    pub(crate) fn draw_uneven_retention(&mut self, seed: u64) {
-        let mut rng = Rng::new(seed ^ u64::from_be_bytes(*b"retained"));
-        let few = rng.within(1..=self.replicas as u64) as usize;
-        self.trimmed =
-            rng.pick(&[1, few, self.replicas, self.replicas, self.replicas, self.replicas]);
-    }
-
     pub(crate) fn resize(&mut self, replicas: usize) {
         let all_may_go_wrong = self.wrong_clocks_max == self.replicas;
         self.wrong_clocks_max = if all_may_go_wrong { replicas } else { replicas / 2 };
@@ -124,7 +115,7 @@ impl Scenario {
 
     /// No retention and no restore takes a block away.
     pub(crate) fn keep_all_history(&mut self) {
-        (self.options.history.retention, self.restored) = (Retention::default(), false);
+        (self.retained_blocks, self.restored) = (None, false);
     }
 
     /// Whether members reach their limits, which the operator then changes too.
@@ -133,9 +124,8 @@ impl Scenario {
     }
 
     /// The options of a node on a machine that has lost power so many times.
-    pub(crate) fn options(&self, replica: ReplicaId, boot: u32) -> Options {
-        let history = HistoryOptions { retention: self.retention(replica), ..self.options.history };
-        Options { boot_id: boot.to_string(), history, ..self.options.clone() }
+    pub(crate) fn options(&self, boot: u32) -> Options {
+        Options { boot_id: boot.to_string(), ..self.options.clone() }
     }
 
     /// The longest round trip between two replicas that nothing holds up.
@@ -145,16 +135,8 @@ impl Scenario {
             + self.latencies_max[WorkerThread::Replica as usize])
     }
 
-    pub(crate) fn retention(&self, replica: ReplicaId) -> Retention {
-        if replica.index() < self.trimmed {
-            self.options.history.retention
-        } else {
-            Retention::default()
-        }
-    }
-
     pub(crate) fn history_expires(&self) -> bool {
-        self.options.history.retention != Retention::default()
+        self.retained_blocks.is_some()
     }
 
     /// Whether history moves between replicas in messages of a block or a few.
@@ -223,12 +205,15 @@ fn draw_tuning(rng: &mut Rng) -> Tuning {
     }
 }
 
+fn draw_retained_blocks(rng: &mut Rng) -> Option<u64> {
+    match rng.within(0..=9) {
+        0 => Some(rng.within(0..=20)),
+        1 => Some(rng.within(10..=150)),
+        _ => None,
+    }
+}
+
 fn draw_options(rng: &mut Rng) -> Options {
-    let retention = match rng.within(0..=9) {
-        0 => Retention { bytes_max: Some(rng.within(4_000..=40_000)), age_max: None },
-        1 => Retention { bytes_max: None, age_max: Some(ms(rng.within(500..=3000))) },
-        _ => Retention::default(),
-    };
     Options {
         cluster: CLUSTER,
         ledger: kestrel_ledger::Options { threads: 1 },
@@ -245,7 +230,6 @@ fn draw_options(rng: &mut Rng) -> Options {
             skip_fanout: 2,
             cache_bytes_max: rng.pick(&[0, 1 << 20]),
             message_bytes_max: rng.pick(&[1024, 8192, 1 << 20]),
-            retention,
             ..HistoryOptions::default()
         },
         ..Options::default()

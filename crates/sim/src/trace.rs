@@ -121,7 +121,7 @@ impl fmt::Display for Summary<'_> {
                 let blocks: Vec<_> = blocks.iter().map(|it| it.block.clone()).collect();
                 format!("archive: KeepTail {}", names(&blocks))
             }
-            Work::Archive(ArchiveWork::Job(ArchiveJob::Tick(_) | ArchiveJob::AgeUntil(..)))
+            Work::Archive(ArchiveWork::Job(ArchiveJob::Tick(_)))
             | Work::Snapshot(SnapshotWork::Job(SnapshotJob::Tick(_))) => "tick".into(),
             Work::Archive(ArchiveWork::Job(job)) => format!("archive: {job:?}"),
             Work::Snapshot(SnapshotWork::Job(job)) => format!("snapshots: {job:?}"),

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use kestrel_node::Work;
 use kestrel_replica::{Clock, Envelope, Event};
-use kestrel_types::{Height, MemberId, Place, ReplicaId, Verifier, codec};
+use kestrel_types::{MemberId, Place, ReplicaId, Verifier, codec};
 
 use crate::{
     Marks,
@@ -78,12 +78,6 @@ pub(crate) struct World {
     pub(crate) lifetimes: Lifetimes,
     /// Where each member goes on reading its feed.
     pub(crate) feed_cursors: BTreeMap<MemberId, Place>,
-    /// The highest block that any history has rightly given up.
-    pub(crate) past_retention: Height,
-    /// By replica, the highest block that its history has ever lacked.
-    pub(crate) lacked: Vec<Height>,
-    /// By replica, the highest block that its history has ever given up.
-    pub(crate) given_up: Vec<Height>,
     pub(crate) marks: Marks,
     pub(crate) trace: Trace,
     pub(crate) steps: u64,
@@ -99,10 +93,9 @@ impl World {
         let mut rng = Rng::new(seed);
         let mut scenario = Scenario::draw(&mut rng);
         hardship.inspect(|it| it.shape(&mut scenario, seed));
-        scenario.draw_uneven_retention(seed);
         let replicas = scenario.replicas;
         let upgrade = Upgrade::draw(seed, replicas);
-        if upgrade.is_planned() {
+        if upgrade.is_planned() || scenario.history_expires() {
             scenario.clients = scenario.clients.max(OPERATORS_CLIENT + 1);
         }
         trace.note(Moment::ZERO, format_args!("seed {seed}: {scenario:#?}"));
@@ -137,9 +130,6 @@ impl World {
             answers: Answers::default(),
             lifetimes: Lifetimes::default(),
             feed_cursors: BTreeMap::new(),
-            past_retention: past.as_ref().map_or(Height(0), |past| past.floor),
-            lacked: vec![Height(0); replicas],
-            given_up: vec![Height(0); replicas],
             past,
             keys: Arc::new(keys),
             marks: Marks::default(),

@@ -9,6 +9,6 @@ pub mod snapshot;
 mod version;
 
 pub use disk::{Disk, File, RealDisk, RealFile, SimDisk, SimFile};
-pub use history::{History, HistoryOptions, HistoryOwner, HistoryReader, Lineage, Retention, Salt};
+pub use history::{History, HistoryOptions, HistoryOwner, HistoryReader, Lineage, Salt};
 pub use log::{Life, Log, LogContents, LogOptions, Logged, Nonce, Owner, ScannedLog};
 pub use version::{FOREIGN_DATA, left_out};

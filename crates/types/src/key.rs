@@ -1,6 +1,6 @@
 //! The bearer keys that members authenticate with. The ledger keeps only their hashes.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, ops::Range, str::FromStr};
 
 use crate::{Digest, KeyId, MemberId};
 
@@ -11,6 +11,29 @@ pub struct Identity {
     pub member: MemberId,
     /// The key that it used.
     pub key: KeyId,
+}
+
+impl KeyId {
+    /// The operator's keys with these ids are archiver keys.
+    pub const ARCHIVER: Range<Self> = Self(4_000_000_000)..Self(4_000_001_000);
+}
+
+impl Identity {
+    /// The archiver key that a new cluster has.
+    pub const FIRST_ARCHIVER: Self =
+        Self { member: MemberId::OPERATOR, key: KeyId::ARCHIVER.start };
+
+    /// Whether the key may only raise the floor, and read what an archive holds.
+    #[inline]
+    pub fn is_archiver(self) -> bool {
+        self.member == MemberId::OPERATOR && KeyId::ARCHIVER.contains(&self.key)
+    }
+
+    /// The client number under which the key raises the floor. An archiver key has no other, so it cannot
+    /// use up the operator's sequence numbers.
+    pub fn floor_client(self) -> u64 {
+        if self.is_archiver() { self.key } else { KeyId::ARCHIVER.end }.0.into()
+    }
 }
 
 /// A member's secret, written `kestrel_<member>_<key id>_<64 hex digits>`.

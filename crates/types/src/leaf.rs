@@ -252,6 +252,7 @@ impl Message {
             Admin::ReleaseHolds { member, lasting_until } => {
                 self.tag(27).numbers([member.0, lasting_until.0])
             }
+            Admin::SetFloor { height, parent } => self.tag(32).numbers([height.0]).bytes(&parent.0),
             Admin::ActivateRules { rules, ref without } => {
                 self.tag(31).numbers([rules.0.into(), without.len() as u64]);
                 without.iter().fold(self, |message, replica| message.numbers([replica.0.into()]))

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, ClientId, Currency, Digest, HoldId, KeyId, LimitsChange, MemberId,
-    ReplicaId, RulesVersion, Seq, Timestamp,
+    AccountId, Amount, ClientId, Currency, Digest, Height, HoldId, Identity, KeyId, LimitsChange,
+    MemberId, ReplicaId, RulesVersion, Seq, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -121,9 +121,21 @@ pub enum Admin {
     /// Puts newer rules in force from the next block on, if every replica but those in `without`
     /// is up and can run them. Those must be a minority, and stop until they are upgraded.
     ActivateRules { rules: RulesVersion, without: Box<[ReplicaId]> },
+    /// Raises the first retained height, so that replicas delete the blocks below it. `parent` is the hash of
+    /// the header before that height. Execution has no history, so the gateway checks the hash.
+    SetFloor { height: Height, parent: Digest },
 }
 
 impl Batch {
+    /// Whether a key of its kind may send it.
+    #[inline]
+    pub fn suits_its_key(&self) -> bool {
+        let sender = Identity { member: self.client.member, key: self.key };
+        !sender.is_archiver()
+            || self.client.number == sender.floor_client()
+                && self.requests.iter().all(|request| request.operation.floor().is_some())
+    }
+
     /// The oldest rules that have all of its operations.
     #[inline]
     pub fn rules_min(&self) -> RulesVersion {
@@ -169,6 +181,7 @@ impl Admin {
             | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
+            Self::SetFloor { .. } => RulesVersion::V2,
         }
     }
 }
@@ -185,6 +198,13 @@ impl Operation {
             | Self::Release(_) => RulesVersion::V1,
             Self::Admin(admin) => admin.since(),
         }
+    }
+
+    /// The height and the hash that it names, if it is [`Admin::SetFloor`].
+    pub fn floor(&self) -> Option<(Height, Digest)> {
+        let Self::Admin(admin) = self else { return None };
+        let Admin::SetFloor { height, parent } = **admin else { return None };
+        Some((height, parent))
     }
 
     /// The transfers that move money between accounts if this operation settles.

@@ -17,7 +17,7 @@ pub enum Effect {
     /// The number would pass the member's limit on clients and gaps, or the member has more expired
     /// holds than a block releases. Nothing changed.
     OverBound,
-    /// The batch's key is not in force. Nothing changed.
+    /// The batch's key is not in force, or not for such a batch. Nothing changed.
     KeyRevoked,
     /// The member is suspended. Nothing changed.
     Suspended,
@@ -125,6 +125,8 @@ refusals! {
     RulesUnsupported "rules_unsupported" None, "A replica is down, or cannot run those rules.";
     InvalidClients "invalid_clients" None, "The span of clients is empty, or would leave the member none.";
     AlreadyRetired "already_retired" None, "Those clients are retired, and all their ranges are freed.";
+    FloorNotHigher "floor_not_higher" None, "The first retained height is already that high.";
+    FloorTooHigh "floor_too_high" None, "That height is above the request's own block.";
 }
 
 impl fmt::Display for Outcome {

@@ -223,6 +223,8 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return b"\x1a" + _numbers(it.member, it.first, it.last)
         case "release_holds":
             return b"\x1b" + _numbers(it.member, it.lasting_until_us)
+        case "set_floor" if len(it.parent) == 32:
+            return b"\x20" + _numbers(it.height) + bytes(it.parent)
         case "activate_rules":
             return b"\x1f" + _numbers(it.rules, len(it.without), *it.without)
     raise InvalidProof("the operator's command is unknown")

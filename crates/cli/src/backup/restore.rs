@@ -9,7 +9,7 @@
 //! the old keys instead would prove what was lost too, and anything at all if they have leaked.
 
 use std::{
-    fs, iter,
+    fs,
     path::{Path, PathBuf},
     process::ExitCode,
     time::UNIX_EPOCH,
@@ -22,8 +22,8 @@ use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, w
 use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, Effect, FinalBlock,
-    Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
-    Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
+    Header, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel,
+    ReplicaId, Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -69,13 +69,15 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (cluster, keys) = (draw_cluster_id(&old_tags, rand::random), signing_keys(&sites));
     let history_dir = |id| restored_history_dir(&layout.replica(ReplicaId(id as u8)), cluster);
     let first = RealDisk::new(history_dir(0))?;
-    let (mut ledger, operator) = refound(&backup, &first, cluster, &keys).inspect_err(|_| {
-        // Nothing unproven is left where it could be mistaken for a replica's disk.
-        let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
-    })?;
+    let (mut ledger, [operator, archiver]) =
+        refound(&backup, &first, cluster, &keys).inspect_err(|_| {
+            // Nothing unproven is left where it could be mistaken for a replica's disk.
+            let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
+        })?;
     list_restored_history(&first)?;
     create_private_dir(&layout.keys())?;
     write_secret(&layout.key(MemberId::OPERATOR), &(operator.reveal() + "\n"))?;
+    write_secret(&layout.archiver_key(), &(archiver.reveal() + "\n"))?;
     (1..sites.len()).try_for_each(|id| copy_files(&first, &history_dir(id)))?;
     for id in (0..sites.len() as u8).map(ReplicaId) {
         mark_closed(&layout.replica(id), Some(operator.identity.key))?;
@@ -167,13 +169,15 @@ fn refound(
     disk: &RealDisk,
     cluster: ClusterId,
     keys: &[SigningKey],
-) -> Result<(Ledger, MemberKey)> {
+) -> Result<(Ledger, [MemberKey; 2])> {
     let owner = HistoryOwner { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
-    let mut history = History::open_at(disk.clone(), HistoryOptions::default(), owner, None)?;
+    let mut history = History::open_at(disk.clone(), HistoryOptions::default(), owner)?;
     history.give_up_through(backup.manifest.first.previous())?;
     // This machine's clock may be behind, and so may the blocks' times. Their `holds_from` is not.
     let mut made_by = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+    let mut first = None;
     let verified = backup.verify(backup.newest_snapshot(), |mut blocks| {
+        first = first.or(blocks.first().map(|it| it.executed.header));
         made_by = blocks.iter().map(|it| it.executed.body.holds_from).fold(made_by, Ord::max);
         let certificates = blocks.par_iter_mut().filter_map(|block| block.certificate.as_mut());
         certificates.for_each(|certificate| endorse(certificate, cluster, keys));
@@ -181,37 +185,51 @@ fn refound(
     })?;
     let mut ledger = verified.ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
-    let (block, operator) = replace_operator_keys(&mut ledger, made_by)?;
+    let (block, operator) = replace_operator_keys(&mut ledger, first, made_by)?;
     history.append(&block)?;
     history.sync()?;
     Ok((ledger, operator))
 }
 
 /// Executes a block that gives the operator a new key, and revokes its others. Since the backup, any of
-/// those may have been thrown away, or revoked because it had leaked.
+/// those may have been thrown away, or revoked because it had leaked. The archiver gets a new key too.
+/// The block also raises the floor to `first`, the first block of the backup.
 ///
 /// Retention takes `holds_from` for the latest time at which any block before this one was made.
 fn replace_operator_keys(
     ledger: &mut Ledger,
+    first: Option<Header>,
     holds_from: Timestamp,
-) -> Result<(FinalBlock, MemberKey)> {
+) -> Result<(FinalBlock, [MemberKey; 2])> {
     let member = MemberId::OPERATOR;
     let keys = ledger.final_state().member(member).context("the ledger has no operator")?.keys;
     let old = Vec::from_iter(keys.iter().filter(|it| !it.revoked).map(|it| it.id));
-    let mut ids = (FIRST_KEY.0..).map(KeyId);
-    let id = ids.find(|id| keys.iter().all(|it| it.id != *id)).expect("not every id is taken");
-    let new = MemberKey { identity: Identity { member, key: id }, secret: rand::random() };
+    let [new, archiver] = [FIRST_KEY, KeyId::ARCHIVER.start].map(|from| {
+        let key = (from.0..).map(KeyId).find(|id| keys.iter().all(|it| it.id != *id));
+        MemberKey {
+            identity: Identity { member, key: key.expect("not every id is taken") },
+            secret: rand::random(),
+        }
+    });
+    ensure!(archiver.identity.is_archiver(), "every id for an archiver key is taken");
+    let id = new.identity.key;
+    let signer = old.iter().find(|&&key| !Identity { member, key }.is_archiver());
+    let floor = ledger.final_state().globals().floor.0.max(1);
+    let first = first.filter(|it| it.height.0 > floor);
+    let raise = first.map(|it| (id, Admin::SetFloor { height: it.height, parent: it.parent }));
 
     // The operator may have retired all but a few clients, and may still be using those. So the numbers
     // lie far from any that it has used or will use.
     let client = ledger.final_state().unretired_near(ClientId { member, number: rand::random() });
     let first_seq = rand::random_range(1 << 47..1 << 48);
-    let add = (old[0], Admin::AddKey { member, key: id, hash: new.hash() });
+    let add = |it: &MemberKey| Admin::AddKey { member, key: it.identity.key, hash: it.hash() };
+    let add = [(*signer.context("the operator has no key")?, add(&new)), (id, add(&archiver))];
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
-    let batches = iter::once(add).chain(revoke).zip(first_seq..).map(|((key, admin), seq)| {
-        let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
-        Batch { client, key, requests: vec![request] }
-    });
+    let batches =
+        add.into_iter().chain(revoke).chain(raise).zip(first_seq..).map(|((key, admin), seq)| {
+            let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
+            Batch { client, key, requests: vec![request] }
+        });
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
     let parcel = Parcel { ticket, bytes: batches.flat_map(|it| codec::encode(&it)).collect() };
 
@@ -225,7 +243,7 @@ fn replace_operator_keys(
     let refusal = executed.effects.iter().find(|it| **it != Effect::Recorded(Outcome::Settled));
     ensure!(refusal.is_none(), "the ledger refuses to replace the operator's keys: {refusal:?}");
     ledger.finalize(executed.header.height);
-    Ok((FinalBlock { executed, certificate: None }, new))
+    Ok((FinalBlock { executed, certificate: None }, [new, archiver]))
 }
 
 /// Replaces the old cluster's signatures with those of a majority of the new one.

@@ -136,6 +136,9 @@ enum KeyCommand {
     /// Make a further key. The ledger gets only its hash.
     Add {
         member: MemberId,
+        /// Make a key for `kestrel archive`, which can do nothing else. The member must be 0.
+        #[arg(long)]
+        archiver: bool,
         #[command(flatten)]
         out: KeyFile,
     },
@@ -168,8 +171,9 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             let member = session.wait("the member", member).await?;
             return session.show(&json!(member), describe(&member));
         }
-        MemberCommand::Keys(KeyCommand::Add { member, out }) => {
-            return add_key(&session, &connection, &numbering, member, out).await;
+        MemberCommand::Keys(KeyCommand::Add { member, archiver, out }) => {
+            ensure!(!archiver || member == MemberId::OPERATOR, "only member 0 has archiver keys");
+            return add_key(&session, &connection, &numbering, (member, archiver), out).await;
         }
         MemberCommand::Keys(KeyCommand::Revoke { member, key_id }) => {
             Admin::RevokeKey { member, key: key_id }
@@ -191,7 +195,7 @@ async fn give_first_key(
     out: KeyFile,
 ) -> Result<ExitCode> {
     let identity = Identity { member, key: FIRST_KEY };
-    match highest_key(session, member).await {
+    match highest_key(session, member, false).await {
         Ok(None) => {}
         Ok(Some(_)) => {
             _ = fs::remove_file(pending_mark(&out.path(connection, identity)));
@@ -217,12 +221,12 @@ async fn add_key(
     session: &Session,
     connection: &Connection,
     numbering: &Numbering,
-    member: MemberId,
+    (member, is_archiver): (MemberId, bool),
     out: KeyFile,
 ) -> Result<ExitCode> {
     // The number is looked up last, because the first run's request may settle between the two reads.
     let reads = async {
-        let highest = match highest_key(session, member).await {
+        let highest = match highest_key(session, member, is_archiver).await {
             lasting @ Err(Error::NotFound(_) | Error::Forbidden(_)) => lasting,
             highest => Ok(highest?),
         };
@@ -252,8 +256,10 @@ async fn add_key(
                 .report(session, file.as_slice());
         }
     }
-    let next = highest.map_or(Some(FIRST_KEY), |id| id.0.checked_add(1).map(KeyId));
+    let first = if is_archiver { KeyId::ARCHIVER.start } else { FIRST_KEY };
+    let next = highest.map_or(Some(first), |id| id.0.checked_add(1).map(KeyId));
     let identity = Identity { member, key: next.context("no key id is left")? };
+    ensure!(identity.is_archiver() == is_archiver, "no key id of that kind is left");
     let mark = numbering.given().map(|number| mark_text(&timeline, number));
     let key = out.read_or_make(connection, mark, identity)?;
     let added = numbering.submit(session, key.addition()).await?;
@@ -265,17 +271,30 @@ async fn add_key(
     added.report(session, file.as_slice())
 }
 
-async fn highest_key(session: &Session, member: MemberId) -> Result<Option<KeyId>, Error> {
+async fn highest_key(
+    session: &Session,
+    member: MemberId,
+    is_archiver: bool,
+) -> Result<Option<KeyId>, Error> {
     let known = session.client.member(member, Freshness::Linearizable);
-    let known = session.wait("the member", known).await?;
-    Ok(known.keys.iter().chain(&known.revoked_keys).max().copied())
+    let known = session.wait("the member", known).await?.value;
+    let lists = if is_archiver {
+        [known.archiver_keys, known.revoked_archiver_keys]
+    } else {
+        [known.keys, known.revoked_keys]
+    };
+    Ok(lists.into_iter().flatten().max())
 }
 
 impl KeyFile {
     fn path(&self, connection: &Connection, Identity { member, key }: Identity) -> PathBuf {
-        let first = connection.layout().key(member);
+        let (first, first_id) = if (Identity { member, key }).is_archiver() {
+            (connection.layout().archiver_key(), KeyId::ARCHIVER.start)
+        } else {
+            (connection.layout().key(member), FIRST_KEY)
+        };
         let usual =
-            if key == FIRST_KEY { first } else { first.with_extension(format!("{key}.key")) };
+            if key == first_id { first } else { first.with_extension(format!("{key}.key")) };
         self.out.clone().unwrap_or(usual)
     }
 

@@ -7,6 +7,7 @@
 
 mod administer;
 mod fact;
+mod floor;
 mod history;
 mod limits;
 mod number;
@@ -47,6 +48,8 @@ pub(crate) enum Command {
     Member(administer::MemberArgs),
     /// Show the version of the ledger's rules, or activate a newer one, as the operator.
     Rules(rules::Args),
+    /// Show the first height that the replicas retain, or raise it by hand, as the operator.
+    Floor(floor::Args),
 }
 
 pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
@@ -61,6 +64,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Verify(args) => proof::verify(&args, json),
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
+        Command::Floor(args) => floor::run(args, json).await,
         Command::Rules(args) => rules::run(args, json).await,
     }
 }

@@ -40,6 +40,7 @@ cases! {
         CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
+    V2: [SetFloor { .. }]
 }
 
 cases! {
@@ -57,7 +58,8 @@ cases! {
         NotOperator, UnknownMember, MemberExists, UnknownKey, KeyExists, LastOperatorKey,
         UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
-    ];
+    ]
+    V2: [FloorNotHigher, FloorTooHigh];
     LedgerFull => "a table of 2^30 rows, which no golden file can hold"
 }
 

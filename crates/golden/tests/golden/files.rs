@@ -111,7 +111,7 @@ fn write_history(disk: &SimDisk, blocks: &[FinalBlock]) -> Result<()> {
     let options = HistoryOptions { segment_blocks_max: 120, ..HistoryOptions::default() };
     let owner =
         HistoryOwner { cluster: Some(CLUSTER), replica: Some(REPLICA), salt: Salt([0x5a; 8]) };
-    let mut history = History::open_at(disk.clone(), options, owner, None)?;
+    let mut history = History::open_at(disk.clone(), options, owner)?;
     blocks.iter().try_for_each(|block| history.append(block))?;
     while history.seal_slice()? {}
     Ok(history.sync()?)

@@ -52,7 +52,8 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let activate =
         Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [ReplicaId(2)].into() };
     let support = Support(vec![Some(RulesSet::KNOWN), Some(RulesSet::KNOWN), None]);
-    let batch = operators_batch(1000, vec![admin(activate)]);
+    let floor = |height| admin(Admin::SetFloor { height: Height(height), parent: Digest([8; 32]) });
+    let batch = operators_batch(1000, vec![floor(1), floor(u64::MAX), floor(2), admin(activate)]);
     blocks.push(attested_block(ledger.tip().height.next(), Timestamp(0), &support, &[batch]));
     blocks
 }

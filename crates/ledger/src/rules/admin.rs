@@ -1,8 +1,8 @@
 //! What only the operator may do.
 
 use kestrel_types::{
-    AccountId, AccountStatus, Admin, Amount, Currency, Digest, Identity, KeyId, LimitsChange,
-    MemberId, MemberLimits, Refusal, ReplicaId, RulesVersion, TEXT_BYTES_MAX,
+    AccountId, AccountStatus, Admin, Amount, Currency, Digest, Height, Identity, KeyId,
+    LimitsChange, MemberId, MemberLimits, Refusal, ReplicaId, RulesVersion, TEXT_BYTES_MAX,
 };
 
 use super::{Rules, Verdict, payments::require_open, require, require_room};
@@ -29,6 +29,7 @@ impl Rules<'_> {
             Admin::SetOverdraft { account, limit } => state.set_overdraft(account, limit),
             Admin::SetDebitCap { member, currency, cap } => state.set_cap(member, currency, cap),
             Admin::ActivateRules { rules, ref without } => self.activate(rules, without),
+            Admin::SetFloor { height, .. } => self.raise_floor(height),
             Admin::SetLimits { member, change } => state.set_limits(member, change),
             Admin::RetireClients { member, first, last } => self.retire(member, first, last),
             Admin::ReleaseHolds { member, lasting_until } => {
@@ -43,6 +44,14 @@ impl Rules<'_> {
         require(rules > self.next_version, Refusal::RulesNotNewer)?;
         require(self.support.allows(rules, without), Refusal::RulesUnsupported)?;
         self.next_version = rules;
+        Ok(())
+    }
+
+    /// The block that raises the floor is always retained.
+    fn raise_floor(&mut self, height: Height) -> Verdict {
+        require(height > self.globals.floor.max(Height(1)), Refusal::FloorNotHigher)?;
+        require(height <= self.height, Refusal::FloorTooHigh)?;
+        self.globals.floor = height;
         Ok(())
     }
 
@@ -83,17 +92,20 @@ impl State {
         require(!self.keys.slots().contains_key(&(member, id)), Refusal::KeyExists)?;
         require_room(&self.keys)?;
         self.keys.push(KeyRow { member, id, hash, revoked: false });
-        self.edit_member(member).keys_in_force += 1;
+        self.edit_member(member).keys_in_force +=
+            u32::from(!Identity { member, key: id }.is_archiver());
         Ok(())
     }
 
     fn revoke_key(&mut self, member: MemberId, key: KeyId) -> Verdict {
         let owner = self.member(member).ok_or(Refusal::UnknownMember)?;
         let slot = self.key_in_force(Identity { member, key }).ok_or(Refusal::UnknownKey)?;
-        let has_another = self.members[owner].keys_in_force > 1;
+        // Archiver keys are not counted, since the operator can do nothing else with them.
+        let counted = u32::from(!Identity { member, key }.is_archiver());
+        let has_another = self.members[owner].keys_in_force > counted;
         require(member != MemberId::OPERATOR || has_another, Refusal::LastOperatorKey)?;
         self.keys.edit(slot).revoked = true;
-        self.members.edit(owner).keys_in_force -= 1;
+        self.members.edit(owner).keys_in_force -= counted;
         Ok(())
     }
 

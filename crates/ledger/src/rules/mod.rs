@@ -16,8 +16,8 @@ mod holds;
 mod payments;
 
 use kestrel_types::{
-    Admin, Currencies, Globals, MemberId, Opening, Operation, Refusal, RulesVersion, Support,
-    Timestamp,
+    Admin, Currencies, Globals, Height, MemberId, Opening, Operation, Refusal, RulesVersion,
+    Support, Timestamp,
 };
 
 use crate::{
@@ -38,6 +38,8 @@ pub(crate) struct Rules<'a> {
     /// The parent's globals, with this block's changes so far.
     pub(crate) globals: Globals,
     pub(crate) limits: Limits,
+    /// The block's height.
+    pub(crate) height: Height,
     /// The rules of this block.
     pub(crate) version: RulesVersion,
     /// Those of the next, so far.

@@ -96,9 +96,9 @@ pub(crate) fn admit<'a>(
 
 /// Why none of a batch's requests can be recorded now, if that is so.
 #[inline]
-fn bar(rules: &Rules<'_>, &Batch { client, key, .. }: &Batch) -> Option<Effect> {
+fn bar(rules: &Rules<'_>, batch @ &Batch { client, key, .. }: &Batch) -> Option<Effect> {
     let member = client.member;
-    if rules.state.key_in_force(Identity { member, key }).is_none() {
+    if rules.state.key_in_force(Identity { member, key }).is_none() || !batch.suits_its_key() {
         Some(Effect::KeyRevoked)
     } else if rules.is_retired(client) {
         Some(Effect::Retired)

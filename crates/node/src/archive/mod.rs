@@ -7,7 +7,7 @@
 mod backfill;
 mod resolve;
 
-use std::{io, mem, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use kestrel_replica::{ArchiveJob, Event, FinalBlocks, Message};
 use kestrel_store::{Disk, History, HistoryReader};
@@ -15,7 +15,7 @@ use kestrel_types::{Certificate, Height, Verifier};
 
 use self::backfill::Backfill;
 pub use self::resolve::Resolver;
-use crate::{Fatal, SnapshotWork, Work, Worker, builds::make_room_after};
+use crate::{Fatal, SnapshotWork, Work, Worker};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
 /// signature checks; each that it goes without lengthens its receipts by a header.
@@ -32,7 +32,7 @@ pub enum ArchiveWork {
     Job(ArchiveJob),
     /// Once the history reaches this height, sync it and pass the job on to the snapshot worker.
     SyncThen(Height, SnapshotWork),
-    /// A snapshot at this height is durable, so retention may take the blocks below it.
+    /// A snapshot at this height is durable, so it needs no block below it.
     SnapshotSaved(Height),
     /// The oldest snapshot that is on loan. Its borrower will need the blocks above it next.
     SnapshotLent(Option<Height>),
@@ -49,23 +49,18 @@ pub struct ArchiveWorker<D: Disk> {
     lent: Option<Height>,
     /// Jobs for the snapshot worker, and the height that the history must reach for each.
     waiting: Vec<(Height, SnapshotWork)>,
-    /// What was last reported as [`Event::KeepsFrom`].
-    keeps_from: Height,
 }
 
 impl<D: Disk> ArchiveWorker<D> {
     /// The worker of one replica in the cluster that has these keys, which booted from this snapshot.
     pub fn new(history: History<D>, verifier: Arc<dyn Verifier>, snapshot: Height) -> Self {
-        let replicas = verifier.replicas();
         let (reader, backfill) = (history.reader(), Backfill::new(verifier));
-        // Until they are heard from, the peers may keep everything.
-        history.set_kept_elsewhere((replicas > 1).then_some(Height(1)));
         let (lent, waiting) = (None, Vec::new());
-        Self { history, reader, backfill, snapshot, lent, waiting, keeps_from: Height(1) }
+        Self { history, reader, backfill, snapshot, lent, waiting }
     }
 
-    fn expire(&mut self) -> io::Result<()> {
-        self.history.expire(self.lent.map_or(self.snapshot, |lent| lent.min(self.snapshot)))
+    fn trim(&mut self) -> io::Result<bool> {
+        self.history.trim(self.lent.map_or(self.snapshot, |lent| lent.min(self.snapshot)))
     }
 
     fn handle(
@@ -94,30 +89,21 @@ impl<D: Disk> ArchiveWorker<D> {
             ArchiveJob::Message(route, bytes) => {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
             }
-            ArchiveJob::AgeUntil(wall, lead) => {
-                lead.into_iter().for_each(|lead| self.history.note_agreed_lead(lead));
-                self.history.advance_clock(wall, now)?;
+            ArchiveJob::RaiseFloor(floor) => {
+                self.history.raise_floor(floor);
+                out(Work::Replica(Event::Floor(floor)));
             }
-            ArchiveJob::KeptInReach(from) => self.history.set_kept_in_reach(from),
-            ArchiveJob::KeptElsewhere(from) => self.history.set_kept_elsewhere(Some(from)),
             ArchiveJob::Tick(tick) => {
                 self.history.scrub(now)?;
                 self.history.repair()?;
                 self.history.fill_from_tails()?;
                 self.history.seal_slice()?;
-                self.expire()?;
+                self.trim()?;
                 self.history.finish_filling()?;
                 self.backfill.tick(&self.history, tick.peers, now, out);
             }
         }
         Ok(())
-    }
-
-    fn report_kept(&mut self, out: &mut dyn FnMut(Work)) {
-        let from = self.history.keeps_from();
-        if mem::replace(&mut self.keeps_from, from) != from {
-            out(Work::Replica(Event::KeepsFrom(from)));
-        }
     }
 
     fn blocks_after(&self, after: Height) -> FinalBlocks {
@@ -171,18 +157,6 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
         jobs: Vec<ArchiveWork>,
         out: &mut dyn FnMut(Work),
     ) -> Result<Option<Duration>, Fatal> {
-        self.work(now, jobs, out).inspect_err(|error| make_room_after(error, self.history.disk()))
-    }
-}
-
-impl<D: Disk> ArchiveWorker<D> {
-    fn work(
-        &mut self,
-        now: Duration,
-        jobs: Vec<ArchiveWork>,
-        out: &mut dyn FnMut(Work),
-    ) -> Result<Option<Duration>, Fatal> {
-        let has_tick = jobs.iter().any(|job| matches!(job, ArchiveWork::Job(ArchiveJob::Tick(_))));
         for job in jobs {
             match job {
                 ArchiveWork::Job(job) => self.handle(job, now, out)?,
@@ -195,12 +169,8 @@ impl<D: Disk> ArchiveWorker<D> {
             self.history.sync()?;
             out(Work::Snapshot(job));
         }
-        if self.backfill.fill(&mut self.history)? {
-            self.expire()?;
-        }
-        if has_tick {
-            self.report_kept(out);
-        }
+        self.backfill.fill(&mut self.history)?;
+
         let request_due = self.backfill.request(&self.history, now, out);
         Ok(self.backfill.has_arrived().then_some(now).or(request_due))
     }

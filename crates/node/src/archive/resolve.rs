@@ -143,9 +143,7 @@ impl Pending {
             Ok(Some(_)) => Answer::Conflict,
             Ok(None) if effect == Effect::Retired => Answer::Retired,
             Ok(None) | Err(Unavailable::Expired { .. }) => Answer::TooOld,
-            Err(
-                Unavailable::Missing(_) | Unavailable::Elsewhere(_) | Unavailable::Unreadable(_),
-            ) => Answer::HistoryMissing,
+            Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
         });
     }
 

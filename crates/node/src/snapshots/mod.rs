@@ -1,7 +1,7 @@
 //! The snapshot worker: saves this replica's snapshots, lends them to peers, and fetches theirs.
 //!
 //! None of it is urgent, and all of it shares a disk with the log, whose syncs are. So it goes a
-//! slice at a time, at a set pace.
+//! slice at a time, at a set pace. The worker also watches the free space on the disk.
 
 mod fetch;
 mod file;
@@ -11,7 +11,6 @@ mod schedule;
 mod shredder;
 mod sources;
 mod store;
-pub(crate) mod waypoints;
 
 use std::{io, mem, sync::Arc, time::Duration};
 
@@ -20,22 +19,16 @@ use file::Saving;
 pub(crate) use file::{Flaw, restore};
 pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
-use kestrel_replica::{Event, Route, SnapshotJob};
-use kestrel_store::{Disk, HistoryReader, history::Spared, snapshot::Anchor};
+use kestrel_replica::{Event, Room, Route, SnapshotJob};
+use kestrel_store::{Disk, snapshot::Anchor};
 use kestrel_types::{Finality, Height, RulesSet, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
 use shredder::Shredder;
 pub use store::SnapshotReader;
 pub(crate) use store::SnapshotStore;
-use waypoints::Copying;
 
-use crate::{
-    ArchiveWork, ExecutionWork, Fatal, LogWork, Options, Work, Worker, builds::make_room_after,
-};
-
-/// Spared files fall due by the thousand, and a sync of the log may have to wait behind the removal of each.
-const REMOVAL_PAUSE: Duration = Duration::from_millis(20);
+use crate::{ArchiveWork, ExecutionWork, Fatal, LogWork, Options, Work, Worker, space::Space};
 
 /// The pace of the [`SnapshotWorker`].
 #[derive(Clone, Copy, Debug)]
@@ -87,13 +80,10 @@ pub struct SnapshotWorker<D: Disk> {
     saving: Option<Saving<D>>,
     /// That does not go on before this time.
     rest_until: Duration,
-    /// The history over which [`waypoints`] are spread, unless builds are not told apart.
-    history: Option<HistoryReader<D>>,
-    /// The next of them, and when it goes on.
-    copying: Option<(Copying<D>, Duration)>,
-    /// The spared files that are to be removed, and when the next one is.
-    unneeded: (Vec<Spared>, Duration),
     shredder: Shredder<D::File>,
+    space: Space<D>,
+    /// What was last reported as [`Event::Room`].
+    room: Room,
     /// What was last reported as [`ArchiveWork::SnapshotLent`].
     lent: Option<Height>,
     fetch: Option<Fetch<D>>,
@@ -104,7 +94,8 @@ pub struct SnapshotWorker<D: Disk> {
 
 impl<D: Disk> SnapshotWorker<D> {
     pub(crate) fn new(
-        (store, history): (SnapshotStore<D>, HistoryReader<D>),
+        store: SnapshotStore<D>,
+        (space, room): (Space<D>, Room),
         verifier: Arc<dyn Verifier>,
         supported_rules: RulesSet,
         options: &Options,
@@ -119,9 +110,8 @@ impl<D: Disk> SnapshotWorker<D> {
             peers: Vec::new(),
             saving: None,
             rest_until: Duration::ZERO,
-            history: options.build.map(|_| history),
-            copying: None,
-            unneeded: Default::default(),
+            space,
+            room,
             shredder: Shredder::new(),
             lent: None,
             fetch: None,
@@ -164,7 +154,6 @@ impl<D: Disk> SnapshotWorker<D> {
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
             let height = saving.height();
             self.store.add(height, saving.draft, saving.parent.as_deref())?;
-            self.tend_waypoints()?;
             if self.fetch.is_none() && self.fetched.is_none() {
                 self.store.disk().remove(store::FETCHING)?;
             }
@@ -177,59 +166,6 @@ impl<D: Disk> SnapshotWorker<D> {
 
     fn pause_after(&self, bytes: usize) -> Duration {
         Duration::from_micros(bytes as u64 * 1_000_000 / self.options.bytes_per_second)
-    }
-
-    /// Removes the waypoints that are not needed, and returns the others with the history's floor.
-    fn thin_waypoints(&mut self) -> io::Result<Option<(Vec<Height>, Height)>> {
-        let Some(history) = &self.history else { return Ok(None) };
-        let floor = history.extent().oldest.previous();
-        let base = waypoints::base(self.store.disk(), history, floor)?;
-        self.unneeded.0 = waypoints::unneeded(self.store.disk(), base)?.0;
-        let mut kept = waypoints::heights(self.store.disk())?;
-        kept.retain(|it| !(base..=floor).contains(it));
-        // One from further on was copied in, or has outlived its snapshots. It is left alone, and does not count.
-        let newest = self.store.newest().map(|it| it.height());
-        kept.retain(|it| Some(*it) <= newest);
-        for height in waypoints::surplus(&kept, base) {
-            self.discard(&waypoints::name(height))?;
-            kept.retain(|it| *it != height);
-        }
-        Ok(Some((kept, floor)))
-    }
-
-    /// Also begins to copy the newest snapshot, if a waypoint is due.
-    fn tend_waypoints(&mut self) -> io::Result<()> {
-        if let Some((kept, floor)) = self.thin_waypoints()?
-            && self.copying.is_none()
-        {
-            let due = self.store.newest().filter(|it| waypoints::is_due(&kept, floor, it.height()));
-            self.copying = due.map(|source| (Copying::new(source), Duration::ZERO));
-        }
-        Ok(())
-    }
-
-    /// Copies a chunk of the next waypoint if it is time, and says when it is time again.
-    fn copy_waypoint(&mut self, now: Duration) -> io::Result<Option<Duration>> {
-        if let Some((mut copying, _)) = self.copying.take_if(|(_, due)| now >= *due) {
-            if let Some(bytes) = copying.step(self.store.disk(), self.options.slice_bytes)? {
-                self.copying = Some((copying, now + self.pause_after(bytes)));
-            } else {
-                let closed = Arc::into_inner(copying.source).into_iter();
-                closed.flat_map(|it| it.into_files()).try_for_each(|it| self.shredder.take(it))?;
-                self.thin_waypoints()?;
-            }
-        }
-        Ok(self.copying.as_ref().map(|(_, due)| *due))
-    }
-
-    /// Removes a spared file if it is time, and says when it is time again.
-    fn remove_unneeded(&mut self, now: Duration) -> io::Result<Option<Duration>> {
-        let (files, due) = &mut self.unneeded;
-        if let Some(file) = files.pop_if(|_| now >= *due) {
-            self.store.disk().remove(&file.name())?;
-            *due = now + REMOVAL_PAUSE;
-        }
-        Ok((!files.is_empty()).then_some(*due))
     }
 
     fn receive(
@@ -271,7 +207,6 @@ impl<D: Disk> SnapshotWorker<D> {
         let Fetched { ledger, finality, draft } =
             self.fetched.take().expect("only a fetch has the history synced");
         self.store.add(finality.header.height, draft, None)?;
-        self.tend_waypoints()?;
         // An older one would keep the whole of the replaced state in memory until it was done.
         let older = self.saving.take_if(|saving| saving.height() <= finality.header.height);
         older.map(|saving| saving.draft.abandon()).transpose()?;
@@ -291,21 +226,17 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         jobs: Vec<SnapshotWork>,
         out: &mut dyn FnMut(Work),
     ) -> Result<Option<Duration>, Fatal> {
-        self.work(now, jobs, out).inspect_err(|error| make_room_after(error, self.store.disk()))
-    }
-}
-
-impl<D: Disk> SnapshotWorker<D> {
-    fn work(
-        &mut self,
-        now: Duration,
-        jobs: Vec<SnapshotWork>,
-        out: &mut dyn FnMut(Work),
-    ) -> Result<Option<Duration>, Fatal> {
         self.fetch.iter_mut().for_each(|fetch| fetch.keep_time(now));
         for job in jobs {
             match job {
-                SnapshotWork::Job(SnapshotJob::Tick(tick)) => self.peers = tick.peers,
+                SnapshotWork::Job(SnapshotJob::Tick(tick)) => {
+                    self.peers = tick.peers;
+                    let room = self.space.review(now, self.store.newest_bytes())?;
+                    if mem::replace(&mut self.room, room) != room {
+                        tracing::warn!(?room, "the room on the disk has changed");
+                        out(Work::Replica(Event::Room(room)));
+                    }
+                }
                 SnapshotWork::Job(SnapshotJob::Fetch(above, timeline)) => {
                     let (verifier, ledger) = (self.verifier.clone(), self.ledger);
                     let fetch = Fetch::new(
@@ -331,7 +262,7 @@ impl<D: Disk> SnapshotWorker<D> {
         self.drive_fetch(out)?;
         let lease = self.options.timeout * fetch::STALLS_MAX;
         self.store.release(now, lease).into_iter().try_for_each(|file| self.shredder.take(file))?;
-        // This goes before the news of a later snapshot, which lets retention move on.
+        // This goes before the news of a later snapshot, which lets more history go.
         let lent = self.store.oldest_on_loan(now);
         if mem::replace(&mut self.lent, lent) != lent {
             out(Work::Archive(ArchiveWork::SnapshotLent(lent)));
@@ -342,16 +273,6 @@ impl<D: Disk> SnapshotWorker<D> {
         // Once it has read its draft, a fetch needs no timer: the replica's ticks drive it.
         let fetch_due = self.fetch.as_ref().is_some_and(Fetch::is_recovering).then_some(now);
         let saving_due = self.saving.is_some().then_some(self.rest_until);
-        let copying_due = self.copy_waypoint(now)?;
-        Ok([
-            fetch_due,
-            saving_due,
-            copying_due,
-            self.remove_unneeded(now)?,
-            self.shredder.work(now)?,
-        ]
-        .into_iter()
-        .flatten()
-        .min())
+        Ok([fetch_due, saving_due, self.shredder.work(now)?].into_iter().flatten().min())
     }
 }

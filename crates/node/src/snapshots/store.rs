@@ -12,10 +12,7 @@ use kestrel_store::{
 use kestrel_types::Height;
 use parking_lot::Mutex;
 
-use super::{
-    message::{Reply, Request},
-    waypoints::COPYING,
-};
+use super::message::{Reply, Request};
 
 /// The newest, and one more in case that is found damaged.
 const KEPT: usize = 2;
@@ -70,7 +67,6 @@ impl<D: Disk> SnapshotStore<D> {
     /// A crash may have left the names of superseded snapshots. They go with the next [`add`](Self::add).
     pub(crate) fn open(disk: D) -> io::Result<Self> {
         disk.remove(SAVING)?;
-        disk.remove(COPYING)?;
         let reader = SnapshotReader(Arc::default());
         let mut store = Self { disk, kept: Vec::new(), reader, passed_over: Vec::new() };
         for height in snapshot::heights(&store.disk)?.into_iter().rev() {
@@ -95,8 +91,9 @@ impl<D: Disk> SnapshotStore<D> {
         self.kept.iter().map(|file| &**file)
     }
 
-    pub(super) fn newest(&self) -> Option<Arc<SnapshotFile<D>>> {
-        self.kept.last().cloned()
+    /// The size of the newest snapshot, or zero if that is not known.
+    pub(crate) fn newest_bytes(&self) -> u64 {
+        self.kept.last().and_then(|file| file.file_bytes().ok()).unwrap_or_default()
     }
 
     /// The snapshot on which one at this height may be a layer.

@@ -5,7 +5,7 @@ use kestrel_replica::{
     ArchiveJob, CallId, Endpoint, Envelope, FinalBlocks, Message, Reply, Route, Tick, Unresolved,
 };
 use kestrel_store::{
-    Disk, History, HistoryOptions, HistoryReader, Retention, SimDisk,
+    Disk, History, HistoryOptions, HistoryReader, SimDisk,
     history::{StatementQuery, Unavailable},
 };
 use kestrel_types::*;
@@ -237,26 +237,38 @@ fn a_damaged_block_is_fetched_again() {
 }
 
 #[test]
-fn what_retention_would_drop_is_not_fetched() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let mut archives = [(); 3].map(|()| Archive::holding(1..=99));
-    archives[0] = Archive::with(HistoryOptions { retention, ..options() }, []);
+fn what_is_below_the_floor_is_not_fetched() {
+    let mut archives = [1..1, 1..100, 1..100].map(Archive::holding);
+    archives[0].send(ArchiveJob::RaiseFloor(Height(78)));
     assert!(run(&mut archives, |_| {}) <= 12);
-    // Block 79 is just young enough, and it takes block 78 to show that no earlier one is.
     assert_eq!((archives[0].reader.extent().oldest, archives[0].gaps()), (Height(78), vec![]));
 }
 
 #[test]
-fn the_start_of_the_history_is_given_up_only_once_every_peer_has() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let mut archives =
-        [(); 3].map(|()| Archive::with(HistoryOptions { retention, ..options() }, 78..=99));
+fn the_start_of_the_history_is_given_up_for_the_floor_and_never_on_the_word_of_peers() {
+    let trimmed = || Archive::above(77, options(), 78..=99);
+    let mut archives = [Archive::holding([]), trimmed(), trimmed()];
     run(&mut archives, |_| {});
-    archives[0] = Archive::holding([]);
-    run(&mut archives, |flying| flying.retain(|one| one.route.to.replica != ReplicaId(2)));
-    assert_eq!(archives[0].gaps().len(), 1);
+    assert_eq!(archives[0].gaps(), [1..=77]);
+    archives[0].send(ArchiveJob::RaiseFloor(Height(78)));
+    assert_eq!((archives[0].gaps(), run(&mut archives, |_| {})), (vec![], 0));
+}
+
+#[test]
+fn a_copy_ends_although_the_floor_keeps_rising_under_it() {
+    let mut archives = one_empty();
+    for floor in [10, 20, 30] {
+        let mut ticks = 0..;
+        run(&mut archives, |flying| {
+            if ticks.next() > Some(3) {
+                flying.clear()
+            }
+        });
+        archives.iter_mut().for_each(|it| _ = it.send(ArchiveJob::RaiseFloor(Height(floor))));
+    }
     run(&mut archives, |_| {});
-    assert_eq!(archives[0].gaps(), []);
+    assert!(archives[0].reader.stored(30..=99).all(|it| it.is_ok()));
+    assert_eq!(run(&mut archives, |_| {}), 0);
 }
 
 #[test]
@@ -323,22 +335,18 @@ fn a_repeat_gets_the_first_outcome_or_says_why_not() {
         unresolved.effects[2] = Effect::Recorded(Outcome::Settled);
         Unresolved { batch: codec::encode(&batch).into(), ..unresolved }
     };
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let expired = |peer_keeps_more: Option<u64>| {
-        let mut archive = Archive::with(HistoryOptions { retention, ..options() }, 70..=99);
-        archive.send(ArchiveJob::Tick(Tick { now: TICK, peers: Vec::new() }));
-        if let Some(blocks) = peer_keeps_more {
-            let oldest = archive.reader.extent().oldest;
-            archive.send(ArchiveJob::KeptElsewhere(Height(oldest.0 - blocks)));
-        }
+    let expired = |held, floor| {
+        let mut archive = Archive::holding(held);
+        archive.send(ArchiveJob::RaiseFloor(Height(floor)));
         archive
     };
     let cases = [
         (Archive::holding((1..=9).chain(50..=99)), settled(5, 0)),
         (Archive::holding(50..=99), Answer::HistoryMissing),
-        (expired(Some(0)), Answer::TooOld),
-        (expired(Some(1)), Answer::HistoryMissing),
-        (expired(None), Answer::HistoryMissing),
+        (expired(70..=99, 70), Answer::TooOld),
+        (expired(1..=99, 6), Answer::TooOld),
+        (expired(1..=99, 5), settled(5, 0)),
+        (expired(70..=99, 69), Answer::HistoryMissing),
     ];
     for (mut archive, oldest) in cases {
         let answers = vec![settled(90, 0), Answer::Conflict, settled(99, 6), oldest];
@@ -404,14 +412,13 @@ fn a_snapshot_is_begun_only_once_the_history_is_durable_that_far() {
 /// Replica 1 has given up the oldest blocks, and only replica 2 holds them.
 #[test]
 fn a_peer_that_fails_to_read_a_block_does_not_make_another_give_it_up() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
     let faults: [fn(&SimDisk); 2] = [
         |disk| disk.fail_one_read_after(0),
         // The offset of block 77, in the index of the blocks 77 and 78.
         |disk| disk.flip_bit("history-0000000038.index", 8 * 256),
     ];
     for fault in faults {
-        let trimmed = Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+        let trimmed = Archive::above(77, options(), 78..=99);
         // It must be the peer's request that meets the fault.
         let keeper =
             Archive::with(HistoryOptions { scrub_bytes_per_second: 0, ..options() }, 1..=99);
@@ -427,8 +434,7 @@ fn a_peer_that_fails_to_read_a_block_does_not_make_another_give_it_up() {
 /// Replica 2 lacks the oldest blocks when it is first asked, and has them by the time that replica 1 answers.
 #[test]
 fn history_is_not_given_up_on_an_old_refusal() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let trimmed = Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let trimmed = Archive::above(77, options(), 78..=99);
     let mut archives = [Archive::holding(78..=99), trimmed, Archive::holding(78..=99)];
     run(&mut archives, |flying| flying.retain(|one| !is_to(1, one)));
     archives[2] = Archive::holding(1..=99);
@@ -474,8 +480,7 @@ fn the_blocks_below_one_that_is_lost_everywhere_are_copied_all_the_same() {
 /// Replica 1 has given up the oldest blocks, and one bit costs their only keeper the highest of them.
 #[test]
 fn one_lost_block_does_not_make_another_replica_give_up_all_below_it() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let trimmed = Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let trimmed = Archive::above(77, options(), 78..=99);
     let mut archives = [Archive::holding(1..=99), trimmed, Archive::holding(1..=99)];
     run(&mut archives, |_| {});
     archives[0] = Archive::holding(78..=99);
@@ -555,8 +560,7 @@ fn reads_that_fail_for_a_while_cost_no_block() {
 /// Its peers have given up the oldest blocks, and its first pages fail for twenty seconds.
 #[test]
 fn blocks_in_a_file_that_cannot_be_read_for_a_while_are_not_given_up() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let trimmed = || Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let trimmed = || Archive::above(77, options(), 78..=99);
     let keeper = Archive::with(HistoryOptions { segment_blocks_max: 90, ..options() }, 1..=99);
     let mut archives = [keeper, trimmed(), trimmed()];
     run(&mut archives, |_| {});
@@ -574,8 +578,7 @@ fn blocks_in_a_file_that_cannot_be_read_for_a_while_are_not_given_up() {
 /// The keeper's first pages fail for a while, and another keeper asks for those blocks meanwhile.
 #[test]
 fn a_peer_gives_up_nothing_on_the_word_of_one_whose_file_cannot_be_read_for_a_while() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let trimmed = || Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let trimmed = || Archive::above(77, options(), 78..=99);
     let keeper = Archive::with(HistoryOptions { segment_blocks_max: 90, ..options() }, 1..=99);
     let mut archives = [keeper, trimmed(), trimmed()];
     run(&mut archives, |_| {});
@@ -609,16 +612,16 @@ fn a_peer_gives_up_nothing_for_a_hole_that_an_unreadable_file_may_fill() {
         (0..3).for_each(|_| _ = run(&mut archives, |_| {}));
         archives[1].reader.extent().oldest
     });
-    assert_eq!(oldest, [Height(78), Height(21)]);
+    assert_eq!(oldest, [Height(21); 2]);
 }
 
 /// The file is left from a bad sector that was repaired long ago, and holds nothing of the gap.
 #[test]
 fn an_unrelated_kept_file_does_not_keep_a_gap_open() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let trimmed = || Archive::with(HistoryOptions { retention, ..options() }, 78..=99);
+    let trimmed = || Archive::above(77, options(), 78..=99);
     let missing = [false, true].map(|has_file| {
         let mut archives = [Archive::with(options(), 95..=99), trimmed(), trimmed()];
+        archives[0].send(ArchiveJob::RaiseFloor(Height(78)));
         if has_file {
             archives[0].disk.create("unreadable-history-0000000077.blocks").unwrap();
         }
@@ -628,44 +631,26 @@ fn an_unrelated_kept_file_does_not_keep_a_gap_open() {
     assert_eq!(missing, [0, 0], "L8: the gap stays open");
 }
 
-/// The peers keep everything. By their clocks 60 s have passed, whatever the newest block and the wall clocks say.
+/// Replica 0 was down while the floor rose past its newest block (Y6).
 #[test]
-fn a_rebuilt_replica_takes_the_retention_clock_of_its_peers() {
-    let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-    let rebuilt = Archive::with(HistoryOptions { retention, ..options() }, 95..=99);
-    let mut archives = [rebuilt, Archive::holding(1..=99), Archive::holding(1..=99)];
-    for now in [0, 30].map(Duration::from_secs) {
-        for archive in &mut archives {
-            archive.now = now;
-            archive.send(ArchiveJob::AgeUntil(header(60).time, None));
-        }
-    }
-    run(&mut archives, |_| {});
-    archives[0].now = Duration::from_secs(30);
-    archives[0].send(ArchiveJob::AgeUntil(header(99).time, None));
-    archives[0].now = archives[1].now;
-    run(&mut archives, |_| {});
-    assert!((38..=40).contains(&archives[0].reader.extent().oldest.0));
-}
-
-/// Replica 0 keeps everything, and was down for longer than its peers' retention.
-#[test]
-#[should_panic(expected = "Y6: the gap stays open")]
-fn a_gap_that_every_peer_has_let_expire_is_too_old_and_costs_no_older_block() {
+fn a_gap_below_the_floor_is_too_old_and_does_not_count_as_missing() {
     let trimmed = || Archive::above(77, options(), 78..=99);
     let mut archives = [Archive::holding((1..=20).chain(90..=99)), trimmed(), trimmed()];
-    let reader = archives[0].reader.clone();
-    let find = |seq| reader.find(ClientId { member: MemberId(1), number: 0 }, Seq(seq));
-    run(&mut archives, |flying| flying.retain(|one| !is_to(2, one)));
-    assert!(matches!(find(50), Err(Unavailable::Missing(_))));
     run(&mut archives, |_| {});
-    assert_eq!(reader.extent().missing_blocks, 0, "Y6: the gap stays open");
-    assert_eq!(find(50).err(), Some(Unavailable::Expired { oldest: Height(78) }));
-    assert_eq!(find(10).unwrap().map(|it| it.place.height), Some(Height(10)));
+    assert!(matches!(find(&archives[0], 50), Err(Unavailable::Missing(_))));
+    assert_eq!(
+        (archives[0].reader.extent().missing_blocks, find(&archives[0], 10)),
+        (57, Ok(Some(10)))
+    );
 
-    archives[2] = Archive::holding(1..=99);
-    run(&mut archives, |_| {});
-    archives[0].assert_whole();
+    archives[0].send(ArchiveJob::RaiseFloor(Height(78)));
+    run(&mut archives, Vec::clear);
+    assert_eq!(archives[0].reader.extent().missing_blocks, 0);
+    let too_old = || Err(Unavailable::Expired { oldest: Height(78) });
+    assert_eq!(
+        [10, 50, 80].map(|seq| find(&archives[0], seq)),
+        [too_old(), too_old(), Ok(Some(80))]
+    );
 }
 
 /// What replica 0 makes of blocks 1 to 20 and 78 to 99, once its peers have answered.
@@ -679,41 +664,6 @@ fn with_an_expired_gap(peer: Archive) -> [Archive; 3] {
 fn find(archive: &Archive, seq: u64) -> Result<Option<u64>, Unavailable> {
     let found = archive.reader.find(ClientId { member: MemberId(1), number: 0 }, Seq(seq))?;
     Ok(found.map(|it| it.place.height.0))
-}
-
-#[test]
-fn a_retry_from_an_expired_gap_is_too_old_only_while_every_peer_says_so() {
-    let mut archives = with_an_expired_gap(Archive::above(77, options(), 78..=99));
-    assert_eq!(find(&archives[0], 50), Err(Unavailable::Expired { oldest: Height(78) }));
-    assert_eq!([10, 80].map(|seq| find(&archives[0], seq)), [Ok(Some(10)), Ok(Some(80))]);
-
-    // Its disk may be replaced meanwhile by one that holds the gap.
-    run(&mut archives, |flying| flying.retain(|one| !is_to(2, one)));
-    assert!(matches!(find(&archives[0], 50), Err(Unavailable::Missing(_))));
-    archives[2] = Archive::holding(1..=99);
-    run(&mut archives, |_| {});
-    archives[0].assert_whole();
-}
-
-/// `kestrel status` says healthy only if no block counts as missing, and no whole backup can span this gap.
-#[test]
-fn a_gap_that_stops_a_whole_backup_counts_as_missing_although_a_retry_is_too_old() {
-    let archives = with_an_expired_gap(Archive::above(77, options(), 78..=99));
-    assert_eq!(find(&archives[0], 50), Err(Unavailable::Expired { oldest: Height(78) }));
-    assert!(archives[0].reader.stored(1..=99).any(|it| it.is_err()));
-    assert_eq!(archives[0].reader.extent().missing_blocks, 57, "R9: the replica seems whole");
-}
-
-/// The peers' floors were heard at different times. The number is in the gap, and not below the floor.
-#[test]
-fn a_retry_from_an_expired_gap_is_not_sent_after_an_older_block() {
-    let mut history = History::open(SimDisk::new(), options()).unwrap();
-    history.give_up_through(Height(5)).unwrap();
-    (6..=20).chain(78..=99).for_each(|height| history.append(chain(height)).unwrap());
-    history.set_kept_elsewhere(Some(Height(1)));
-    history.set_given_up_by_peers(Height(78));
-    let found = history.reader().find(ClientId { member: MemberId(1), number: 0 }, Seq(50));
-    assert!(matches!(found, Err(Unavailable::Missing(_))), "{found:?}");
 }
 
 /// Replica 1 names its floor when it is asked for the lower gap. Nothing proves its block 23.
@@ -730,14 +680,6 @@ fn a_retry_is_not_too_old_while_one_peers_floor_lies_inside_the_gap() {
         let found = reader.find(ClientId { member: MemberId(1), number: 0 }, Seq(23));
         assert!(matches!(found, Err(Unavailable::Missing(_))), "{found:?}");
     });
-}
-
-#[test]
-fn a_retry_from_an_expired_gap_is_not_too_old_once_all_peers_are_silent() {
-    let mut archives = with_an_expired_gap(Archive::above(77, options(), 78..=99));
-    assert_eq!(find(&archives[0], 50), Err(Unavailable::Expired { oldest: Height(78) }));
-    run(&mut archives, Vec::clear);
-    assert!(matches!(find(&archives[0], 50), Err(Unavailable::Missing(_))));
 }
 
 /// Block 90 is lost everywhere but not past retention, and an unreadable file may yet be read.
@@ -806,31 +748,4 @@ fn a_block_that_a_peer_keeps_without_a_certificate_is_not_too_old() {
     assert_eq!(peer.unwrap().map(|it| it.place.height), Some(Height(23)));
     let is_too_old = matches!(own, Err(Unavailable::Expired { .. }));
     assert!(!is_too_old, "R3: it says too old of a block that a peer keeps");
-}
-
-/// The wall clocks are a year ahead, and two seconds pass. The peers share their clocks only if they hold block 1.
-#[test]
-fn a_rebuilt_replica_does_not_age_a_piece_by_the_blocks_above_it() {
-    let oldest = [1, 2].map(|first| {
-        let keeping = HistoryOptions { message_bytes_max: 40_000, ..options() };
-        let retention = Retention { bytes_max: None, age_max: Some(Duration::from_secs(20)) };
-        let options = HistoryOptions { retention, ..keeping };
-        let mut archives = [99, first, first].map(|first| Archive::with(options, first..=99));
-        let mut flying = Vec::new();
-        for _ in 0..20 {
-            for (id, archive) in archives.iter_mut().enumerate() {
-                let peers = (0..3).filter(|it| *it != id).map(|it| route(id, it)).collect();
-                archive.now += TICK;
-                archive.send(ArchiveJob::AgeUntil(Timestamp(365 * 86_400_000_000), None));
-                flying.extend(archive.send(ArchiveJob::Tick(Tick { now: archive.now, peers })));
-            }
-            for Envelope { route, message, .. } in mem::take(&mut flying) {
-                let Message::Archive(bytes) = message else { panic!("{message:?}") };
-                let job = ArchiveJob::Message(route.reversed(), bytes);
-                flying.extend(archives[route.to.replica.index()].send(job));
-            }
-        }
-        archives.map(|it| it.reader.extent().oldest.0)
-    });
-    assert_eq!(oldest, [[1; 3]; 2], "R1: the newest blocks have aged the older ones");
 }

@@ -351,13 +351,12 @@ fn no_file_of_another_timeline_is_used_or_changed() {
     }
 }
 
-/// Wherever the other cluster's file lies, sealed or not, and although retention is due.
+/// Wherever the other cluster's file lies, sealed or not.
 #[test]
 fn a_start_or_a_salvage_that_finds_another_clusters_history_changes_nothing() {
     let mut own = Host::new(0);
     own.options.history.segment_blocks_max = 4;
     own.trusted().settle(1..=35).unwrap();
-    own.options.history.retention.bytes_max = Some(1);
     for (first, segment_blocks_max) in [1, 12, 50].into_iter().flat_map(|at| [(at, 2), (at, 99)]) {
         let (host, other) = (own.fork(), Host::new(0));
         let options = kestrel_store::HistoryOptions { segment_blocks_max, ..Default::default() };
@@ -411,73 +410,6 @@ fn a_full_disk_stops_the_node_with_a_clear_message_and_loses_nothing() {
         assert_eq!(status.disk_state, Current);
         assert!(status.ordered.0 >= height + synced);
     }
-}
-
-/// The host's clock says zero, so all its blocks are from the future.
-#[test]
-fn a_ledger_whose_time_is_ahead_of_the_clock_ages_no_history_at_a_start_or_later() {
-    let mut host = Host::new(0);
-    host.options.history.segment_blocks_max = 8;
-    host.trusted().settle(1..=80).unwrap();
-    host.options.history.retention.age_max = Some(std::time::Duration::from_secs(10));
-    let mut rig = host.boot();
-    let oldest_after_ticks = |rig: &mut Rig| {
-        let tick = Tick { now: rig.now, peers: Vec::new() };
-        (0..20)
-            .for_each(|_| rig.command(Command::Archive(ArchiveJob::Tick(tick.clone()))).unwrap());
-        rig.node.history.extent().oldest
-    };
-    assert_eq!(oldest_after_ticks(&mut rig), Height(1));
-    for now in [0, 40] {
-        rig.now = std::time::Duration::from_secs(now);
-        rig.command(Command::Archive(ArchiveJob::AgeUntil(header(40).time, None))).unwrap();
-    }
-    assert!((22..=30).contains(&oldest_after_ticks(&mut rig).0));
-}
-
-#[test]
-fn a_retention_frees_a_disk_with_no_byte_left_wherever_the_start_is_interrupted() {
-    let mut base = Host::new(0);
-    base.options.history.segment_blocks_max = 8;
-    base.trusted().settle(1..=80).unwrap();
-    let history = base.boot().node.history;
-    base.options.history.retention.bytes_max = Some(history.extent().bytes / 4);
-    for (operations, seed) in (0..).flat_map(|at| (0..4).map(move |seed| (at, seed))) {
-        let mut host = base.fork();
-        let capacity = host.disk.used_bytes() + 300 * seed;
-        host.disk.limit_capacity(capacity);
-        let mut full = host.clone();
-        full.options.history.retention.bytes_max = None;
-        let mut later = (81..=99).map(|height| Record::Block(block(2, height)));
-        let order = |mut rig: Rig| later.try_for_each(|record| rig.write([record]));
-        assert!(full.try_boot().and_then(order).is_err());
-        let capacity = host.disk.used_bytes();
-        host.disk.limit_capacity(capacity);
-
-        host.disk.fail_after(operations);
-        let is_over = host.try_boot().is_ok();
-        host.lose_power(4 * operations + seed);
-        host.disk.limit_capacity(capacity);
-        let mut rig = host.boot();
-        let (status, extent) = (rig.status(), rig.node.history.extent());
-        assert_eq!((status.disk_state, extent.missing_blocks), (Unknown, 0), "{operations}");
-        assert!(status.ordered >= Height(80) && (50..=71).contains(&extent.oldest.0), "{extent:?}");
-        rig.settle(status.final_header.height.0 + 1..=87).unwrap();
-        if is_over {
-            return;
-        }
-    }
-}
-
-#[test]
-fn retention_deletes_nothing_from_another_replicas_directory() {
-    let mut host = Host::new(0);
-    host.options.history.segment_blocks_max = 8;
-    host.trusted().settle(1..=40).unwrap();
-    let before = host.files("");
-    (host.id, host.options.history.retention.bytes_max) = (ReplicaId(1), Some(1));
-    assert!(matches!(host.try_boot(), Err(Fatal::Unusable(_))));
-    assert_eq!(host.files(""), before);
 }
 
 #[test]

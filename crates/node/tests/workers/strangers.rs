@@ -28,7 +28,7 @@ fn assert_refused(host: &Host, name: &str, attempt: fn(&Host) -> Option<Fatal>) 
 /// A history that has given up all through height 50.
 fn trimmed(owner: HistoryOwner) -> SimDisk {
     let disk = SimDisk::new();
-    let mut history = History::open_at(disk.clone(), Default::default(), owner, None).unwrap();
+    let mut history = History::open_at(disk.clone(), Default::default(), owner).unwrap();
     history.give_up_through(Height(50)).unwrap();
     disk
 }
@@ -100,7 +100,7 @@ fn history_of(cluster: ClusterId, blocks: &[FinalBlock]) -> SimDisk {
         HistoryOwner { cluster: Some(cluster), replica: None, salt: Salt([1; 8]) },
     );
     let options = HistoryOptions { segment_blocks_max: 4, skip_fanout: 2, ..Default::default() };
-    let mut history = History::open_at(disk.clone(), options, owner, None).unwrap();
+    let mut history = History::open_at(disk.clone(), options, owner).unwrap();
     blocks.iter().for_each(|block| history.append(block).unwrap());
     while history.seal_slice().unwrap() {}
     disk
@@ -169,8 +169,7 @@ fn blocks_that_the_chain_above_them_does_not_name_are_replaced() {
 fn a_history_that_loses_both_of_its_small_files_still_knows_its_own_blocks() {
     let host = Host::new(2);
     let owner = HistoryOwner { salt: Salt([1; 8]), ..HistoryOwner::default() };
-    let mut history =
-        History::open_at(host.disk.clone(), host.options.history, owner, None).unwrap();
+    let mut history = History::open_at(host.disk.clone(), host.options.history, owner).unwrap();
     (1..=8).for_each(|height| history.append(chain(height)).unwrap());
     ["history-manifest", "history-floor-0"].iter().for_each(|it| host.disk.remove(it).unwrap());
     host.branch_at(8);

@@ -38,6 +38,8 @@ pub(crate) struct Log {
     /// The final blocks that the archive has yet to take, with their sizes.
     unarchived: VecDeque<(Height, usize)>,
     unarchived_bytes: usize,
+    /// Set while the replica saves the last space on its disk: see [`Storage::sits_out`](crate::Storage).
+    pub(crate) is_sitting_out: bool,
 }
 
 impl Log {
@@ -50,7 +52,16 @@ impl Log {
         assert!(chain.end().term <= hard_state.term, "a term is recorded before its blocks");
         let (writer, unarchived) = Default::default();
         let genesis = Some(chain.final_header().id()).filter(|_| !is_certified);
-        Self { hard_state, chain, earlier, genesis, writer, unarchived, unarchived_bytes: 0 }
+        Self {
+            hard_state,
+            chain,
+            earlier,
+            genesis,
+            writer,
+            unarchived,
+            unarchived_bytes: 0,
+            is_sitting_out: false,
+        }
     }
 
     pub(crate) fn hard_state(&self) -> HardState {
@@ -220,10 +231,12 @@ impl Log {
 
     /// Whether this replica's own workers are so far behind that it should take no more blocks. Their
     /// queues have no other bound. They catch up without anybody's help, so this cannot deadlock.
+    /// A replica sits out only while a majority goes on without it.
     pub(crate) fn is_backlogged(&self, tuning: &Tuning) -> bool {
         let (bytes_max, blocks_max) = (tuning.window_bytes_max, tuning.window_blocks_max);
         let unexecuted = self.chain.unexecuted_blocks();
-        unexecuted > 2 * blocks_max
+        self.is_sitting_out
+            || unexecuted > 2 * blocks_max
             || (unexecuted > 0 && self.chain.bytes() > 2 * bytes_max)
             || self.writer.unsynced_bytes() > 2 * bytes_max
             || self.unarchived.len() as u64 > 4 * blocks_max

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Height, ReplicaId};
+use kestrel_types::ReplicaId;
 
 use super::{Replica, report_resent};
 use crate::{
@@ -10,9 +10,10 @@ use crate::{
     flow::Admission,
     interface::{ArchiveJob, Command, Notice},
     leader::Leader,
-    message::{Endpoint, Heartbeat, Leading, Message, PreVote},
+    message::{Endpoint, Heartbeat, Leading, Message, PreVote, Standing},
     mode::Mode,
     placement::Map,
+    storage::Room,
     voter::Voter,
 };
 
@@ -67,7 +68,7 @@ impl Replica {
         report_resent(self.gateway.forwarder.review(cx.uplink, now), cx);
         self.recency.review(!self.mode.is_recovering(), self.log.chain(), cx);
         self.review_floors(&map);
-        self.review_kept_elsewhere();
+        self.review_storage();
         self.send_heartbeats(map);
     }
 
@@ -92,6 +93,9 @@ impl Replica {
         self.shell.uplink.on_heartbeat(from, heartbeat.mark);
         let time = heartbeat.time;
         let Some(news) = self.shell.peers.on_heartbeat(from, heartbeat, now) else { return };
+        if self.storage.room == Room::Exhausted {
+            self.review_storage();
+        }
         if let Some(age) = news.round_trip {
             self.ledger_clock.hear(from, time, age, now);
         }
@@ -132,19 +136,19 @@ impl Replica {
         self.farthest = farthest.map(|(gateway, _)| gateway);
     }
 
-    /// Tells the archive worker how far back the peers' histories may reach. `too old` is a final
-    /// answer, so a peer that is down counts by its last word, and one that has said nothing as
-    /// keeping everything.
-    fn review_kept_elsewhere(&mut self) {
-        let cx = &mut self.shell.context();
-        let keeps_from = |id| cx.peers.last_heartbeat(id).map_or(Height(1), |it| it.keeps_from);
-        let from = cx.peers.others().map(keeps_from).min().unwrap_or(Height(1));
-        if std::mem::replace(&mut self.kept_elsewhere, from) != from {
-            cx.command(Command::Archive(ArchiveJob::KeptElsewhere(from)));
-        }
-        let from = cx.peers.live(cx.now).map(|(_, it)| it.keeps_from).min().unwrap_or(Height(1));
-        if std::mem::replace(&mut self.kept_in_reach, from) != from {
-            cx.command(Command::Archive(ArchiveJob::KeptInReach(from)));
+    /// Acts on what the heartbeats say of the disks.
+    fn review_storage(&mut self) {
+        let (cx, storage) = (&mut self.shell.context(), &mut self.storage);
+        let live = || cx.peers.live(cx.now).map(|(_, heartbeat)| heartbeat);
+        let active = live().filter(|it| it.standing == Standing::Active);
+        storage.review(active.map(|it| it.storage), cx.peers.replicas());
+        self.log.is_sitting_out =
+            storage.sits_out(live().filter(|it| it.is_serving).map(|it| it.storage));
+        // A replica with no room for blocks must hear of the floor from its peers.
+        let floor = live().map(|it| it.storage.floor).max().unwrap_or_default();
+        if storage.room == Room::Exhausted && floor > storage.floor {
+            storage.floor = floor;
+            cx.command(Command::Archive(ArchiveJob::RaiseFloor(floor)));
         }
     }
 
@@ -179,7 +183,7 @@ impl Replica {
             ordered_term: chain.end().term,
             final_height: header.height,
             final_requests: header.requests_total,
-            keeps_from: self.keeps_from,
+            storage: self.storage,
             vote: self.certifier.open_vote(),
             certificate: self.certifier.newest().cloned(),
             round_trips: self.shell.peers.round_trips(),

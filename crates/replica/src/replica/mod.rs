@@ -7,7 +7,7 @@ mod status;
 
 use std::{mem, time::Duration};
 
-use kestrel_types::{Finality, Header, Height, ReplicaId, Term};
+use kestrel_types::{Finality, Header, ReplicaId, Term};
 
 use crate::{
     certify::Certifier,
@@ -26,6 +26,7 @@ use crate::{
     peers::{Peers, Screened},
     recency::Recency,
     recovery::{Disks, Recovery, protocol::Local},
+    storage::Storage,
     timer::Timer,
     uplink::Uplink,
     voter::Voter,
@@ -57,12 +58,7 @@ pub struct Replica {
     floors: Vec<Duration>,
     /// The gateway with the longest way, which gets each vote first.
     farthest: Option<ReplicaId>,
-    /// The last [`Event::KeepsFrom`], for the peers.
-    keeps_from: Height,
-    /// The last [`ArchiveJob::KeptElsewhere`].
-    kept_elsewhere: Height,
-    /// The last [`ArchiveJob::KeptInReach`].
-    kept_in_reach: Height,
+    storage: Storage,
     heartbeat_due: Duration,
     tick_due: Duration,
     deadline: Duration,
@@ -113,9 +109,7 @@ impl Replica {
             leader: None,
             floors: vec![Duration::ZERO; replicas],
             farthest: None,
-            keeps_from: Height(1),
-            kept_elsewhere: Height(1),
-            kept_in_reach: Height(1),
+            storage: Storage::default(),
             heartbeat_due: now,
             tick_due: now,
             deadline: now,
@@ -168,7 +162,8 @@ impl Replica {
                 self.log.on_archived(height);
                 self.gateway.on_archived(height, cx);
             }
-            Event::KeepsFrom(height) => self.keeps_from = height,
+            Event::Floor(floor) => self.storage.floor = self.storage.floor.max(floor),
+            Event::Room(room) => self.storage.room = room,
             Event::SnapshotFetched(finality) => self.on_snapshot_fetched(finality.map(|it| *it)),
             Event::Vouch => {
                 if let Some(recovery) = self.mode.recovery_mut() {
@@ -281,10 +276,6 @@ impl Replica {
                 let peers =
                     cx.peers.nearest_first(now).into_iter().filter_map(|id| cx.peers.route(id));
                 let tick = Tick { now, peers: peers.collect() };
-                // If most clocks are behind, new blocks would look old by one that is right.
-                let age_until = wall.min(self.ledger_clock.latest(now));
-                let lead = self.ledger_clock.lead();
-                cx.command(Command::Archive(ArchiveJob::AgeUntil(age_until, lead)));
                 cx.command(Command::Archive(ArchiveJob::Tick(tick.clone())));
                 cx.command(Command::Snapshot(SnapshotJob::Tick(tick)));
             }

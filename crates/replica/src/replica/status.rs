@@ -76,6 +76,7 @@ impl Replica {
             stranded: self.disks.stranded(&self.log),
             disputed: self.log.disputed(),
             majority_lost: is_majority_lost(disk, peers, now),
+            storage: self.storage,
             peers: peers.others().map(peer).collect(),
         }
     }

@@ -77,7 +77,7 @@ async fn only_the_operator(
     let key = bearer(request.headers()).and_then(|text| text.parse::<MemberKey>().ok());
     let caller = admin.gateway.inspect(move |state, _| state.authenticate(&key?)).await;
     match caller {
-        Ok(Some(caller)) if caller.member == MemberId::OPERATOR => {
+        Ok(Some(caller)) if caller.member == MemberId::OPERATOR && !caller.is_archiver() => {
             match admin.dispatcher.lockout.admit(caller) {
                 Ok(()) => (CLOSE, next.run(request).await).into_response(),
                 Err(closed) => {

@@ -27,6 +27,7 @@ use crate::{
         calls::{Caller, Ended, Submitted},
         dispatcher::Dispatcher,
     },
+    setup::config::Storage,
     setup::{bootstrap, lockout::MemberLockout},
 };
 
@@ -39,6 +40,7 @@ pub struct Gateway {
     history: HistoryReader<RealDisk>,
     snapshot_files: Arc<SnapshotFiles>,
     keys: Arc<ClusterKeys>,
+    storage: Storage,
 }
 
 impl Gateway {
@@ -47,8 +49,14 @@ impl Gateway {
         history: HistoryReader<RealDisk>,
         snapshot_files: SnapshotFiles,
         keys: Arc<ClusterKeys>,
+        storage: Storage,
     ) -> Self {
-        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), keys }
+        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), keys, storage }
+    }
+
+    /// The settings that tell the archiver how much to leave on the replicas.
+    pub(crate) fn storage(&self) -> &Storage {
+        &self.storage
     }
 
     /// Submits a batch at once, whether or not the future is ever polled. Without a majority the

@@ -5,8 +5,7 @@ mod rescue;
 
 use std::time::Duration;
 
-use kestrel_node::ArchiveWork;
-use kestrel_replica::{ArchiveJob, Envelope};
+use kestrel_replica::Envelope;
 use kestrel_types::{ReplicaId, codec, quorum};
 
 pub(crate) use self::rescue::Rescue;
@@ -134,8 +133,6 @@ impl World {
         for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
             if self.rng.chance(share) {
                 WorkerThread::ALL.into_iter().for_each(|thread| process.stall(thread, until));
-                let is_reading = |it: &_| matches!(it, ArchiveWork::Job(ArchiveJob::AgeUntil(..)));
-                process.paused_with_a_reading = process.queues.archive.iter().any(is_reading);
             }
         }
         self.long_pause = Some(self.now()..until);

@@ -1,7 +1,5 @@
 //! What gateways tell clients about their batches.
 
-use std::ops::RangeInclusive;
-
 use kestrel_types::{Answer, Batch, ClientId, Height, Request};
 
 use super::Chain;
@@ -41,24 +39,24 @@ impl Answers {
         earlier.map_or(Height(0), |(_, height)| *height)
     }
 
-    /// The replica that answers may call the history before `oldest` too old, and that in `gaps`.
+    /// The replica that answers may call the history before `oldest` too old.
     pub(crate) fn check_batch(
         &mut self,
-        (chain, oldest, gaps): (&Chain, Height, &[RangeInclusive<Height>]),
+        (chain, oldest): (&Chain, Height),
         batch: &Batch,
         answers: &[Answer],
         marks: &mut Marks,
     ) -> Checked {
         ensure!(answers.len() == batch.requests.len(), NeverLost, "{answers:?} for {batch:?}");
         for (request, answer) in batch.requests.iter().zip(answers) {
-            self.check_answer((chain, oldest, gaps), (batch.client, request), *answer, marks)?;
+            self.check_answer((chain, oldest), (batch.client, request), *answer, marks)?;
         }
         Ok(())
     }
 
     fn check_answer(
         &mut self,
-        (chain, oldest, gaps): (&Chain, Height, &[RangeInclusive<Height>]),
+        (chain, oldest): (&Chain, Height),
         (client, request): (ClientId, &Request),
         answer: Answer,
         marks: &mut Marks,
@@ -66,9 +64,7 @@ impl Answers {
         let fate = chain.fate(client, request.seq);
         let first = fate.and_then(|fate| fate.first.as_ref());
         let repeated = fate.is_some_and(|fate| fate.repeated);
-        let is_forgotten = first.is_some_and(|(.., place)| {
-            place.height < oldest || gaps.iter().any(|gap| gap.contains(&place.height))
-        });
+        let is_forgotten = first.is_some_and(|(.., place)| place.height < oldest);
         let (right, mark) = match answer {
             Answer::Final(outcome, place) => {
                 self.acknowledged += 1;
@@ -84,10 +80,9 @@ impl Answers {
                 (first.is_some_and(|first| first.0 != request.operation), Some(Mark::Conflict))
             }
             // Only a whole history can show that a retired client never used a number.
-            Answer::TooOld if first.is_none() => (
-                chain.is_retired(client) && (oldest > Height(1) || !gaps.is_empty()),
-                Some(Mark::TooOld),
-            ),
+            Answer::TooOld if first.is_none() => {
+                (chain.is_retired(client) && oldest > Height(1), Some(Mark::TooOld))
+            }
             Answer::TooOld => (repeated && is_forgotten, Some(Mark::TooOld)),
             Answer::HistoryMissing => (repeated, Some(Mark::HistoryMissing)),
             Answer::KeyRevoked => (fate.is_some_and(|it| it.turned_away), Some(Mark::KeyRevoked)),

@@ -126,6 +126,11 @@ impl Chain {
         self.genesis
     }
 
+    /// The first retained height, as of the last final block.
+    pub(crate) fn floor(&self) -> Height {
+        self.reference.final_state().globals().floor.max(Height(1))
+    }
+
     /// Depends on every final block.
     pub(crate) fn fingerprint(&self) -> u64 {
         u64::from_le_bytes(*self.tip().hash.0.first_chunk().expect("a digest has 32 bytes"))

@@ -159,7 +159,7 @@ impl World {
         let holds = |machine: &&Machine| {
             machine.counts_as_lost()
                 || machine.disk.holds_durably(&header)
-                || height <= self.past_retention
+                || height < self.chain.floor()
         };
         let needed = quorum(self.scenario.replicas);
         let holders = self.machines.iter().filter(holds).take(needed).count();

@@ -80,7 +80,7 @@ impl World {
         let history = self.process(replica).node.history.clone();
         let damaged = self.machines[replica.index()].taint.damaged;
         let mut staying = history.gaps();
-        staying.retain(|gap| self.scenario.is_swamped() || self.may_stay(&history, gap));
+        staying.retain(|_| self.scenario.is_swamped());
         // A block that came from a peer may be proven there by later ones, which a swamped replica
         // need not have archived yet.
         let (newest, next) = (history.newest(), history.newest().next());
@@ -98,7 +98,7 @@ impl World {
                             || self.proves(&finality, &finality.header));
                     ensure!(proven, Durable, "replica {replica} cannot prove block {height}");
                 }
-                Err(why @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
+                Err(why @ Unavailable::Expired { .. }) => {
                     self.check_excuse(replica, height, &why)?
                 }
                 Err(Unavailable::Missing(at))
@@ -131,12 +131,6 @@ impl World {
             Ok(found) => found,
             Err(why) => {
                 let held = first.map(|(.., place)| place.height).filter(|height| *height <= floor);
-                let (gaps, oldest) = (self.expired_gaps(replica), self.too_old_below(replica));
-                if gaps.iter().any(|gap| why == Unavailable::Expired { oldest: gap.end().next() })
-                    && held.is_none_or(|it| it < oldest || gaps.iter().any(|gap| gap.contains(&it)))
-                {
-                    return Ok(());
-                }
                 return self.check_excuse(replica, held.unwrap_or(Height(0)), &why);
             }
         };

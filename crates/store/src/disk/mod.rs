@@ -74,6 +74,11 @@ pub trait File: Send + Sync + 'static {
     /// Cuts the file, or grows it with zeros.
     fn resize(&self, size: u64) -> io::Result<()>;
 
+    /// Grows it to this size, and makes sure of the space, which [`File::resize`] does not.
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        write_zeros_up_to(self, size)
+    }
+
     /// Makes its bytes and its length durable. After a failure nothing is known of either.
     fn sync(&self) -> io::Result<()>;
 
@@ -90,4 +95,10 @@ pub trait File: Send + Sync + 'static {
         self.read_at(offset, &mut bytes)?;
         Ok(bytes)
     }
+}
+
+fn write_zeros_up_to(file: &(impl File + ?Sized), size: u64) -> io::Result<()> {
+    const STEP_BYTES: u64 = 1 << 20;
+    let mut offsets = (file.size()?..size).step_by(STEP_BYTES as usize);
+    offsets.try_for_each(|at| file.write_at(at, &vec![0; STEP_BYTES.min(size - at) as usize]))
 }

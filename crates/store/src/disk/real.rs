@@ -126,6 +126,16 @@ impl File for RealFile {
         self.file.write_all_at(bytes, offset).map_err(cannot("write", &self.path))
     }
 
+    #[cfg(target_os = "linux")]
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size) {
+            Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::INTR) => {
+                super::write_zeros_up_to(self, size)
+            }
+            result => result.map_err(|error| cannot("allocate", &self.path)(error.into())),
+        }
+    }
+
     fn resize(&self, size: u64) -> io::Result<()> {
         self.file.set_len(size).map_err(cannot("resize", &self.path))
     }

@@ -1,9 +1,6 @@
 //! Which heights the history holds, and in which segments.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
-};
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use kestrel_types::{Executed, Header, Height, Timestamp};
 
@@ -17,7 +14,7 @@ use super::{
 /// How much history a replica holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extent {
-    /// The first height that is not past retention.
+    /// The first retained height.
     pub oldest: Height,
     /// The last height that is known to be final.
     pub newest: Height,
@@ -70,26 +67,18 @@ impl Segment {
 
 #[derive(Default)]
 pub(super) struct Catalog {
-    /// By height. They do not overlap, and all lie above the floor.
+    /// By height. They do not overlap, and all lie above `deleted_through`.
     segments: VecDeque<Segment>,
     /// Sums over the segments, kept so that no question takes a step for each.
     held_blocks: u64,
     segment_bytes: u64,
     pub(super) skips: Skips,
-    /// This height and all below it are given up. It never falls.
+    /// The first retained height, by the ledger's final state. It is not stored here.
     pub(super) floor: Height,
-    /// Gaps that every peer has lately said to be below its own floor.
-    pub(super) expired_gaps: Vec<RangeInclusive<Height>>,
-    /// The first height that some peer may keep, unless there is no peer.
-    pub(super) kept_elsewhere: Option<Height>,
-    /// Likewise, of the peers that are in touch.
-    pub(super) kept_in_reach: Height,
-    /// Retention counts ages up to this time at most, if it is given.
-    pub(super) age_until: Option<Timestamp>,
-    /// The latest time at which a block can have been made, for those held blocks that retention has read.
-    pub(super) made_by: BTreeMap<Height, Timestamp>,
-    /// Likewise, for the first blocks of segments, up to one that is not empty. Nothing is deleted by these.
-    pub(super) openings: BTreeMap<Height, Timestamp>,
+    /// The blocks above this height stay whatever the floor is, because a snapshot needs them.
+    pub(super) snapshot: Height,
+    /// This height and all below it are deleted. It trails the floor, and never falls.
+    pub(super) deleted_through: Height,
     /// The highest header that the history was shown since it was opened, with or without a block.
     pub(super) tip: Option<Header>,
     /// Whether blocks have been put into a gap since the last sync.
@@ -98,13 +87,25 @@ pub(super) struct Catalog {
 
 impl Catalog {
     pub(super) fn newest(&self) -> Height {
-        let held = self.segments.back().map_or(self.floor, |segment| segment.summary.last);
+        let held =
+            self.segments.back().map_or(self.deleted_through, |segment| segment.summary.last);
         self.tip.map_or(held, |tip| tip.height.max(held))
     }
 
-    pub(super) fn oldest_anywhere(&self) -> Height {
-        let own = self.floor.next();
-        self.kept_elsewhere.map_or(own, |theirs| theirs.clamp(Height(1), own))
+    /// The first height that readers are shown.
+    pub(super) fn oldest(&self) -> Height {
+        self.floor.max(self.deleted_through.next())
+    }
+
+    /// The first height that is retained, or that a snapshot needs.
+    pub(super) fn oldest_needed(&self) -> Height {
+        self.floor.min(self.snapshot.next()).max(self.deleted_through.next())
+    }
+
+    /// Fails below the floor even if the block is still here, so that all replicas answer alike.
+    pub(super) fn require_retained(&self, height: Height) -> Result<(), Unavailable> {
+        let oldest = self.oldest();
+        if height < oldest { Err(Unavailable::Expired { oldest }) } else { Ok(()) }
     }
 
     /// Where the segment that holds this height is, or would be.
@@ -115,11 +116,7 @@ impl Catalog {
     pub(super) fn segment(&self, height: Height) -> Result<&Segment, Unavailable> {
         match self.segments.get(self.position(height)) {
             Some(segment) if segment.summary.first <= height => Ok(segment),
-            _ if height < self.oldest_anywhere() => {
-                Err(Unavailable::Expired { oldest: self.oldest_anywhere() })
-            }
-            _ if height <= self.floor => Err(Unavailable::Elsewhere(height)),
-            _ => Err(Unavailable::Missing(height)),
+            _ => self.require_retained(height).and(Err(Unavailable::Missing(height))),
         }
     }
 
@@ -151,22 +148,13 @@ impl Catalog {
     /// Whether all these heights are wanted and none is held.
     pub(super) fn lacks(&self, first: Height, last: Height) -> bool {
         let next = self.segments.get(self.position(first));
-        first > self.floor && next.is_none_or(|segment| segment.summary.first > last)
+        first > self.deleted_through && next.is_none_or(|segment| segment.summary.first > last)
     }
 
-    /// The highest height below this one that is held, or else the floor.
+    /// The highest height below this one that is held, or else the last that was deleted.
     pub(super) fn held_below(&self, missing: Height) -> Height {
         let below = self.segments.range(..self.position(missing)).next_back();
-        below.map_or(self.floor, |segment| segment.summary.last)
-    }
-
-    /// The expired gap that holds this height, unless blocks have come into it or gone below it since.
-    pub(super) fn expired_gap(&self, height: Height) -> Option<&RangeInclusive<Height>> {
-        self.expired_gaps.iter().find(|gap| {
-            gap.contains(&height)
-                && self.lacks(*gap.start(), *gap.end())
-                && self.held_below(height).next() == *gap.start()
-        })
+        below.map_or(self.deleted_through, |segment| segment.summary.last)
     }
 
     /// Adds a segment whose heights the catalog [lacks](Self::lacks).
@@ -182,37 +170,35 @@ impl Catalog {
         let Some(segment) = position.and_then(|it| self.segments.remove(it)) else { return false };
         self.held_blocks -= segment.summary.blocks();
         self.segment_bytes -= segment.bytes();
-        let heights = segment.summary.first..=segment.summary.last;
-        self.made_by.extract_if(heights.clone(), |_, _| true).for_each(drop);
-        self.openings.extract_if(heights, |_, _| true).for_each(drop);
         true
     }
 
-    /// Raises the floor, and names the segments and skip indexes that it has taken out for that.
+    /// Raises `deleted_through`, and names the segments and skip indexes that it has taken out for that.
     pub(super) fn give_up_through(&mut self, height: Height) -> Vec<Serial> {
         let expired = self.segments.range(..self.position(height.next()));
         let mut serials: Vec<_> = expired.map(|one| one.summary.serial).collect();
         serials.iter().for_each(|serial| _ = self.remove(*serial));
         serials.extend(self.skips.remove_through(height));
-        self.floor = height;
+        self.deleted_through = height;
         serials
     }
 
-    pub(super) fn held_blocks(&self) -> u64 {
-        self.held_blocks
-    }
-
     pub(super) fn missing_blocks(&self) -> u64 {
-        self.newest().above(self.floor).saturating_sub(self.held_blocks)
+        let oldest = self.oldest();
+        let lowest = self.segments.iter().map(|it| it.summary).take_while(|it| it.first < oldest);
+        let below: u64 = lowest.map(|it| oldest.min(it.last.next()).above(it.first)).sum();
+        self.newest().above(oldest.previous()).saturating_sub(self.held_blocks - below)
     }
 
-    /// The runs of missing heights, lowest first.
+    /// The runs of missing heights from the floor on, lowest first.
     pub(super) fn gaps(&self) -> impl Iterator<Item = RangeInclusive<Height>> {
         let summaries = || self.segments.iter().map(|segment| &segment.summary);
-        let starts = [self.floor].into_iter().chain(summaries().map(|summary| summary.last));
+        let starts =
+            [self.deleted_through].into_iter().chain(summaries().map(|summary| summary.last));
         let ends = summaries().map(|summary| summary.first.previous()).chain([self.newest()]);
         let searched = if self.missing_blocks() == 0 { 0 } else { usize::MAX };
         starts
+            .map(|held| held.max(self.oldest().previous()))
             .zip(ends)
             .take(searched)
             .filter(|(held, end)| held < end)
@@ -221,7 +207,7 @@ impl Catalog {
 
     pub(super) fn extent(&self) -> Extent {
         Extent {
-            oldest: self.floor.next(),
+            oldest: self.oldest(),
             newest: self.newest(),
             missing_blocks: self.missing_blocks().max(self.has_unsynced_fill.into()),
             bytes: self.segment_bytes + self.skips.bytes(),

@@ -5,8 +5,9 @@
 //! history-floor-H      frame("KSTL-FLR", version, Keeper)
 //! ```
 //!
-//! The *floor* must be durable before anything below it is deleted, or a crash would leave a gap that
-//! nobody can fill. But a full disk has no room to write it. So it is first recorded in the name of a
+//! The floor in these files is the last height that this replica has deleted, which trails the ledger's.
+//! It is durable before the blocks go, so that a start does not take them for damage.
+//! But a full disk has no room to write it. So it is first recorded in the name of a
 //! file, which takes no space to change, and in the manifest only once the blocks are gone.
 //!
 //! A floor deletes all that lies below it, so each file says whose it is.
@@ -113,11 +114,6 @@ impl Manifest {
     /// The salt of this disk's history, if it has one. It changes nothing.
     pub(super) fn salt(disk: &impl Disk) -> io::Result<Option<Salt>> {
         Ok(records(disk)?.first().map(|record| record.owner.salt))
-    }
-
-    /// Refuses either file if it is another's. It changes nothing.
-    pub(super) fn check(disk: &impl Disk, owner: HistoryOwner) -> io::Result<()> {
-        Self::read_own(disk, owner).map(drop)
     }
 
     fn read_own(disk: &impl Disk, owner: HistoryOwner) -> io::Result<(Vec<Record>, HistoryOwner)> {

@@ -41,7 +41,7 @@ impl<D> Shared<D> {
 pub struct CopyProgress {
     /// The total since the process started.
     pub copied_bytes: u64,
-    /// How many of the blocks that retention is likely to keep are here.
+    /// How many of the retained blocks are here.
     pub percent: u8,
     /// The rate over the last ten seconds or so.
     pub bytes_per_second: u64,

@@ -1,6 +1,6 @@
-//! Starts that salvage several segments and apply retention, and are cut short at every step.
+//! Starts that salvage several segments and then trim the history, and are cut short at every step.
 
-use kestrel_store::{Disk, History, HistoryOptions, Retention, SimDisk};
+use kestrel_store::{Disk, History, HistoryOptions, SimDisk};
 use kestrel_types::Height;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -42,22 +42,20 @@ fn readable(history: &History<SimDisk>, from: Height) -> Vec<u64> {
 }
 
 #[test]
-fn a_start_that_is_cut_short_at_any_step_loses_nothing_that_retention_keeps() {
+fn a_start_that_is_cut_short_at_any_step_loses_nothing_that_is_retained() {
     let chain = Chain::random(11, NEWEST);
     for seed in 0..6 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let disk = untidy_disk(&chain, &mut rng);
         let whole = History::open(disk.copy(), options(1)).unwrap();
-        let limit = whole.reader().extent().bytes / rng.random_range(2..8);
-        let options = HistoryOptions {
-            retention: Retention { bytes_max: Some(limit), age_max: None },
-            kept_bytes_min: limit,
-            segment_blocks_max: rng.random_range(3..12),
-            ..options(1)
-        };
+        let floor = Height(NEWEST - NEWEST / rng.random_range(2..8));
+        let options = HistoryOptions { segment_blocks_max: rng.random_range(3..12), ..options(1) };
         let snapshot = chain.header(rng.random_range(NEWEST / 2..=NEWEST));
         let start = |disk: &SimDisk| {
-            History::open_at(disk.clone(), options, Default::default(), Some(&snapshot))
+            let mut history = History::open(disk.clone(), options)?;
+            history.raise_floor(floor);
+            while history.trim(snapshot.height)? {}
+            std::io::Result::Ok(history)
         };
         let calm = disk.copy();
         let before = calm.operations();
@@ -86,9 +84,9 @@ fn a_start_that_is_cut_short_at_any_step_loses_nothing_that_retention_keeps() {
                 let extent = first.reader().extent();
                 drop(first);
                 disk.lose_power(step);
-                let mut history = start(&disk).unwrap();
+                let mut history = History::open(disk.clone(), options).unwrap();
                 let case = format!("seed {seed}, step {step}, mode {mode}: {extent:?}");
-                assert!(extent.oldest == Height(1) || extent.bytes >= limit, "{case} {limit}");
+                assert_eq!(extent.oldest, floor, "{case}");
                 let oldest = history.reader().extent().oldest;
                 assert!(oldest <= snapshot.height.next(), "{case}");
                 let held = readable(&history, oldest);
@@ -102,28 +100,5 @@ fn a_start_that_is_cut_short_at_any_step_loses_nothing_that_retention_keeps() {
                 }
             }
         }
-    }
-}
-
-/// The disk fills at any moment, while one segment takes new blocks and another fills a gap.
-#[test]
-fn a_limit_on_size_frees_a_disk_wherever_it_filled() {
-    let chain = Chain::random(12, 200);
-    let heights = (1..=10).chain((1..=90).flat_map(|step| [110 + step, 111 - step]));
-    for capacity in (10_000..56_000).step_by(211) {
-        let disk = SimDisk::new();
-        let large = HistoryOptions { segment_blocks_max: 60, ..options(1) };
-        let mut history = History::open(disk.clone(), large).unwrap();
-        disk.limit_capacity(capacity);
-        heights.clone().try_for_each(|it| history.append(chain.block(it))).unwrap_err();
-        let limit = history.reader().extent().bytes / 8;
-        drop(history);
-        disk.limit_capacity(disk.used_bytes());
-        let retention = Retention { bytes_max: Some(limit), age_max: None };
-        let small =
-            HistoryOptions { retention, kept_bytes_min: limit, segment_blocks_max: 2, ..large };
-        let snapshot = chain.header(200);
-        let started = History::open_at(disk, small, Default::default(), Some(&snapshot));
-        assert!(started.is_ok(), "the disk filled at {capacity} bytes");
     }
 }

@@ -1,8 +1,7 @@
 //! Fills the gaps in the history from peers.
 //!
 //! A gap is filled from its top downwards. That way each block is checked against the parent hash
-//! of one that is already believed, the blocks that retries need arrive first, and retention can
-//! call a halt before anything is fetched only to be dropped.
+//! of one that is already believed, and the blocks that retries need arrive first.
 //!
 //! Only the checking has to be in that order. So the top of the gap is cut into pieces, which are
 //! fetched from several peers at once ([`window`], [`sources`]). Requests are paced, because the
@@ -16,18 +15,12 @@ mod meter;
 mod sources;
 mod window;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    ops::RangeInclusive,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kestrel_replica::{Message, Route};
 use kestrel_store::{
     Disk, History, HistoryOptions,
-    history::{ClockReading, StoredBlock, Unavailable},
+    history::{StoredBlock, Unavailable},
 };
 use kestrel_types::{Height, ReplicaId, TokenBucket, Verifier, codec};
 use serde::{Deserialize, Serialize};
@@ -45,9 +38,6 @@ const BURST: Duration = Duration::from_millis(10);
 /// While lower gaps are being filled, one that no peer could fill is tried again this often.
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
-/// A peer's refusal counts for this long, since its disk may be replaced. One that is in touch is asked again sooner.
-const REFUSAL_LIFETIME: Duration = Duration::from_secs(5);
-
 /// What archive workers say to each other.
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -61,10 +51,6 @@ enum Note {
     Lacking { last: Height },
     /// The sender has such a gap, and holds a block with a certificate at `anchor`.
     Hole { last: Height, anchor: Height },
-    /// Send the time of the retention clock, of which the sender has no record.
-    AskClock,
-    /// That time, and where the clock began.
-    Clock(ClockReading),
 }
 
 impl Note {
@@ -85,10 +71,6 @@ pub(super) struct Backfill {
     /// In seconds of copying at the rate that is allowed.
     pace: TokenBucket,
     meter: Meter,
-    /// The oldest height that each peer said it keeps, and when.
-    peers_oldest: BTreeMap<ReplicaId, (Height, Duration)>,
-    /// The last top of a gap that each peer said it lacks, and when.
-    peers_lacking: BTreeMap<ReplicaId, (Height, Duration)>,
     /// The highest anchor that a peer has offered, in case none has the top of the gap.
     offered_anchor: Option<(Height, Route)>,
     /// The anchor that was last asked for.
@@ -105,8 +87,6 @@ impl Backfill {
             block_bytes: None,
             pace: TokenBucket::new(1.0, BURST.as_secs_f64()),
             meter: Meter::default(),
-            peers_oldest: BTreeMap::new(),
-            peers_lacking: BTreeMap::new(),
             offered_anchor: None,
             awaited_anchor: None,
         }
@@ -120,10 +100,6 @@ impl Backfill {
         now: Duration,
         out: &mut dyn FnMut(Work),
     ) {
-        if history.wants_clock() {
-            peers.iter().for_each(|route| out(Note::AskClock.send(*route)));
-        }
-        history.set_given_up_by_peers(self.given_up_by_peers(now));
         self.sources.routes = peers;
         let (overdue, gaps) = (self.sources.review(now), history.reader().gaps());
         let (postponed, retry_at) = &mut self.postponed;
@@ -141,13 +117,16 @@ impl Backfill {
             (*postponed, *retry_at) = (BTreeSet::new(), now + RETRY_INTERVAL);
         }
         let gap = gaps.iter().rfind(|gap| !postponed.contains(gap.end()));
-        if gap != self.window.as_ref().and_then(Window::range).as_ref() {
+        // A floor that rises moves only the start of the gap, and what is on its way is still wanted.
+        let range = self.window.as_ref().and_then(Window::range);
+        let oldest = history.reader().extent().oldest;
+        if gap != range.map(|it| oldest.max(*it.start())..=*it.end()).as_ref() {
             self.window = gap.map(Window::new);
         }
 
-        let (extent, horizon) = (history.reader().extent(), history.horizon());
+        let extent = history.reader().extent();
         let held = extent.newest.next().above(extent.oldest).saturating_sub(extent.missing_blocks);
-        let left = gaps.iter().map(|gap| gap.end().next().above(horizon.max(*gap.start()))).sum();
+        let left = gaps.iter().map(|gap| gap.end().next().above(*gap.start())).sum();
         history.set_copy_progress(self.meter.tick(now, held, left));
     }
 
@@ -160,20 +139,9 @@ impl Backfill {
         out: &mut dyn FnMut(Work),
     ) -> io::Result<()> {
         let peer = route.to.replica;
-        for said in [&mut self.peers_oldest, &mut self.peers_lacking] {
-            said.retain(|_, (_, at)| now < *at + REFUSAL_LIFETIME);
-        }
         let refused = match codec::decode(bytes) {
             Ok(Note::Ask { first, last }) => {
                 answer(history, first..=last).into_iter().for_each(|note| out(note.send(route)));
-                return Ok(());
-            }
-            Ok(Note::AskClock) => {
-                history.clock().into_iter().for_each(|it| out(Note::Clock(it).send(route)));
-                return Ok(());
-            }
-            Ok(Note::Clock(reading)) => {
-                history.adopt_clock(reading);
                 return Ok(());
             }
             Ok(Note::Blocks(blocks)) => {
@@ -185,12 +153,7 @@ impl Backfill {
                 self.on_blocks(peer, blocks, now);
                 return Ok(());
             }
-            Ok(Note::Expired { oldest }) => {
-                // Until now this peer may have supplied the others, so they must be asked again.
-                let (before, _) = self.peers_oldest.insert(peer, (oldest, now)).unwrap_or_default();
-                self.peers_lacking.retain(|_, (last, _)| !(before..oldest).contains(last));
-                self.sources.on_refusal(peer, |asked| asked < oldest)
-            }
+            Ok(Note::Expired { oldest }) => self.sources.on_refusal(peer, |asked| asked < oldest),
             Ok(Note::Hole { last, anchor }) if history.lacks(anchor) => {
                 self.on_hole(route, last, anchor);
                 return Ok(());
@@ -202,26 +165,20 @@ impl Backfill {
         };
         let Some(window) = &mut self.window else { return Ok(()) };
         refused.iter().for_each(|last| window.on_failure(peer, *last));
-        match window.range().filter(|gap| refused.contains(gap.end())) {
-            Some(gap) if *gap.start() == history.reader().extent().oldest => {
-                self.peers_lacking.insert(peer, (*gap.end(), now));
-                self.concede(history)
-            }
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
-    /// Verifies and stores one piece, if the top one has come. Returns whether it had.
-    pub(super) fn fill<D: Disk>(&mut self, history: &mut History<D>) -> io::Result<bool> {
-        let Some(window) = &mut self.window else { return Ok(false) };
-        let Some((peer, blocks)) = window.take_top() else { return Ok(false) };
+    /// Verifies and stores one piece, if the top one has come.
+    pub(super) fn fill<D: Disk>(&mut self, history: &mut History<D>) -> io::Result<()> {
+        let Some(window) = &mut self.window else { return Ok(()) };
+        let Some((peer, blocks)) = window.take_top() else { return Ok(()) };
         let filled = history.fill(&blocks)?;
         self.meter.record(filled, blocks[..filled].iter().map(StoredBlock::size).sum());
         if filled < blocks.len() {
             self.sources.penalize(peer);
         }
         window.on_filled(peer, filled as u64);
-        Ok(true)
+        Ok(())
     }
 
     /// Whether there is a piece to [fill](Self::fill) in.
@@ -242,10 +199,10 @@ impl Backfill {
         let HistoryOptions { message_bytes_max, copy_bytes_per_second, .. } = *history.options();
         let piece_bytes = PIECE_BYTES_MAX.min(message_bytes_max / MODESTY).max(1);
         let blocks_max = self.block_bytes.map_or(u64::MAX, |it| piece_bytes.div_ceil(it) as u64);
-        let (horizon, block_bytes) = (history.horizon(), self.block_bytes.unwrap_or_default());
+        let block_bytes = self.block_bytes.unwrap_or_default();
         while self.pace.wait_for(now, 0.0).is_zero() {
             let choose = |piece: &window::Piece| self.sources.choose(piece.last, &piece.failed);
-            let (peer, piece) = window.assign(blocks_max, horizon, choose)?;
+            let (peer, piece) = window.assign(blocks_max, choose)?;
             let (first, last) = (piece.first, piece.last);
             out(Note::Ask { first, last }.send(self.sources.on_request(peer, last, now)));
             let bytes = (last.above(first) + 1) * block_bytes as u64;
@@ -268,7 +225,6 @@ impl Backfill {
     fn on_hole(&mut self, route: Route, last: Height, anchor: Height) {
         let peer = route.to.replica;
         self.sources.on_refusal(peer, |asked| asked == last);
-        self.peers_lacking.remove(&peer);
         let Some(window) = &mut self.window else { return };
         window.on_failure(peer, last);
         let is_top = window.range().is_some_and(|gap| *gap.end() == last && gap.contains(&anchor));
@@ -276,43 +232,10 @@ impl Backfill {
             self.offered_anchor = Some((anchor, route));
         }
     }
-
-    /// Every peer has lately said that it has given up all below this height. One that merely lacks a
-    /// block does not count, since it may hold others of the same gap.
-    fn given_up_by_peers(&self, now: Duration) -> Height {
-        let said = || self.peers_oldest.values().filter(|(_, at)| now < *at + REFUSAL_LIFETIME);
-        let have_all_said = said().count() + 1 >= self.verifier.replicas();
-        said().map(|(oldest, _)| *oldest).min().filter(|_| have_all_said).unwrap_or_default()
-    }
-
-    /// Gives up a gap at the very start of the history once some peer has, and no other holds it.
-    /// While one is silent, or a file here cannot be read, the blocks may still come.
-    fn concede<D: Disk>(&self, history: &mut History<D>) -> io::Result<()> {
-        history.fill_from_tails()?;
-        let reader = history.reader();
-        let Some(gap) = reader.gaps().into_iter().next() else { return Ok(()) };
-        let expired =
-            |peer: &ReplicaId| self.peers_oldest.get(peer).is_some_and(|it| it.0 > *gap.end());
-        let useless = |peer: &_| {
-            expired(peer) || self.peers_lacking.get(peer).is_some_and(|it| it.0 == *gap.end())
-        };
-        let replicas = self.verifier.replicas();
-        let peers = || (0..replicas as u8).map(ReplicaId);
-        let hopeless = peers().filter(useless).count() + 1 >= replicas;
-        let past_retention = peers().any(|peer| expired(&peer));
-        if hopeless
-            && past_retention
-            && *gap.start() == reader.extent().oldest
-            && !history.may_regain_through(*gap.end())
-        {
-            history.give_up_through(*gap.end())?;
-        }
-        Ok(())
-    }
 }
 
-/// The peer may give up history for good on the word that this replica lacks it. So a read that merely
-/// failed, damage that has yet to be repaired, or a block that an unreadable file may hold, gets no answer.
+/// A read that merely failed, damage that has yet to be repaired, or a block that an unreadable file may hold
+/// gets no answer, so that the peer asks again.
 fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Option<Note> {
     let (reader, mut blocks, mut bytes) = (history.reader(), Vec::new(), 0);
     for stored in reader.checked((wanted.start().0..=wanted.end().0).rev()) {
@@ -321,7 +244,7 @@ fn answer<D: Disk>(history: &History<D>, wanted: RangeInclusive<Height>) -> Opti
                 bytes += stored.size();
                 blocks.push(stored);
             }
-            Err(Unavailable::Expired { .. } | Unavailable::Elsewhere(_)) if blocks.is_empty() => {
+            Err(Unavailable::Expired { .. }) if blocks.is_empty() => {
                 return Some(Note::Expired { oldest: reader.extent().oldest });
             }
             _ if blocks.is_empty() => {

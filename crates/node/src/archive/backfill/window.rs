@@ -46,17 +46,14 @@ impl Window {
     }
 
     /// Finds the highest piece that has not arrived and for which `choose` names a peer, and cuts it
-    /// to at most so many blocks. Of the pieces that end below `horizon` it tries only the top one,
-    /// because retention may make the others needless.
+    /// to at most so many blocks.
     pub(super) fn assign(
         &mut self,
         blocks_max: u64,
-        horizon: Height,
         choose: impl Fn(&Piece) -> Option<ReplicaId>,
     ) -> Option<(ReplicaId, &Piece)> {
         let open = self.pieces.iter().enumerate().take(self.size);
         let (index, peer) = open
-            .take_while(|(index, piece)| *index == 0 || piece.last >= horizon)
             .filter(|(_, piece)| piece.arrived.is_none())
             .find_map(|(index, piece)| Some((index, choose(piece)?)))?;
         self.cut(index, blocks_max);

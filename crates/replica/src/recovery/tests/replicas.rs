@@ -29,7 +29,6 @@ pub(super) struct Machine {
     synced: Vec<Record>,
     headers: Vec<Header>,
     pub(super) history: Vec<FinalBlock>,
-    kept_elsewhere: Height,
     has_halted: bool,
     fetches_hang: bool,
 }
@@ -70,7 +69,6 @@ impl Machine {
             synced,
             headers,
             history,
-            kept_elsewhere: Height(1),
             has_halted,
             fetches_hang: false,
         }
@@ -107,7 +105,6 @@ impl Machine {
                     let run = FinalBlocks { after, blocks, certificates };
                     sent.push(back.carry(Message::FinalBlocks(run)));
                 }
-                Command::Archive(ArchiveJob::KeptElsewhere(from)) => self.kept_elsewhere = from,
                 Command::Snapshot(SnapshotJob::Fetch(..)) if !self.fetches_hang => {
                     self.replica.handle(clock, Event::SnapshotFetched(None));
                 }
@@ -562,20 +559,6 @@ fn a_replica_signs_nothing_until_its_fetch_of_a_snapshot_has_ended() {
     cluster.tell(2, Event::SnapshotFetched(None));
     cluster.run_with(STEP, network);
     assert!(votes.get() > 0, "it had blocks to sign");
-}
-
-#[test]
-fn a_peer_that_is_absent_keeps_what_it_last_said_and_one_that_was_never_heard_keeps_everything() {
-    let mut cluster = Cluster::new([Current; 3].map(disk));
-    [90, 80, 30].into_iter().enumerate().for_each(|(id, from)| {
-        cluster.tell(id, Event::KeepsFrom(Height(from)));
-    });
-    cluster.run_with(3 * SECOND, without(2));
-    assert_eq!((cluster.serving()[0], cluster.machines[0].kept_elsewhere), (true, Height(1)));
-    cluster.run(3 * SECOND);
-    assert_eq!(cluster.machines[0].kept_elsewhere, Height(30));
-    cluster.run_with(3 * SECOND, without(2));
-    assert_eq!((cluster.serving()[0], cluster.machines[0].kept_elsewhere), (true, Height(30)));
 }
 
 /// The follower misses a block, and then the probe that carries it.

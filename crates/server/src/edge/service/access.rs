@@ -73,6 +73,17 @@ impl Caller {
     }
 }
 
+/// Turns an archiver key away from a call that an archive does not need.
+pub(super) fn refuse_archiver(key: &MemberKey) -> Result<(), Problem> {
+    if key.identity.is_archiver() { Err(beyond_an_archiver()) } else { Ok(()) }
+}
+
+pub(super) fn beyond_an_archiver() -> Problem {
+    forbidden(
+        "an archiver key may only read what an archive holds, and send `set_floor` with its id as the client number",
+    )
+}
+
 fn forbidden(detail: &str) -> Problem {
     Problem::new(ProblemCode::Forbidden, detail)
 }
@@ -135,6 +146,17 @@ impl Service {
     /// Runs `look` on a final state that reaches `token`, or linearizably if there is none. It
     /// runs on the execution worker, so it must take microseconds.
     pub(super) async fn view<T: Send + 'static>(
+        &self,
+        key: &MemberKey,
+        token: Option<u64>,
+        look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        refuse_archiver(key)?;
+        self.view_for_archive(key, token, look).await
+    }
+
+    /// As [`Self::view`], for the few calls that an archiver key may make too.
+    pub(super) async fn view_for_archive<T: Send + 'static>(
         &self,
         key: &MemberKey,
         token: Option<u64>,

@@ -63,7 +63,7 @@ impl Service {
             let read = move |history: &History| {
                 match is_in_backup(history, &files.genesis_header()?, tag, last_read) {
                     // The reader has missed nothing yet, and needs the index that the error gives.
-                    Err(Unavailable::Expired { .. }) if height >= history.oldest_in_reach() => {
+                    Err(Unavailable::Expired { .. }) if height >= history.extent().oldest => {
                         Ok(false)
                     }
                     known => known,

@@ -59,7 +59,7 @@ impl Service {
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
         let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
         let timeline = self.check_cursor(key, request.cursor).await?;
-        let earliest = request.from_earliest().then(|| self.gateway.history().oldest_in_reach());
+        let earliest = request.from_earliest().then(|| self.gateway.history().extent().oldest);
         Ok(Feed {
             service: self.clone(),
             key: key.clone(),

@@ -23,9 +23,7 @@ const LOG_BYTES_MAX: usize = 2 << 20;
 
 pub(super) fn unavailable(why: Unavailable) -> Problem {
     match why {
-        Unavailable::Missing(_) | Unavailable::Elsewhere(_) => {
-            retryable(ProblemCode::HistoryMissing, why.to_string())
-        }
+        Unavailable::Missing(_) => retryable(ProblemCode::HistoryMissing, why.to_string()),
         Unavailable::Expired { .. } => Problem::new(ProblemCode::TooOld, why.to_string()),
         Unavailable::Unreadable(error) => {
             tracing::error!(%error, "cannot read the history");
@@ -110,7 +108,7 @@ impl Service {
         request: pb::GetHeaderRequest,
     ) -> Result<pb::GetHeaderResponse, Problem> {
         let look = |view: View<'_>| Ok((*view.state.header(), view.finality.cloned()));
-        let (mut header, mut finality) = self.view(key, request.height, look).await?;
+        let (mut header, mut finality) = self.view_for_archive(key, request.height, look).await?;
         if let Some(height) = request.height.map(Height).filter(|it| *it != header.height) {
             let files = self.gateway.snapshot_files().clone();
             let read = move |it: &History| match it.header(height) {
@@ -253,7 +251,7 @@ fn period(
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
     let through = ends.into_iter().flatten().fold(newest, Height::min);
     // A period that ends past retention must fail as too old, and not start at a later balance.
-    let earliest = history.oldest_anywhere().min(through.next());
+    let earliest = history.extent().oldest.min(through.next());
     Ok((from.unwrap_or(start_of(earliest)), through))
 }
 
@@ -278,6 +276,7 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
 
 /// Reads past the history's cache, which a sweep of the log would empty for the feeds.
 fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogResponse, Unavailable> {
+    history.require_retained(Height(from))?;
     let mut page = pb::ReadLogResponse { blocks: Vec::new(), next_height: from, to_height: to.0 };
     let (mut entries, mut bytes) = (0, 0);
     for stored in history.stored((from..=to.0).take(LOG_BLOCKS_MAX)) {

@@ -21,6 +21,7 @@ mod access;
 mod backup;
 mod cursor;
 mod feed;
+mod floor;
 mod history;
 mod keys;
 mod state;

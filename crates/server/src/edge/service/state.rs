@@ -1,9 +1,13 @@
 //! Reads of the final state.
 
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
-use kestrel_types::{Account, AccountId, ClientId, HoldId, MemberKey};
+use kestrel_types::{Account, AccountId, ClientId, HoldId, Identity, MemberKey};
 
-use super::{Service, access::View, not_found, retryable};
+use super::{
+    Service,
+    access::{View, refuse_archiver},
+    not_found, retryable,
+};
 
 /// Copying this many keeps the execution worker from its blocks for well under a millisecond.
 const BALANCES_PER_PAGE: usize = 16_384;
@@ -58,8 +62,11 @@ impl Service {
             Ok((member.ok_or_else(|| not_found("member"))?, view.height()))
         };
         let (member, height) = self.view(key, request.token, look).await?;
-        let keys = |revoked| {
-            member.keys.iter().filter(|key| key.revoked == revoked).map(|key| key.id.0).collect()
+        let keys = |revoked, is_archiver| {
+            let ids = member.keys.iter().filter(|key| key.revoked == revoked).map(|key| key.id);
+            let ids =
+                ids.filter(|&key| Identity { member: member.id, key }.is_archiver() == is_archiver);
+            ids.map(|key| key.0).collect()
         };
         let positions = member.positions.iter().map(|position| pb::Position {
             currency: position.currency.to_string(),
@@ -70,8 +77,10 @@ impl Service {
         let member = pb::Member {
             id: member.id.0,
             name: member.name.to_string(),
-            keys: keys(false),
-            revoked_keys: keys(true),
+            keys: keys(false, false),
+            revoked_keys: keys(true, false),
+            archiver_keys: keys(false, true),
+            revoked_archiver_keys: keys(true, true),
             positions: positions.collect(),
             limits: Some(member.limits.into()),
             ranges: member.ranges,
@@ -124,7 +133,10 @@ impl Service {
             Ok(pb::GetClientResponse { next_seq, used, ..found })
         };
         let timeline = self.timeline();
-        let found = self.view(key, request.token, look).await?;
+        if request.member.is_some() || request.client != key.identity.floor_client() {
+            refuse_archiver(key)?;
+        }
+        let found = self.view_for_archive(key, request.token, look).await?;
         self.ensure_timeline(timeline)?;
         Ok(pb::GetClientResponse { timeline: Some(timeline), ..found })
     }

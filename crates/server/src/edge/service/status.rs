@@ -86,7 +86,14 @@ impl Service {
         _: pb::GetStatusRequest,
     ) -> Result<pb::ReplicaStatus, Problem> {
         self.authenticate_locally(key).await?.must_be_operator()?;
-        Ok(describe(&self.gateway.current_status(), &self.gateway.admission()))
+        let (extent, storage) = (self.gateway.history().extent(), self.gateway.storage());
+        Ok(pb::ReplicaStatus {
+            floor: extent.oldest.0,
+            history_bytes: extent.bytes,
+            retention_days: storage.retention_days.map(Into::into),
+            retention_mib: storage.retention_mib.map(Into::into),
+            ..describe(&self.gateway.current_status(), &self.gateway.admission())
+        })
     }
 }
 
@@ -122,6 +129,7 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
         release,
         rules_max: supported_rules.newest.0,
         trial_rules: supported_rules.has_trial,
+        ..Default::default()
     }
 }
 

@@ -101,9 +101,11 @@ impl Service {
         } else {
             self.screen(key).await?;
         }
+        let batch = batch?;
+        self.check_floors(key, &batch).await?;
         // The replica may have been closed while the key was checked.
         self.gateway.lockout().admit(key.identity)?;
-        let submitted = self.gateway.submit(&batch?);
+        let submitted = self.gateway.submit(&batch);
         let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
             // The cause is not known here: it may be an outage, a long queue or a slow history.
             let detail = "this replica had no answer in time, so the outcome is unknown: \
@@ -228,6 +230,10 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         let requests = message.batches.iter().map(|batch| batch.requests.len() as u64).sum();
         gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
         self.arrived_at = arrival::current();
+        if let Err(problem) = super::floor::refuse_on_stream(self.sender.member, &message) {
+            self.ending = Some(Err(problem));
+            return;
+        }
         let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
         self.ending = received.err().map(Err);
     }

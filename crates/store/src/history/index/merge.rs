@@ -68,7 +68,7 @@ fn candidates(catalog: &Catalog, level: u8, from: Height) -> Box<dyn Iterator<It
 pub(in crate::history) fn plan(catalog: &Catalog, level: u8, fanout: usize) -> Option<Vec<Child>> {
     let (mut parents, mut covered) = (catalog.skips.from(level, Height(0)), Height(0));
     loop {
-        let (next, start) = (parents.next(), covered.max(catalog.floor).next());
+        let (next, start) = (parents.next(), covered.max(catalog.deleted_through).next());
         let end = next.map_or(Height(u64::MAX), |parent| parent.first().previous());
         let mut run = Vec::<Child>::new();
         for child in candidates(catalog, level, start).take_while(|child| child.last <= end) {

@@ -74,15 +74,6 @@ impl Skips {
         self.bytes
     }
 
-    /// The size of those that end at or below this height.
-    pub(in crate::history) fn bytes_through(&self, height: Height) -> u64 {
-        let ended = self
-            .levels
-            .iter()
-            .flat_map(|level| level.iter().take_while(move |it| it.0.last() <= height));
-        ended.map(|(_, bytes)| bytes).sum()
-    }
-
     /// The highest level that there has been.
     pub(in crate::history) fn top(&self) -> u8 {
         self.levels.len() as u8

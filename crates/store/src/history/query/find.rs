@@ -36,41 +36,29 @@ impl<D: Disk> Finder<'_, D> {
         if self.attempts.get(client, seq).is_none() {
             self.attempts = self.search(client, seq)?.unwrap_or_default();
         }
-        Ok(self.attempts.get(client, seq))
+        let found = self.attempts.get(client, seq);
+        let needed = found.map_or(Height(1), |attempt| attempt.place.height);
+        self.visit.shared.catalog.read().require_retained(needed).map(|()| found)
     }
 
     /// Starts with the newest segment, which is where nearly every retry ends.
     fn search(&mut self, client: ClientId, seq: Seq) -> Result<Option<Attempts>, Unavailable> {
         let catalog = &self.visit.shared.catalog;
-        let (mut next, mut doubt, mut expired) = (catalog.read().newest(), None, None);
-        let mut missing = None;
+        let (mut next, mut doubt) = (catalog.read().newest(), None);
         loop {
             next = self.visit.skip_down(client, seq, next);
             if next == Height(0) {
-                return doubt.or(expired).map_or(Ok(None), Err);
+                return doubt.map_or(Ok(None), Err);
             }
             next = match self.visit.piece_of(client, seq, next) {
                 Ok((summary, Some(place))) => {
                     return self.visit.attempts(&summary, place).map(Some);
                 }
                 Ok((summary, None)) => summary.first.previous(),
-                Err(given_up @ (Unavailable::Expired { .. } | Unavailable::Elsewhere(_))) => {
-                    // While the peers' words disagree, the gap is only missing.
-                    let is_too_old = matches!(given_up, Unavailable::Expired { .. });
-                    let gap = if is_too_old { expired } else { missing };
-                    return Err(doubt.or(gap).unwrap_or(given_up));
-                }
+                Err(expired @ Unavailable::Expired { .. }) => return Err(doubt.unwrap_or(expired)),
                 Err(error) => {
-                    let catalog = catalog.read();
-                    match catalog.expired_gap(next) {
-                        Some(gap) => {
-                            expired
-                                .get_or_insert(Unavailable::Expired { oldest: gap.end().next() });
-                            missing = Some(error);
-                        }
-                        None => doubt = Some(error),
-                    }
-                    catalog.held_below(next).min(next.previous())
+                    doubt = Some(error);
+                    catalog.read().held_below(next).min(next.previous())
                 }
             };
         }

@@ -30,15 +30,14 @@ impl<D: Disk> HistoryReader<D> {
         Extent { missing_blocks: extent.missing_blocks + unreadable, ..extent }
     }
 
-    /// The first height that this replica or a peer may keep. A read of all that there is starts here.
-    pub fn oldest_anywhere(&self) -> Height {
-        self.shared.catalog.read().oldest_anywhere()
+    /// The first height that is retained, or that follows a snapshot which is in use.
+    pub fn oldest_needed(&self) -> Height {
+        self.shared.catalog.read().oldest_needed()
     }
 
-    /// Likewise, without the peers that are down.
-    pub fn oldest_in_reach(&self) -> Height {
-        let catalog = self.shared.catalog.read();
-        catalog.kept_in_reach.clamp(catalog.oldest_anywhere(), catalog.floor.next())
+    /// Fails if this height is below the floor. Only [`Self::stored`] and [`Self::checked`] read there.
+    pub fn require_retained(&self, height: Height) -> Result<(), Unavailable> {
+        self.shared.catalog.read().require_retained(height)
     }
 
     /// The last height that is known to be final.
@@ -99,12 +98,14 @@ impl<D: Disk> HistoryReader<D> {
 
     /// The header at this height.
     pub fn header(&self, height: Height) -> Result<Header, Unavailable> {
+        self.require_retained(height)?;
         let tip = self.shared.catalog.read().tip.filter(|tip| tip.height == height);
         tip.map_or_else(|| Ok(self.visit().stored(height)?.header), Ok)
     }
 
     /// The proof that the header at this height is final.
     pub fn finality(&self, height: Height) -> Result<Finality, Unavailable> {
+        self.require_retained(height)?;
         let mut visit = self.visit();
         let mut last = visit.stored(height)?;
         let (header, mut descendants) = (last.header, Vec::new());
@@ -125,7 +126,7 @@ impl<D: Disk> HistoryReader<D> {
             let is_held = catalog.segment(height.previous()).is_ok();
             height =
                 if is_held { height.previous() } else { catalog.held_below(height.previous()) };
-            if height <= catalog.floor {
+            if height < catalog.oldest() {
                 return Ok(None);
             }
             drop(catalog);
@@ -137,6 +138,12 @@ impl<D: Disk> HistoryReader<D> {
 
     /// The first height whose time is not before `time`, or else the height after the newest.
     pub fn height_at(&self, time: Timestamp) -> Result<Height, Unavailable> {
+        let height = self.search_height(time)?;
+        // Only the block before it shows that it is the first.
+        self.require_retained(height.previous().max(Height(1))).map(|()| height)
+    }
+
+    fn search_height(&self, time: Timestamp) -> Result<Height, Unavailable> {
         let catalog = self.shared.catalog.read();
         let (mut low, mut high) = match catalog.segment_at(time).map(|one| one.summary) {
             Some(summary) if summary.first_time < time => (summary.first.next(), summary.last),

@@ -125,7 +125,7 @@ impl<'a, D: Disk> Visit<'a, D> {
     /// the height has expired, however long one of them outlives it.
     fn spanning(&self, height: Height) -> Vec<Arc<SkipIndex>> {
         let catalog = self.shared.catalog.read();
-        if height > catalog.floor { catalog.skips.spanning(height) } else { Vec::new() }
+        if height >= catalog.oldest() { catalog.skips.spanning(height) } else { Vec::new() }
     }
 
     fn place_of(
@@ -147,6 +147,7 @@ impl<'a, D: Disk> Visit<'a, D> {
         from: Height,
     ) -> Result<(Summary, Vec<Height>), Unavailable> {
         let catalog = self.shared.catalog.read();
+        catalog.require_retained(from)?;
         let segment = catalog.segment(from)?;
         let summary @ Summary { serial, first, .. } = segment.summary;
         let range = key.postings_from(from.above(first) as u32);
@@ -171,6 +172,7 @@ impl<'a, D: Disk> Visit<'a, D> {
         height: Height,
     ) -> Result<(Summary, Option<u32>), Unavailable> {
         let catalog = self.shared.catalog.read();
+        catalog.require_retained(height)?;
         let segment = catalog.segment(height)?;
         let summary @ Summary { serial, .. } = segment.summary;
         let root = match &segment.stage {
@@ -228,6 +230,7 @@ impl<'a, D: Disk> Visit<'a, D> {
         &mut self,
         height: Height,
     ) -> Result<Arc<Decoded>, Unavailable> {
+        self.shared.catalog.read().require_retained(height)?;
         if let Some(decoded) = self.shared.cache.read().get(height) {
             return Ok(decoded);
         }

@@ -146,11 +146,6 @@ impl<D: Disk> History<D> {
         due.map_or(Ok(()), |serial| self.retry(serial, now))
     }
 
-    /// Whether a read has failed in a file that has been neither read again nor replaced since.
-    pub fn has_failed_reads(&self) -> bool {
-        !self.shared.unreadable.lock().is_empty()
-    }
-
     /// Whether a file that could not be read may yet supply a missing block, at this height or below.
     pub fn may_regain_through(&self, last: Height) -> bool {
         let gaps = self.reader().gaps().into_iter().filter(|gap| *gap.start() <= last);
@@ -235,7 +230,7 @@ impl<D: Disk> History<D> {
     }
 
     /// Fills gaps from the files that were replaced, as far as they can now be read and the chain proves them.
-    pub fn revisit(&mut self) -> io::Result<()> {
+    fn revisit(&mut self) -> io::Result<()> {
         let (disk, gaps) = (self.shared.disk.clone(), self.reader().gaps());
         if gaps.is_empty() {
             return Ok(());

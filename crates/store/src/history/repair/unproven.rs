@@ -40,7 +40,7 @@ impl<D: Disk> History<D> {
         let mut known = Known { cluster: last_final.cluster, timeline, blocks };
         while self.repair()? {}
         let mut top = self.shared.catalog.read().held_below(Height(u64::MAX));
-        while top > self.shared.catalog.read().floor {
+        while top > self.shared.catalog.read().deleted_through {
             self.withhold_from(top, &known)?;
             let catalog = self.shared.catalog.read();
             let gap = catalog.gaps().take_while(|gap| *gap.start() <= top).last();

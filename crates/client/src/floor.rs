@@ -1,0 +1,66 @@
+//! The first retained height, for the archiver and the operator.
+
+use kestrel_api::pb;
+use kestrel_types::{Admin, Answer, Digest, Height, Operation, Outcome, Request};
+
+use crate::{
+    Client, Error,
+    call::{ledger, operator},
+};
+
+/// Each further attempt means that another sender has taken the number first.
+const ATTEMPTS_MAX: usize = 16;
+
+/// How much history a replica holds, and how much its settings ask the archiver to leave there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retention {
+    /// The first retained height.
+    pub floor: Height,
+    /// The disk space that the history takes.
+    pub history_bytes: u64,
+    /// Its `storage.retention_days`.
+    pub days: Option<u64>,
+    /// Its `storage.retention_mib`.
+    pub mib: Option<u64>,
+}
+
+impl Client {
+    /// The retention of the replica that answers.
+    pub async fn retention(&self) -> Result<Retention, Error> {
+        let request = pb::GetStatusRequest {};
+        let status =
+            self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
+        Ok(Retention {
+            floor: Height(status.floor),
+            history_bytes: status.history_bytes,
+            days: status.retention_days,
+            mib: status.retention_mib,
+        })
+    }
+
+    /// Has every replica **delete the blocks below `height` for good**. `parent` is the hash of the header
+    /// before that height, and the call is [`Error::Invalid`] if the ledger has another.
+    ///
+    /// The floor only rises, so a repeat is harmless, and the call chooses its own sequence number.
+    pub async fn set_floor(&self, height: Height, parent: Digest) -> Result<Outcome, Error> {
+        let client = self.identity().floor_client();
+        let operation = Operation::Admin(Admin::SetFloor { height, parent }.into());
+        for _ in 0..ATTEMPTS_MAX {
+            let request =
+                Request { seq: self.next_seq(client).await?, operation: operation.clone() };
+            let batch = pb::SubmitBatchRequest { client, requests: vec![(&request).into()] };
+            let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
+            let answer = sent.await?.answers.pop().ok_or(Error::Malformed("it has no answer"))?;
+            match answer.try_into()? {
+                Answer::Final(outcome, place) => {
+                    self.observe(place.height.0);
+                    return Ok(outcome);
+                }
+                Answer::KeyRevoked => return Err(Error::Unauthenticated("it is revoked".into())),
+                Answer::Retired => return Err(Error::Retired),
+                _ => {}
+            }
+        }
+        Err(Error::Conflict)
+    }
+}

@@ -1,0 +1,121 @@
+//! From a directory to a running node.
+//!
+//! A crash can fall between any two writes, and the log, the snapshots and the history are written
+//! by three workers that do not wait for each other. So booting assumes only this of them:
+//!
+//! - a snapshot is final, and the history's files hold all that the replica signed below it, so it
+//!   wins over a log that does not pass through it;
+//! - the log gives up no block until a snapshot above it is durable, so a log that begins above
+//!   every sound snapshot shows that the disk has lost something;
+//! - the history may lack anything that the log still holds, and may hold final blocks beyond it;
+//! - the log's timeline is durable before any block is taken in it, so it admits all that this replica
+//!   has written anywhere.
+//!
+//! Any file may have been copied in by mistake, so nothing is changed until all are known to be of this
+//! cluster and timeline.
+//!
+//! The build that boots may itself be faulty. So whatever passes its checksums is left as it is until
+//! this build has reproduced what the disk certifies, and a start that fails can simply be repeated
+//! with another build.
+//!
+//! A start has three steps. [`inspect`] reads, and refuses a disk that is not this replica's. [`decide`]
+//! chooses the state to start from, and what to make of the replay. [`repair`] makes every change.
+
+mod archived;
+mod decide;
+mod inspect;
+mod repair;
+mod replay;
+
+use std::cell::Cell;
+
+use kestrel_ledger::Ledger;
+use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Room};
+use kestrel_store::{Disk, LogContents};
+use kestrel_types::{BlockId, Height, Term};
+
+pub(crate) use self::inspect::{require_own, require_own_genesis};
+use self::{
+    decide::{Replayed, Verdict, choose_state},
+    inspect::inspect,
+    repair::Files,
+};
+use crate::{
+    ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
+    divergence::Reporter, space::Space,
+};
+
+/// Fetching this many accounts takes about as long as pulling and executing one block.
+const ACCOUNTS_PER_BLOCK: u64 = 2048;
+const ANY_BLOCK: BlockId = BlockId { term: Term(u64::MAX), height: Height(u64::MAX) };
+
+/// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log
+/// certifies. `boot_marker` is a directory off the data disk that does not outlive the machine's boot.
+pub fn boot<D: Disk>(
+    mut config: Config,
+    options: Options,
+    disk: D,
+    boot_marker: D,
+    genesis: impl Fn() -> Result<Ledger, Fatal>,
+    clock: Clock,
+) -> Result<Node<D>, Fatal> {
+    let (reporter, verifier) = (Reporter::new(disk.clone(), &options), config.verifier.clone());
+    let (rules, judge) = (config.supported_rules, (&*verifier, &reporter));
+    let genesis = || require_own_genesis(genesis()?, &options);
+    let mut inspected = inspect(&config, &options, (&disk, &boot_marker), genesis)?;
+    let first_state = Cell::new(inspected.first_state.take());
+    let genesis = || first_state.take().map_or_else(&genesis, Ok);
+
+    let mut files = Files::open(inspected, &options, &disk, boot_marker)?;
+    let reader = files.history.reader();
+    let (ledger, finality) =
+        choose_state(&mut files.store, &mut files.contents, &reader, &options, judge, genesis)?;
+    let start = *ledger.final_header();
+    tracing::info!(snapshot = %start.height, "loaded the state; replaying the log");
+    start.require_rules(rules)?;
+    let mut execution = ExecutionWorker::new(ledger, finality, rules, &options);
+    let (replayed, save) = files.replay(&mut execution, &options, judge)?;
+
+    let verdict =
+        Verdict::of(&replayed, &files.contents, files.log.disk_state(), config.id, &options);
+    let last_block = files.carry_out(&verdict, &replayed, &options)?;
+    let Verdict { disk_state, hard_state, .. } = verdict;
+    let Replayed { final_header, certificate, tail, is_cut_off, .. } = replayed;
+    tracing::info!(?disk_state, snapshot = %start.height, height = %final_header.height, "booted");
+
+    let Files { store, log, contents: LogContents { generations, timeline, .. }, mut history } =
+        files;
+    let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
+    config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
+    let recovered = Recovered {
+        disk_state,
+        hard_state,
+        generations,
+        timeline,
+        final_header,
+        certificate,
+        headers: tail.iter().map_while(|logged| logged.header).collect(),
+        blocks: tail.into_iter().map(|logged| logged.block).collect(),
+        last_block,
+    };
+    let mut replica = Replica::new(config, recovered, clock);
+
+    let floor = execution.final_state().globals().floor;
+    history.raise_floor(floor);
+    let mut space = Space::new(disk, options.space, reader.clone());
+    let room = space.review(clock.monotonic, store.newest_bytes())?;
+    replica.handle(clock, Event::Floor(floor));
+    replica.handle(clock, Event::Room(room));
+    // That snapshot may be what filled the disk.
+    let save = save.filter(|_| room != Room::Exhausted);
+    Ok(Node {
+        replica,
+        log: LogWorker::new(reporter, log, start.height, is_cut_off.then_some(start.id())),
+        execution,
+        resolver: Resolver::new(reader.clone()),
+        history: reader,
+        archive: ArchiveWorker::new(history, verifier.clone(), start.height),
+        snapshot_reader: store.reader(),
+        snapshots: SnapshotWorker::new(store, (space, room), verifier, rules, &options, save)?,
+    })
+}

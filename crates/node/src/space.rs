@@ -1,0 +1,96 @@
+//! Watches the disk's free space, and holds some of it back in a ballast file, as CockroachDB does.
+//!
+//! A start needs space before the replica can learn that it may delete anything. So each start releases
+//! the ballast, and takes it again only when the disk has as much to spare besides. Trying that also
+//! reveals a quota, which the free space does not show.
+
+use std::{io, time::Duration};
+
+use kestrel_replica::Room;
+use kestrel_store::{Disk, File, HistoryReader};
+
+const BALLAST: &str = "ballast";
+/// The pause after an attempt to take the ballast has failed.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How much of the disk is held back. Both amounts grow with the history, so a small ledger takes little.
+/// The default holds back nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SpaceOptions {
+    /// The least and the most that the ballast takes. Between these it is about as large as the history.
+    pub ballast_bytes: (u64, u64),
+    /// Likewise for the reserve, which is an eighth of the history. The disk is nearly full once it has
+    /// no room for the reserve and two more snapshots.
+    pub reserve_bytes: (u64, u64),
+}
+
+impl SpaceOptions {
+    /// The least reserve holds a segment of the log and the batches in flight. The largest ballast
+    /// lets a start repair several segments of the history.
+    pub const PRODUCTION: Self =
+        Self { ballast_bytes: (1 << 20, 128 << 20), reserve_bytes: (32 << 20, 4 << 30) };
+}
+
+pub(crate) struct Space<D: Disk> {
+    disk: D,
+    options: SpaceOptions,
+    history: HistoryReader<D>,
+    /// What the ballast holds.
+    held_bytes: u64,
+    retry_at: Duration,
+}
+
+/// Frees the ballast's space for a start. That works on a disk with no byte left.
+pub(crate) fn release_ballast(disk: &impl Disk) -> io::Result<()> {
+    if disk.list()?.iter().any(|name| name == BALLAST) {
+        disk.remove(BALLAST)?;
+        disk.sync()?;
+    }
+    Ok(())
+}
+
+impl<D: Disk> Space<D> {
+    /// For a disk whose ballast has been released.
+    pub(crate) fn new(disk: D, options: SpaceOptions, history: HistoryReader<D>) -> Self {
+        Self { disk, options, history, held_bytes: 0, retry_at: Duration::ZERO }
+    }
+
+    /// Grows the ballast if that is due, and says how much room is left.
+    pub(crate) fn review(&mut self, now: Duration, snapshot_bytes: u64) -> io::Result<Room> {
+        let within = |bytes: u64, (least, most)| bytes.clamp(least, most);
+        let history_bytes = self.history.extent().bytes;
+        let ballast = within(history_bytes.next_power_of_two() / 2, self.options.ballast_bytes);
+        let reserve = within(history_bytes / 8, self.options.reserve_bytes) + 2 * snapshot_bytes;
+        // A file system that cannot say is taken to have room.
+        let free = self.disk.free_bytes().unwrap_or(u64::MAX);
+        // The ballast grows into half of what the reserve leaves at most, so it never makes the disk nearly full.
+        let wanted =
+            ballast.min((free.saturating_add(self.held_bytes)).saturating_sub(reserve) / 2);
+        let step = self.options.ballast_bytes.0.max(1);
+        if wanted >= self.held_bytes + step && now >= self.retry_at && !self.grow_to(wanted)? {
+            self.retry_at = now + RETRY_INTERVAL;
+        }
+        Ok(match self.held_bytes {
+            0 if ballast > 0 => Room::Exhausted,
+            _ if free < reserve && ballast > 0 => Room::Low,
+            _ => Room::Ample,
+        })
+    }
+
+    /// Says whether the disk had room for that. A new ballast must fit twice.
+    fn grow_to(&mut self, bytes: u64) -> io::Result<bool> {
+        let (file, trial_bytes) = match self.held_bytes {
+            0 => (self.disk.create(BALLAST), 2 * bytes),
+            _ => (self.disk.open(BALLAST), bytes),
+        };
+        let grown = file.and_then(|file| {
+            let allocated = file.allocate(trial_bytes);
+            self.held_bytes = if allocated.is_ok() { bytes } else { self.held_bytes };
+            file.resize(self.held_bytes).and(allocated)
+        });
+        match grown {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(false),
+            grown => grown.map(|()| true),
+        }
+    }
+}
