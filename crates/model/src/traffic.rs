@@ -5,7 +5,7 @@ use std::num::NonZero;
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
-    Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
+    Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
     MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq, Support,
     Term, Ticket, Timestamp, Transfer, codec,
 };
@@ -125,12 +125,30 @@ impl Traffic {
     }
 
     fn batch(&mut self) -> Batch {
+        if self.random.random_bool(0.02) {
+            return self.archivers_batch();
+        }
         let (member, number) = (self.member(), self.random.random_range(0..CLIENTS));
         let requests = (0..self.random.random_range(0..=6))
             .map(|_| Request { seq: self.seq(member, number), operation: self.operation(member) });
         let requests = requests.collect();
         let key = KeyId(self.random.random_bool(0.05).into());
         Batch { client: ClientId { member, number: number as u64 }, key, requests }
+    }
+
+    /// Most are within what an archiver key may send.
+    fn archivers_batch(&mut self) -> Batch {
+        let Identity { member, key } = Identity::FIRST_ARCHIVER;
+        let admin = if self.random.random_bool(0.7) { self.set_floor() } else { self.admin() };
+        let number = u64::from(key.0) - u64::from(self.random.random_bool(0.2));
+        let request =
+            Request { seq: self.seq(member, 0), operation: Operation::Admin(admin.into()) };
+        Batch { client: ClientId { member, number }, key, requests: vec![request] }
+    }
+
+    fn set_floor(&mut self) -> Admin {
+        let height = Height(self.random.random_range(0..1000) >> self.random.random_range(0..8));
+        Admin::SetFloor { height, parent: Digest(self.random.random()) }
     }
 
     fn seq(&mut self, member: MemberId, client: usize) -> Seq {
@@ -179,7 +197,17 @@ impl Traffic {
     fn admin(&mut self) -> Admin {
         let (member, account, amount) = (self.member(), self.account(), self.amount());
         let (id, currency) = (KeyId(self.random.random_range(0..3)), self.currency());
-        match self.random.random_range(0..32) {
+        let Identity { member: operator, key: archiver } = Identity::FIRST_ARCHIVER;
+        match self.random.random_range(0..34) {
+            32 => self.set_floor(),
+            33 if self.random.random_bool(0.2) => {
+                Admin::RevokeKey { member: operator, key: archiver }
+            }
+            33 => Admin::AddKey {
+                member: operator,
+                key: archiver,
+                hash: key(operator, archiver).hash(),
+            },
             0..2 => {
                 let name = "x".repeat(self.random.random_range(63..67)).into();
                 Admin::AddMember { member: MemberId(member.0 + 1), name }

@@ -41,7 +41,7 @@ fn host(segment_blocks_max: u32) -> (Host, Rig) {
 
 /// Lets the workers do their chores, and returns the lowest block that is still on the disk.
 fn tick(rig: &mut Rig) -> Result<u64, Fatal> {
-    for _ in 0..30 {
+    for _ in 0..50 {
         rig.now += Duration::from_millis(100);
         let tick = Tick { now: rig.now, peers: Vec::new() };
         rig.command(Command::Archive(ArchiveJob::Tick(tick.clone())))?;
