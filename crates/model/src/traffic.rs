@@ -199,7 +199,7 @@ impl Traffic {
         let (id, currency) = (KeyId(self.random.random_range(0..3)), self.currency());
         let Identity { member: operator, key: archiver } = Identity::FIRST_ARCHIVER;
         match self.random.random_range(0..34) {
-            32 => self.set_floor(),
+            31 => self.set_floor(),
             33 if self.random.random_bool(0.2) => {
                 Admin::RevokeKey { member: operator, key: archiver }
             }
