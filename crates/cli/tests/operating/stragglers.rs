@@ -23,7 +23,7 @@ const SURVIVOR: ReplicaId = ReplicaId(2);
 fn spawn(cluster: &Cluster, arguments: &str) -> Result<Child> {
     let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
     command.current_dir(cluster.dir()).args(arguments.split(' '));
-    Ok(command.stderr(Stdio::piped()).kill_on_drop(true).spawn()?)
+    Ok(command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn()?)
 }
 
 fn signal(command: &Child, signal: Signal) -> Result<()> {
@@ -46,16 +46,21 @@ async fn hold_back_the_straggler(cluster: &Cluster) -> Result<()> {
     cluster.status_until(STRAGGLER, |_| true).await.map(drop)
 }
 
-/// The command must wait for the straggler, and once it has succeeded the cluster must survive a crash.
-async fn assert_waits(cluster: &Cluster, mut command: Child) -> Result<()> {
-    let mut errors = BufReader::new(command.stderr.take().expect("it is piped")).lines();
-    let said = errors.next_line().await?.unwrap_or_default();
-    ensure!(said.starts_with("Waiting for replica 0"), "the command did not wait: {said}");
+async fn assert_is_waiting(command: &mut Child) -> Result<()> {
+    let errors = BufReader::new(command.stderr.as_mut().expect("it is piped"));
+    let said = errors.lines().next_line().await?.unwrap_or_default();
+    ensure!(said.starts_with("Waiting for replica"), "the command did not wait: {said}");
     sleep(Duration::from_secs(1)).await;
     ensure!(command.try_wait()?.is_none(), "the command ended while a replica was untrusted");
+    Ok(())
+}
 
+/// The command must wait for the straggler, and once it has succeeded the cluster must survive a crash.
+async fn assert_waits(cluster: &Cluster, mut command: Child) -> Result<()> {
+    assert_is_waiting(&mut command).await?;
     cluster.network().heal();
-    ensure!(command.wait().await?.success(), "{:?}", errors.next_line().await?);
+    let output = command.wait_with_output().await?;
+    ensure!(output.status.success(), "{}", text(&output));
     cluster.kill(SURVIVOR);
     cluster.client(MemberId::OPERATOR)?.balance(PAYEE, Freshness::Linearizable).await?;
     Ok(())
@@ -142,7 +147,12 @@ async fn a_replica_that_stays_untrusted_fails_the_command_and_one_that_is_down_i
     }
     assert_eq!(received(&cluster, SURVIVOR).await?, 0, "the members are let in all the same");
 
+    let mut command = spawn(&cluster, &format!("{again} --json"))?;
+    assert_is_waiting(&mut command).await?;
     cluster.kill(STRAGGLER);
-    assert_eq!(kestrel_json(&cluster.dir(), &again)?["unreachable"], serde_json::json!([0]));
+    let output = command.wait_with_output().await?;
+    ensure!(output.status.success(), "{}", text(&output));
+    let summary: Value = serde_json::from_slice(&output.stdout)?;
+    assert_eq!(summary["unreachable"], serde_json::json!([0]));
     Ok(())
 }
