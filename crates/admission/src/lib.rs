@@ -6,11 +6,12 @@
 //! the clock of the replica's [`Status`](kestrel_replica::Status).
 
 mod control;
+mod demand;
 mod member;
 mod refusal;
 mod session;
 
-pub use control::{AdmissionControl, Offer};
-pub use member::{Cost, Quota};
+pub use control::AdmissionControl;
+pub use demand::{Cost, Offer, Quota};
 pub use refusal::{Refusal, retryable, turned_away};
 pub use session::{Session, Taken, retry_some};

@@ -3,6 +3,7 @@
 //! A replica reads its certificates when it starts, so each step for the replicas ends in a rolling restart.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::Write,
     path::{Path, PathBuf},
@@ -11,15 +12,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::Profile;
-use kestrel_server::{Authority, is_certified_by, sync_parent};
+use kestrel_server::{Authority, Credentials, is_certified_by, sync_parent, write_secret};
 use kestrel_types::{MemberId, ReplicaId};
 use serde_json::json;
 
 use crate::{
-    init::{self, CERTIFICATE_DAYS},
     layout::{Layout, create_private_dir},
     output::show,
 };
+
+pub(crate) const CERTIFICATE_DAYS: u32 = 730;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -70,9 +72,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         ),
         Command::Member { members, days } => {
             let authority = newest_authority(&layout, &profile)?;
-            members
-                .iter()
-                .try_for_each(|it| init::certify_member(&authority, *it, *days, &layout))?;
+            members.iter().try_for_each(|it| certify_member(&authority, *it, *days, &layout))?;
             let written = members.iter().map(|member| layout.certificate(*member)).collect();
             (
                 written,
@@ -81,7 +81,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         }
         Command::AddAuthority => {
             let authority = Authority::generate(profile.cluster)?;
-            let newest = init::save_authority(&authority, &layout.authority())?;
+            let newest = save_authority(&authority, &layout.authority())?;
             profile.ca_certificate.insert_str(0, &newest);
             let next = "Give every member the new cluster.toml and every replica its ca.pem, and \
                         restart the replicas in turn. Only then renew their certificates.";
@@ -166,7 +166,7 @@ fn renew(
     let hosts = [hosts, &[host.trim_matches(['[', ']']).into()]].concat();
     let home = layout.replica(id);
     create_private_dir(&home)?;
-    init::certify(&newest_authority(layout, profile)?, profile, id, &hosts, days, &home)?;
+    certify(&newest_authority(layout, profile)?, profile, id, &hosts, days, &home)?;
     Ok(vec![home.join("tls.pem"), home.join("tls.key")])
 }
 
@@ -184,8 +184,51 @@ fn publish(layout: &Layout, profile: &Profile) -> Result<Vec<PathBuf>> {
     Ok(written)
 }
 
+/// Writes `ca.pem` and `ca.key`, and returns the first.
+pub(crate) fn save_authority(authority: &Authority, dir: &Path) -> Result<String> {
+    let credentials = authority.credentials()?;
+    create_private_dir(dir)?;
+    write_secret(&dir.join("ca.key"), &credentials.key)?;
+    replace(&dir.join("ca.pem"), &credentials.certificate)?;
+    Ok(credentials.certificate)
+}
+
+/// Writes a replica's `tls.pem` and `tls.key`. The clients of this project check the name that the
+/// profile gives; the hosts are for others, such as `curl`.
+pub(crate) fn certify(
+    authority: &Authority,
+    profile: &Profile,
+    id: ReplicaId,
+    hosts: &[String],
+    valid_days: u32,
+    dir: &Path,
+) -> Result<()> {
+    let mut names =
+        BTreeSet::from([Profile::server_name(id), "localhost".into(), "127.0.0.1".into()]);
+    names.extend(hosts.iter().cloned());
+    let public_key = &profile.replicas[id.index()].public_key;
+    let credentials = authority.issue_sealed(id, public_key, Vec::from_iter(names), valid_days)?;
+    write_secret(&dir.join("tls.key"), &credentials.key)?;
+    replace(&dir.join("tls.pem"), &credentials.certificate)
+}
+
+/// Writes a member's client certificate and its private key, in one file as `curl --cert` takes them.
+pub(crate) fn certify_member(
+    authority: &Authority,
+    member: MemberId,
+    valid_days: u32,
+    layout: &Layout,
+) -> Result<()> {
+    let Credentials { certificate, key } = authority.issue_member(member, valid_days)?;
+    create_private_dir(&layout.keys())?;
+    write_secret(&layout.certificate(member), &format!("{certificate}{key}"))?;
+    // That file is handed over and deleted, and `retire-authorities` must know who signed it.
+    create_private_dir(&layout.issued())?;
+    replace(&layout.issued().join(format!("member-{member}.pem")), &certificate)
+}
+
 /// Durably writes a file. An interruption leaves the old contents or the new.
-pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
+fn replace(path: &Path, text: &str) -> Result<()> {
     let draft = path.with_extension("new");
     let mut file = fs::File::create(&draft)?;
     file.write_all(text.as_bytes())?;

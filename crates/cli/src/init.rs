@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
-use kestrel_server::{Authority, CLUSTER_SIZES, Credentials, write_secret};
+use kestrel_server::{Authority, CLUSTER_SIZES, write_secret};
 use kestrel_store::RealDisk;
 use kestrel_types::{
     ClusterId, Digest, Identity, KeyId, MemberId, MemberKey, MemberLimits, ReplicaId, SigningKey,
@@ -22,7 +22,7 @@ use serde_json::json;
 
 use crate::{
     bootstrap,
-    certificate::replace,
+    certificate::{CERTIFICATE_DAYS, certify, certify_member, save_authority},
     layout::{Layout, create_private_dir},
     limits::LimitOptions,
     output::show,
@@ -30,7 +30,6 @@ use crate::{
 
 const GENESIS_FILE: &str = "genesis.snapshot";
 pub(crate) const FIRST_KEY: KeyId = KeyId(1);
-pub(crate) const CERTIFICATE_DAYS: u32 = 730;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -217,49 +216,6 @@ fn sync_tree(path: &Path) -> std::io::Result<()> {
         fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
     }
     File::open(path)?.sync_all()
-}
-
-/// Writes `ca.pem` and `ca.key`, and returns the first.
-pub(crate) fn save_authority(authority: &Authority, dir: &Path) -> Result<String> {
-    let credentials = authority.credentials()?;
-    create_private_dir(dir)?;
-    write_secret(&dir.join("ca.key"), &credentials.key)?;
-    replace(&dir.join("ca.pem"), &credentials.certificate)?;
-    Ok(credentials.certificate)
-}
-
-/// Writes a replica's `tls.pem` and `tls.key`. The clients of this project check the name that the
-/// profile gives; the hosts are for others, such as `curl`.
-pub(crate) fn certify(
-    authority: &Authority,
-    profile: &Profile,
-    id: ReplicaId,
-    hosts: &[String],
-    valid_days: u32,
-    dir: &Path,
-) -> Result<()> {
-    let mut names =
-        BTreeSet::from([Profile::server_name(id), "localhost".into(), "127.0.0.1".into()]);
-    names.extend(hosts.iter().cloned());
-    let public_key = &profile.replicas[id.index()].public_key;
-    let credentials = authority.issue_sealed(id, public_key, Vec::from_iter(names), valid_days)?;
-    write_secret(&dir.join("tls.key"), &credentials.key)?;
-    replace(&dir.join("tls.pem"), &credentials.certificate)
-}
-
-/// Writes a member's client certificate and its private key, in one file as `curl --cert` takes them.
-pub(crate) fn certify_member(
-    authority: &Authority,
-    member: MemberId,
-    valid_days: u32,
-    layout: &Layout,
-) -> Result<()> {
-    let Credentials { certificate, key } = authority.issue_member(member, valid_days)?;
-    create_private_dir(&layout.keys())?;
-    write_secret(&layout.certificate(member), &format!("{certificate}{key}"))?;
-    // That file is handed over and deleted, and `retire-authorities` must know who signed it.
-    create_private_dir(&layout.issued())?;
-    replace(&layout.issued().join(format!("member-{member}.pem")), &certificate)
 }
 
 fn settings(id: ReplicaId, profile: &Profile, sites: &[Site]) -> String {

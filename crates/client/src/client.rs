@@ -13,8 +13,8 @@ use crate::{
     driver::{Driver, Routes},
     link::Bearer,
     protocol::{Protocol, Shared},
-    submit::Waiters,
     tls::Endpoint,
+    waiters::Waiters,
 };
 
 /// One member's connection to a cluster. Clones share it, and it serves any number of the member's

@@ -48,6 +48,7 @@ mod session;
 mod statement;
 mod submit;
 mod tls;
+mod waiters;
 
 pub use call::Freshness;
 pub use client::{Client, Stats};

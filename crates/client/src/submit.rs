@@ -1,11 +1,9 @@
 //! Submitting requests under numbers that the caller gives: with a callback, or with futures.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use kestrel_api::pb;
 use kestrel_types::{Operation, Request, Seq};
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
 use crate::{
     Client, Error,
@@ -98,38 +96,4 @@ fn check(request: &Request) -> Result<(), Error> {
     }
     let checked = Request::try_from(pb::Request::from(request));
     checked.map(drop).map_err(|invalid| Error::Invalid(invalid.0.into()))
-}
-
-type Waiter = oneshot::Sender<Result<Decision, Error>>;
-
-/// The futures of [`Client::submit`]. They share one sink, and so share batches.
-pub(crate) struct Waiters {
-    sink: Sink,
-    /// The next tag, and who waits for each of the earlier ones.
-    tags: Arc<Mutex<(u64, HashMap<u64, Waiter>)>>,
-}
-
-impl Waiters {
-    pub(crate) fn new() -> Self {
-        let tags = Arc::new(Mutex::new((0, HashMap::<u64, Waiter>::new())));
-        let waiting = tags.clone();
-        let sink = move |completions: &[Completion]| {
-            let (_, waiting) = &mut *waiting.lock();
-            for Completion { tag, result } in completions {
-                if let Some(waiter) = waiting.remove(tag) {
-                    // The caller may have stopped waiting.
-                    let _ = waiter.send(result.clone());
-                }
-            }
-        };
-        Self { sink: Arc::new(sink), tags }
-    }
-
-    fn add(&self) -> (u64, oneshot::Receiver<Result<Decision, Error>>) {
-        let (waiter, result) = oneshot::channel();
-        let (tag, waiting) = &mut *self.tags.lock();
-        *tag += 1;
-        waiting.insert(*tag, waiter);
-        (*tag, result)
-    }
 }

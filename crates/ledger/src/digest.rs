@@ -116,7 +116,7 @@ impl Forest {
     ) -> Digest {
         self.groups = Groups::of(state.accounts.rows(), &self.trees[ACCOUNTS], parallelism);
         let rest = self.final_rest(globals, state.tables().map(AnyTable::final_len));
-        state_digest(self.groups.seal(&self.params, rest), rest)
+        state_digest(self.groups.seal(&self.params.secret, rest), rest)
     }
 
     /// Applies some blocks, and returns the state's digest after each.
@@ -143,7 +143,7 @@ impl Forest {
             let lens = block.each_ref().map(|changes| changes.len);
             let rest = globals.rest(params.tables(lens, roots.each_ref().map(|roots| roots[nth])));
             groups.update(&block[ACCOUNTS]);
-            state_digest(groups.seal(params, rest), rest)
+            state_digest(groups.seal(&params.secret, rest), rest)
         });
         digests.collect()
     }

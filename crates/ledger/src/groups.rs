@@ -17,7 +17,6 @@ use kestrel_types::{
 };
 
 use crate::{
-    digest::GenesisParams,
     parallelism::Parallelism,
     rows::AccountRow,
     storage::{Changes, Slot, Tree},
@@ -186,9 +185,9 @@ impl Groups {
     }
 
     /// Computes the top of the tree for the newest block, or else for the final state, and returns its root.
-    pub(crate) fn seal(&mut self, params: &GenesisParams, Digest(rest): Digest) -> Digest {
+    pub(crate) fn seal(&mut self, secret: &[u8; 32], Digest(rest): Digest) -> Digest {
         let mut salts = vec![Node::default(); self.roots.len()];
-        let mut stream = blake3::Hasher::new_keyed(&params.secret);
+        let mut stream = blake3::Hasher::new_keyed(secret);
         stream.update(&rest).finalize_xof().fill(salts.as_flattened_mut());
         let (mut masks, mut families) = (salts.clone(), [[rest; ARITY]; HASHES_AT_ONCE]);
         for (roots, masks) in

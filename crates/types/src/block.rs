@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Balance, Batch, Certificate, ClientId, Currencies, Effect, Header, Height,
+    AccountId, Balance, Batch, BlockId, Certificate, ClientId, Currencies, Effect, Header,
     Incarnation, MemberId, ReplicaId, Request, RulesVersion, Support, Term, Timestamp, codec,
 };
 
@@ -37,19 +37,6 @@ pub struct Parcel {
     pub ticket: Ticket,
     /// Encoded [`Batch`]es, end to end.
     pub bytes: Bytes,
-}
-
-/// A block as Raft knows it. By Raft's log matching, it names the whole log up to there.
-///
-/// Ordered as Raft ranks logs: by term, then by height.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct BlockId {
-    /// The term of the leader that cut it.
-    pub term: Term,
-    /// Its place in the log.
-    pub height: Height,
 }
 
 /// One Raft entry. Cheap to clone.

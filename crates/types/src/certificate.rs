@@ -6,15 +6,7 @@ use ed25519_dalek::Signer;
 pub use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ClusterId, Digest, Epoch, Header, ReplicaId, Timeline};
-
-/// The most replicas in a cluster.
-pub const REPLICAS_MAX: usize = 7;
-
-/// How many of `replicas` make a majority.
-pub fn quorum(replicas: usize) -> usize {
-    replicas / 2 + 1
-}
+use crate::{BlockId, ClusterId, Digest, Epoch, Header, ReplicaId, Timeline, quorum};
 
 /// What a vote says: this block has this header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -202,5 +194,17 @@ impl Finality {
         // A restored cluster signs the headers that it inherits, so a foreign one may well hold.
         let foreign = verifier.is_foreign(last.cluster).then_some(last.cluster.0);
         self.certificate.verify(verifier).map_err(|why| foreign.map_or(why, Unproven::OtherCluster))
+    }
+}
+
+impl Timeline {
+    /// Whether the header is final in this timeline. That depends on who made it final, since a block
+    /// that one timeline inherits may be replaced in another. The certified block itself may be lost.
+    pub fn admits_final(&self, Finality { header, certificate, .. }: &Finality) -> bool {
+        let term = certificate.claim.block.term;
+        // A term has one leader, so a log holds every earlier block of its last block's term.
+        let leads_to = |end: &BlockId| end.term == header.term && end.height >= header.height;
+        self.admits(BlockId { term, height: header.height })
+            || self.branch_points.iter().any(leads_to) && self.descends_from(term.timeline())
     }
 }

@@ -1,7 +1,7 @@
 //! What a receipt proves. A request that is "settled" may have paid nothing, and a receipt may hide
 //! part of a link, so each of those is a case of its own that no reader can overlook.
 
-use crate::{Admin, Content, Currency, HoldId, Leg, Operation, Outcome, Refusal, Transfer};
+use crate::{Admin, Currency, HoldId, Refusal, Transfer};
 
 /// A transfer with the currency of its amount.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,39 +45,6 @@ pub enum Fact {
 }
 
 impl Fact {
-    /// `None` if a settled transfer lacks its currency.
-    pub(crate) fn of(content: &Content, outcome: Outcome) -> Option<Self> {
-        let payment = |transfer: &Transfer, currency: &Option<Currency>| {
-            currency.map(|currency| Payment { transfer: transfer.clone(), currency })
-        };
-        Some(match (outcome, content) {
-            (Outcome::Refused(refusal), _) => Self::Refused(refusal),
-            (Outcome::Settled, Content::Link(legs)) => {
-                let shown = legs.iter().filter_map(|leg| match leg {
-                    Leg::Shown(transfer, currency, _) => Some(payment(transfer, currency)),
-                    Leg::Hidden(_) => None,
-                });
-                let shown = shown.collect::<Option<Vec<_>>>()?;
-                match legs.len() - shown.len() {
-                    0 => Self::Settled(shown),
-                    hidden => Self::PartlyHidden { shown, hidden },
-                }
-            }
-            (Outcome::Settled, Content::Whole(operation, currency)) => match operation {
-                Operation::Transfer(transfer) => Self::Settled(vec![payment(transfer, currency)?]),
-                Operation::Confirm(it) => Self::Settled(vec![payment(&it.transfer, currency)?]),
-                Operation::Hold(hold) => Self::Held {
-                    id: hold.id,
-                    at_most: payment(&hold.transfer, currency)?,
-                    lifetime_ms: hold.lifetime_ms,
-                },
-                Operation::Release(id) => Self::Released(*id),
-                Operation::Admin(admin) => Self::Administered(Admin::clone(admin), *currency),
-                Operation::Linked(_) => return None,
-            },
-        })
-    }
-
     /// A stable name for programs.
     pub fn code(&self) -> &'static str {
         match self {

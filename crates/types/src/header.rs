@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ClusterId, Digest, Epoch, Height, RulesVersion, Term, Timestamp};
+use crate::{
+    BlockId, ClusterId, Digest, Epoch, Height, RulesSet, RulesVersion, Term, Timestamp,
+    UpgradeNeeded,
+};
 
 /// Commits to a block, to everything before it, and to the state after it.
 ///
@@ -37,6 +40,15 @@ impl Header {
     /// The block's term and height.
     pub fn id(&self) -> BlockId {
         BlockId { term: self.term, height: self.height }
+    }
+
+    /// Checks that a program that runs the `supported` rules can go on from this header.
+    pub fn require_rules(&self, supported: RulesSet) -> Result<(), UpgradeNeeded> {
+        let rules = self.next_rules;
+        if supported.contains(rules) && RulesSet::KNOWN.contains(rules) {
+            return Ok(());
+        }
+        Err(UpgradeNeeded { rules, height: Height(self.height.0.saturating_add(1)) })
     }
 
     /// BLAKE3 of `"kestrel header v1"` and the fields in order, numbers as 8 little-endian bytes.

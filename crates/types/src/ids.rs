@@ -116,6 +116,27 @@ pub struct Place {
     pub index: u32,
 }
 
+/// A block as Raft knows it. By Raft's log matching, it names the whole log up to there.
+///
+/// Ordered as Raft ranks logs: by term, then by height.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct BlockId {
+    /// The term of the leader that cut it.
+    pub term: Term,
+    /// Its place in the log.
+    pub height: Height,
+}
+
+/// The most replicas in a cluster.
+pub const REPLICAS_MAX: usize = 7;
+
+/// How many of `replicas` make a majority.
+pub fn quorum(replicas: usize) -> usize {
+    replicas / 2 + 1
+}
+
 /// An ISO 4217 code: three capital letters.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "[u8; 3]")]

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Currency, Digest, Effect, Executed, Fact, Finality, MemberId, Operation, Outcome, Place, Seq,
-    Transfer, Unproven, Verifier,
+    Admin, Currency, Digest, Effect, Executed, Fact, Finality, MemberId, Operation, Outcome,
+    Payment, Place, Seq, Transfer, Unproven, Verifier,
     leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
 };
@@ -153,5 +153,40 @@ impl Leg {
             Self::Shown(transfer, currency, blind) => leg_hash(blind, transfer, *currency),
             Self::Hidden(hash) => hash.0,
         }
+    }
+}
+
+impl Fact {
+    /// `None` if a settled transfer lacks its currency.
+    fn of(content: &Content, outcome: Outcome) -> Option<Self> {
+        let payment = |transfer: &Transfer, currency: &Option<Currency>| {
+            currency.map(|currency| Payment { transfer: transfer.clone(), currency })
+        };
+        Some(match (outcome, content) {
+            (Outcome::Refused(refusal), _) => Self::Refused(refusal),
+            (Outcome::Settled, Content::Link(legs)) => {
+                let shown = legs.iter().filter_map(|leg| match leg {
+                    Leg::Shown(transfer, currency, _) => Some(payment(transfer, currency)),
+                    Leg::Hidden(_) => None,
+                });
+                let shown = shown.collect::<Option<Vec<_>>>()?;
+                match legs.len() - shown.len() {
+                    0 => Self::Settled(shown),
+                    hidden => Self::PartlyHidden { shown, hidden },
+                }
+            }
+            (Outcome::Settled, Content::Whole(operation, currency)) => match operation {
+                Operation::Transfer(transfer) => Self::Settled(vec![payment(transfer, currency)?]),
+                Operation::Confirm(it) => Self::Settled(vec![payment(&it.transfer, currency)?]),
+                Operation::Hold(hold) => Self::Held {
+                    id: hold.id,
+                    at_most: payment(&hold.transfer, currency)?,
+                    lifetime_ms: hold.lifetime_ms,
+                },
+                Operation::Release(id) => Self::Released(*id),
+                Operation::Admin(admin) => Self::Administered(Admin::clone(admin), *currency),
+                Operation::Linked(_) => return None,
+            },
+        })
     }
 }

@@ -7,7 +7,7 @@ use std::{fmt, num::ParseIntError, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Header, Height, ReplicaId, quorum};
+use crate::{Height, ReplicaId, quorum};
 
 /// A version of the rules: of everything that decides a header, given its parent and its block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -123,17 +123,6 @@ pub struct UpgradeNeeded {
     pub rules: RulesVersion,
     /// A block that needs them.
     pub height: Height,
-}
-
-impl Header {
-    /// Checks that a program that runs the `supported` rules can go on from this header.
-    pub fn require_rules(&self, supported: RulesSet) -> Result<(), UpgradeNeeded> {
-        let rules = self.next_rules;
-        if supported.contains(rules) && RulesSet::KNOWN.contains(rules) {
-            return Ok(());
-        }
-        Err(UpgradeNeeded { rules, height: Height(self.height.0.saturating_add(1)) })
-    }
 }
 
 /// Names the set of replicas and keys whose votes make a header final.

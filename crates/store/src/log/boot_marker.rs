@@ -15,55 +15,15 @@
 
 use std::io;
 
-use kestrel_types::{BlockId, Digest, DiskState, Height, ReplicaId, Term};
-use serde::{Deserialize, Serialize};
+use kestrel_types::{BlockId, Digest, Height, Term};
 
-use super::{Life, segment::Carried};
+use super::{
+    Life,
+    segment::{Mark, Nonce},
+};
 use crate::{Disk, File, version::Format};
 
 const FORMAT: Format = Format { kind: *b"KSTL-WIT", version: 2 };
-
-/// Tells one life's writes from any other's.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Nonce(pub u128);
-
-/// A point in the history of a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Mark {
-    nonce: Nonce,
-    writes: u64,
-    /// The replica's own. Unlike the other two, it compares across lives and disks.
-    generation: BlockId,
-}
-
-/// The first thing that a life writes to the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Stamp {
-    pub(super) nonce: Nonce,
-    /// The mark that the disk bore out, which the marker still holds after a crash right here.
-    pub(super) inherited: Option<Mark>,
-}
-
-impl Mark {
-    pub(super) fn of(log: &Carried, replica: ReplicaId) -> Self {
-        Self { nonce: log.stamp.nonce, writes: log.writes, generation: log.generations[replica] }
-    }
-
-    /// What this mark proves of a log. One that another life wrote last may be older than the mark,
-    /// or may have gone on elsewhere. It can have started afresh there only with a later generation.
-    pub(super) fn judge(self, log: &Carried, replica: ReplicaId) -> DiskState {
-        let found = Self::of(log, replica);
-        if found.nonce == self.nonce {
-            if found.writes >= self.writes { DiskState::Current } else { DiskState::Stale }
-        } else if log.stamp.inherited == Some(self) {
-            DiskState::Current
-        } else if (found.generation, found.writes) < (self.generation, self.writes) {
-            DiskState::Stale
-        } else {
-            DiskState::Unknown
-        }
-    }
-}
 
 /// Of one length whatever it holds, so that a single write replaces it.
 type Testimony = (Digest, [u8; 16], [[u8; 8]; 3]);

@@ -15,12 +15,12 @@ mod tests;
 
 use std::{collections::VecDeque, io};
 
-pub use boot_marker::Nonce;
-use boot_marker::{BootMarker, Mark, Stamp};
+use boot_marker::BootMarker;
 pub use contents::{LogContents, Logged};
 use kestrel_types::{ClusterId, DiskState, Height, Record, ReplicaId, Timeline};
 pub(crate) use recovery::unused_name;
-use segment::{Carried, Entry, Head, Segment};
+pub use segment::Nonce;
+use segment::{Carried, Entry, Head, Mark, Segment, Stamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{

@@ -1,0 +1,82 @@
+//! What a member asks to be let in: a batch with its cost, or a place in a quota.
+
+use kestrel_replica::{CallId, Interest, Submission};
+use kestrel_types::{Batch, Height, MemberId, Operation};
+
+const BATCH_BYTES: usize = 32;
+const REQUEST_BYTES: usize = 32;
+/// Besides the reference.
+const TRANSFER_BYTES: usize = 48;
+const COMMAND_BYTES: usize = 96;
+/// What a batch costs in bookkeeping, so that tiny ones are bounded too.
+const BATCH_OVERHEAD_BYTES: usize = 128;
+
+/// What a batch takes from its member's rates, whatever becomes of its requests.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    pub(crate) member: MemberId,
+    pub(crate) transfers: u64,
+    pub(crate) history_bytes: u64,
+}
+
+impl Cost {
+    /// It looks at every request, so a host should work it out before it takes a lock.
+    pub fn of(batch: &Batch) -> Self {
+        let (mut count, mut bytes) = (0, BATCH_BYTES);
+        for request in &batch.requests {
+            let transfers = request.operation.transfers();
+            let references = transfers.iter().filter_map(|transfer| transfer.reference.as_deref());
+            count += u64::from(request.operation.cost());
+            bytes += REQUEST_BYTES + transfers.len() * TRANSFER_BYTES;
+            bytes += references.map(str::len).sum::<usize>();
+            if matches!(request.operation, Operation::Admin(_)) {
+                bytes += COMMAND_BYTES;
+            }
+        }
+        Self { member: batch.client.member, transfers: count, history_bytes: bytes as u64 }
+    }
+}
+
+/// Something that a member may have only so many of at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quota {
+    /// An open `Submit` stream or feed.
+    Stream,
+    /// A batch that is being uploaded or settled outside a stream.
+    Batch,
+    /// A read of the history, running or queued.
+    History,
+}
+
+impl Quota {
+    pub(crate) fn bound(self) -> (u32, &'static str) {
+        match self {
+            Self::Stream => (128, "open streams"),
+            Self::Batch => (512, "single batches in flight"),
+            Self::History => (32, "history reads in flight"),
+        }
+    }
+}
+
+/// A valid batch that asks to be let in.
+pub struct Offer {
+    pub(crate) cost: Cost,
+    pub(crate) requests: usize,
+    pub(crate) submission: Submission,
+}
+
+impl Offer {
+    /// Encodes `batch`, whose key and bounds the caller has checked.
+    pub fn new(call: CallId, batch: &Batch, interest: Interest) -> Self {
+        let submission = Submission::new(call, batch).while_wanted(interest);
+        Self { cost: Cost::of(batch), requests: batch.requests.len(), submission }
+    }
+
+    pub(crate) fn after(self, height: Height) -> Self {
+        Self { submission: self.submission.after(height), ..self }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.submission.size() + BATCH_OVERHEAD_BYTES
+    }
+}
