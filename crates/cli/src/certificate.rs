@@ -228,7 +228,7 @@ pub(crate) fn certify_member(
 }
 
 /// Durably writes a file. An interruption leaves the old contents or the new.
-fn replace(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
     let draft = path.with_extension("new");
     let mut file = fs::File::create(&draft)?;
     file.write_all(text.as_bytes())?;
