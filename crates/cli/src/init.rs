@@ -26,6 +26,7 @@ use crate::{
     layout::{Layout, create_private_dir},
     limits::LimitOptions,
     output::show,
+    totals::{ExpectedTotal, Totals},
 };
 
 const GENESIS_FILE: &str = "genesis.snapshot";
@@ -36,10 +37,13 @@ pub(crate) struct Args {
     /// Where to write the cluster. It must be empty or absent.
     #[arg(long)]
     dir: PathBuf,
-    /// The opening accounts, as CSV with the header `account,member,balance[,currency]`. An
-    /// account that names no currency holds euros.
+    /// The opening accounts, as CSV with the header `account,member,balance[,currency]`. Balances
+    /// are in minor units. A file that names no currency is in euros.
     #[arg(long, value_name = "CSV")]
     genesis: Option<PathBuf>,
+    /// Create nothing unless the opening balances add up to this many minor units, as in EUR=123450.
+    #[arg(long, value_name = "CURRENCY=N", value_delimiter = ',', requires = "genesis")]
+    total: Vec<ExpectedTotal>,
     /// Admit members 1 to N, besides those that own an opening account. Each gets a key.
     #[arg(long, default_value_t = 0, value_name = "N")]
     members: u64,
@@ -81,6 +85,8 @@ pub(crate) struct Site {
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     let accounts = args.genesis.as_deref().map(read_accounts).transpose()?.unwrap_or_default();
+    let totals = Totals::of(&accounts);
+    totals.check(&args.total)?;
     let owners = accounts.iter().map(|account| account.owner);
     let members: BTreeSet<_> = (0..=args.members).map(MemberId).chain(owners).collect();
     let (member_count, account_count) = (members.len() - 1, accounts.len());
@@ -98,10 +104,11 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "replicas": Vec::from_iter(layout.configs()),
         "members": member_count,
         "accounts": account_count,
+        "totals": totals.to_json(),
     });
     let text = format!(
-        "Founded cluster {cluster:.12}: {} replicas, {member_count} members, \
-         {account_count} accounts.\n\n  \
+        "Created cluster {cluster:.12}: {} replicas, {member_count} members, \
+         {account_count} accounts.\n\n{totals}  \
          {dir}/replica-N/     keep a copy, take each to its machine, and there run\n      \
          kestrel start --config replica-N/replica.toml\n  \
          {dir}/cluster.toml   give it to every member\n  \
@@ -156,7 +163,7 @@ pub(crate) fn create(
     found(layout, sites, &signing_keys(sites), &mut ledger)
 }
 
-/// Founding a cluster over another would destroy its keys.
+/// Creating a cluster over another would destroy its keys.
 pub(crate) fn ensure_empty(dir: &Path) -> Result<()> {
     let is_empty = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty: choose another directory", dir.display());

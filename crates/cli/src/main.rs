@@ -15,6 +15,7 @@ mod recover;
 mod salvage;
 mod start;
 mod status;
+mod totals;
 mod vouch;
 
 use std::process::ExitCode;

@@ -28,7 +28,7 @@ impl From<Payment> for Operation {
 }
 
 /// A line of the genesis.
-#[derive(Clone, Copy, Debug, serde::Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Opening {
     pub(crate) account: AccountId,
     pub(crate) member: MemberId,

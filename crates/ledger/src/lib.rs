@@ -33,7 +33,7 @@ mod storage;
 
 pub use checkpoint::{Checkpoint, Delta, Manifest};
 pub use final_state::{FinalState, KeyState, Member, OpenHold, Position};
-pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisMember};
+pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisMember, SheetError};
 pub use ledger::{Ledger, Options};
 pub use restore::{Restore, RestoreError};
 pub use stages::QueuedBlock;

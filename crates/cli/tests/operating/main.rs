@@ -16,6 +16,7 @@ mod disputes;
 mod draining;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod genesis;
 mod left_out;
 mod lost_majority;
 mod lost_majority_mishaps;

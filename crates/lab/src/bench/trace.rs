@@ -1,10 +1,11 @@
 //! Recorded traffic, sent as it stands: retries, conflicting reuse and invalid transfers included.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeSet, fs::File, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use kestrel_types::{AccountId, Amount, ClientId, MemberId, Seq};
+use kestrel_ledger::GenesisAccount;
+use kestrel_types::{AccountId, Amount, Balance, ClientId, MemberId, Seq};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use super::traffic::{Row, RowId, Traffic};
@@ -40,7 +41,7 @@ impl Trace {
         };
         let rows: Vec<_> = read_csv(trace)?.into_iter().map(row).collect();
         ensure!(RowId::try_from(rows.len()).is_ok(), "the trace is too long");
-        Ok(Self::new(read_csv(genesis)?, rows))
+        Ok(Self::new(read_openings(genesis)?, rows))
     }
 
     pub(super) fn new(openings: Vec<Opening>, rows: Vec<Row>) -> Self {
@@ -53,6 +54,16 @@ impl Trace {
         }
         Self { openings, rows, by_number, runs }
     }
+}
+
+fn read_openings(path: &Path) -> Result<Vec<Opening>> {
+    let opening = |it: GenesisAccount| {
+        Ok(Opening { account: it.id, member: it.owner, balance: Balance(it.balance.0.try_into()?) })
+    };
+    let read = || -> Result<_> {
+        GenesisAccount::from_csv(File::open(path)?)?.into_iter().map(opening).collect()
+    };
+    read().with_context(|| format!("reading {}", path.display()))
 }
 
 fn read_csv<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {

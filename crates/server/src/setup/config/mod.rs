@@ -54,6 +54,7 @@ pub struct Config {
     /// The state that the cluster began with.
     pub genesis: PathBuf,
     /// The log, the snapshots and the history.
+    #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
     witness_dir: Option<PathBuf>,
     /// The directory of the file itself.
@@ -385,6 +386,10 @@ fn read_secret(key: &str, path: &Path) -> Result<String, ConfigError> {
         return Err(ConfigError::new(key, "other users can get at this secret", remedy));
     }
     read(key, path)
+}
+
+fn default_data_dir() -> PathBuf {
+    "data".into()
 }
 
 fn cluster_id<'de, D: Deserializer<'de>>(from: D) -> Result<ClusterId, D::Error> {

@@ -1,12 +1,14 @@
 //! The state that a cluster starts with.
 
-use std::io::Read;
+mod accounts;
+mod sheet;
 
 use kestrel_types::{
     AccountId, Amount, ClusterId, Currency, Digest, Globals, Header, KeyId, MemberId, Refusal,
     Timestamp, merkle::Node,
 };
 
+pub use self::sheet::SheetError;
 use crate::{
     Ledger, Limits, Options,
     digest::{Forest, GenesisParams},
@@ -33,7 +35,7 @@ pub struct Genesis {
     pub accounts: Vec<GenesisAccount>,
 }
 
-/// A founding member.
+/// A member that exists from the start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GenesisMember {
     /// Its id.
@@ -60,25 +62,12 @@ pub struct GenesisAccount {
 /// What is wrong with a genesis.
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisError {
-    /// The file cannot be read as CSV.
+    /// The file is not a table of accounts.
     #[error(transparent)]
-    Csv(#[from] csv::Error),
-    /// The header row lacks a column.
-    #[error("no column is named `{0}`: the header is account,member,balance[,currency]")]
-    MissingColumn(&'static str),
-    /// The header row has a column that means nothing here. Its position counts from 1.
-    #[error(
-        "column {0} has the unknown name `{1}`: the header is account,member,balance[,currency], \
-         in lower case"
-    )]
-    UnknownColumn(usize, String),
-    /// The header row has a column twice.
-    #[error("two columns are named `{0}`")]
-    RepeatedColumn(String),
-    /// A field holds no value of its kind.
-    #[error("line {line}: `{text}` is not a valid {column}")]
-    #[expect(missing_docs, reason = "the message names each")]
-    Field { line: u64, column: &'static str, text: String },
+    File(#[from] SheetError),
+    /// This line names no currency, in a file that is not all in euros.
+    #[error("line {0} has no currency, and other accounts hold {1}: name every account's currency")]
+    BlankCurrency(u64, Currency),
     /// The limits that members start with are out of range.
     #[error("a member's rates must be above zero, and its weight from 1 to 1000")]
     Limits,
@@ -88,67 +77,6 @@ pub enum GenesisError {
     /// An account breaks a rule.
     #[error("account {0}: {rule}", rule = .1.explanation())]
     Account(AccountId, Refusal),
-}
-
-impl GenesisAccount {
-    /// Reads CSV whose header names `account`, `member`, `balance` and perhaps `currency`, in any
-    /// order, and nothing else. An account that names no currency holds euros.
-    pub fn from_csv(input: impl Read) -> Result<Vec<Self>, GenesisError> {
-        let mut reader = csv::Reader::from_reader(input);
-        let header = reader.headers()?.clone();
-        check_columns(&header)?;
-        let column = |name| {
-            let at = header.iter().position(|title| title.trim() == name);
-            at.map(|at| Column { name, at }).ok_or(GenesisError::MissingColumn(name))
-        };
-        let (id, owner, balance) = (column("account")?, column("member")?, column("balance")?);
-        let currency = column("currency").ok();
-
-        let (mut accounts, mut record) = (Vec::new(), csv::StringRecord::new());
-        while reader.read_record(&mut record)? {
-            let currency = currency.as_ref().filter(|column| !record[column.at].trim().is_empty());
-            accounts.push(Self {
-                id: id.parse(&record)?,
-                owner: owner.parse(&record)?,
-                currency: currency.map_or(Ok(Currency::EUR), |column| column.parse(&record))?,
-                balance: balance.parse(&record)?,
-            });
-        }
-        Ok(accounts)
-    }
-}
-
-/// An unknown column's name is quoted only if it is no longer. A key has 64 digits.
-const TITLE_BYTES_MAX: usize = 40;
-
-/// A column that was passed over might be a misspelt `currency`, and a genesis is final.
-fn check_columns(header: &csv::StringRecord) -> Result<(), GenesisError> {
-    for (at, title) in header.iter().map(str::trim).enumerate() {
-        if !["account", "member", "balance", "currency"].contains(&title) {
-            // A long one may be a secret, if a key's file was named by mistake.
-            let title = if title.len() > TITLE_BYTES_MAX { "…" } else { title };
-            return Err(GenesisError::UnknownColumn(at + 1, title.into()));
-        } else if header.iter().take(at).any(|earlier| earlier.trim() == title) {
-            return Err(GenesisError::RepeatedColumn(title.into()));
-        }
-    }
-    Ok(())
-}
-
-struct Column {
-    name: &'static str,
-    at: usize,
-}
-
-impl Column {
-    fn parse<T: std::str::FromStr>(&self, record: &csv::StringRecord) -> Result<T, GenesisError> {
-        let text = record[self.at].trim();
-        text.parse().map_err(|_| GenesisError::Field {
-            line: record.position().map_or(0, csv::Position::line),
-            column: self.name,
-            text: text.into(),
-        })
-    }
 }
 
 impl Ledger {

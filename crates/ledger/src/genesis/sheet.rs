@@ -1,0 +1,215 @@
+//! Reads a table from CSV as spreadsheets save it.
+//!
+//! The file may be UTF-8 or marked UTF-16, have any usual delimiter, a title above the header, names
+//! in any case, and empty rows and columns. No cell that holds anything below the header is passed over.
+
+use std::io::{self, Cursor, Read};
+
+use csv::{ByteRecord, ReaderBuilder};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+const DELIMITERS: &[u8] = b",;\t|";
+/// The header must lie within this much of the start.
+const HEAD_BYTES_MAX: u64 = 64 << 10;
+/// Errors quote no longer text, because a key's file may have been named by mistake.
+const QUOTED_BYTES_MAX: usize = 40;
+
+/// Why a file is not the table that was expected. Lines and columns count from 1.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message explains its variant")]
+pub enum SheetError {
+    #[error(transparent)]
+    Unreadable(#[from] csv::Error),
+    #[error("no column is named `{name}`: the header is {header}")]
+    MissingColumn { name: &'static str, header: String },
+    #[error("column {column} has the unknown name `{name}`: the header is {header}")]
+    UnknownColumn { column: usize, name: String, header: String },
+    #[error("two columns are named `{0}`")]
+    RepeatedColumn(&'static str),
+    #[error("line {line}: column {column} holds `{text}`, but has no name in the header")]
+    UnnamedColumn { line: u64, column: usize, text: String },
+    #[error("line {0} looks like a row of the table, but stands above the header: move it below")]
+    AboveHeader(u64),
+    #[error("line {line} has no {column}")]
+    Blank { line: u64, column: &'static str },
+    #[error("line {line}: `{text}` is not a valid {column}: {advice}")]
+    Cell { line: u64, column: &'static str, text: String, advice: &'static str },
+}
+
+/// The names of a table's columns, in lower case.
+pub(super) struct Columns {
+    pub(super) required: &'static [&'static str],
+    pub(super) optional: &'static [&'static str],
+}
+
+/// A row that is not empty.
+pub(super) struct Row<'a> {
+    record: &'a ByteRecord,
+    names: &'a [Option<&'static str>],
+    pub(super) line: u64,
+}
+
+/// Calls `visit` with each row of the table, in order.
+pub(super) fn read(
+    input: impl Read,
+    columns: &Columns,
+    mut visit: impl FnMut(Row<'_>) -> Result<(), SheetError>,
+) -> Result<(), SheetError> {
+    let decoded = DecodeReaderBytesBuilder::new().strip_bom(true).build(input);
+    let mut input = Newlines { input: decoded, follows_return: false };
+    let mut head = Vec::new();
+    input.by_ref().take(HEAD_BYTES_MAX).read_to_end(&mut head).map_err(csv::Error::from)?;
+    let (delimiter, title_rows) = columns.find_header(&head).unwrap_or((b',', 0));
+    // With a last newline, every record ends in one, and so has its line just before the reader's.
+    let mut reader = reader(delimiter, Cursor::new(head).chain(input).chain(&b"\n"[..]));
+    let mut record = ByteRecord::new();
+    for _ in 0..title_rows {
+        reader.read_byte_record(&mut record)?;
+        let is_number = |cell: &&[u8]| trim(cell).first().is_some_and(u8::is_ascii_digit);
+        if record.iter().filter(is_number).count() >= columns.required.len() {
+            return Err(SheetError::AboveHeader(reader.position().line() - 1));
+        }
+    }
+    reader.read_byte_record(&mut record)?;
+    let names = columns.names_in(&record)?;
+    while reader.read_byte_record(&mut record)? {
+        let line = reader.position().line() - 1;
+        let mut is_empty = true;
+        for (at, cell) in record.iter().map(trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {
+            if names.get(at).is_none_or(Option::is_none) {
+                return Err(SheetError::UnnamedColumn { line, column: at + 1, text: quote(cell) });
+            }
+            is_empty = false;
+        }
+        if !is_empty {
+            visit(Row { record: &record, names: &names, line })?;
+        }
+    }
+    Ok(())
+}
+
+impl Row<'_> {
+    /// The value in a column, unless the column is absent or its cell is blank.
+    pub(super) fn optional<T>(
+        &self,
+        column: &'static str,
+        parse: impl FnOnce(&str) -> Option<T>,
+        advice: &'static str,
+    ) -> Result<Option<T>, SheetError> {
+        let at = self.names.iter().position(|name| *name == Some(column));
+        let cell = at.and_then(|at| self.record.get(at)).map(trim).unwrap_or_default();
+        if cell.is_empty() {
+            return Ok(None);
+        }
+        let invalid = || SheetError::Cell { line: self.line, column, text: quote(cell), advice };
+        str::from_utf8(cell).ok().and_then(parse).map(Some).ok_or_else(invalid)
+    }
+
+    pub(super) fn required<T>(
+        &self,
+        column: &'static str,
+        parse: impl FnOnce(&str) -> Option<T>,
+        advice: &'static str,
+    ) -> Result<T, SheetError> {
+        self.optional(column, parse, advice)?.ok_or(SheetError::Blank { line: self.line, column })
+    }
+}
+
+impl Columns {
+    fn name_of(&self, cell: &[u8]) -> Option<&'static str> {
+        let mut names = self.required.iter().chain(self.optional).copied();
+        names.find(|name| name.as_bytes().eq_ignore_ascii_case(trim(cell)))
+    }
+
+    /// The delimiter under which a row names the most columns, and how many rows precede that one.
+    fn find_header(&self, head: &[u8]) -> Option<(u8, usize)> {
+        let (mut best, mut best_count) = (None, 0);
+        for &delimiter in DELIMITERS {
+            for (nth, record) in reader(delimiter, head).into_byte_records().flatten().enumerate() {
+                let count = record.iter().filter_map(|cell| self.name_of(cell)).count();
+                if count > best_count {
+                    (best, best_count) = (Some((delimiter, nth)), count);
+                }
+            }
+        }
+        best
+    }
+
+    /// An unknown column is an error, because it may be an optional one that is misspelt.
+    fn names_in(&self, record: &ByteRecord) -> Result<Vec<Option<&'static str>>, SheetError> {
+        let header = format!("{}[,{}]", self.required.join(","), self.optional.join(","));
+        let mut names = Vec::new();
+        for (cell, column) in record.iter().map(trim).zip(1..) {
+            match self.name_of(cell) {
+                None if !cell.is_empty() => {
+                    return Err(SheetError::UnknownColumn { column, name: quote(cell), header });
+                }
+                Some(name) if names.contains(&Some(name)) => {
+                    return Err(SheetError::RepeatedColumn(name));
+                }
+                name => names.push(name),
+            }
+        }
+        match self.required.iter().find(|name| !names.contains(&Some(name))) {
+            Some(name) => Err(SheetError::MissingColumn { name, header }),
+            None => Ok(names),
+        }
+    }
+}
+
+/// A whole number, with or without separators between its thousands. A single point or comma may be
+/// a decimal one, so that is refused.
+pub(super) fn whole_number(text: &str) -> Option<u64> {
+    if let Ok(number) = text.parse() {
+        return Some(number);
+    }
+    let separator = text.chars().find(|it| ",.'’ \u{a0}\u{202f}".contains(*it))?;
+    let groups = Vec::from_iter(text.split(separator));
+    let is_grouped =
+        (1..=3).contains(&groups[0].len()) && groups[1..].iter().all(|it| it.len() == 3);
+    let may_be_decimal = groups.len() == 2 && ",.".contains(separator);
+    groups.concat().parse().ok().filter(|_| is_grouped && !may_be_decimal)
+}
+
+fn reader<R: Read>(delimiter: u8, input: R) -> csv::Reader<R> {
+    ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(input)
+}
+
+fn trim(cell: &[u8]) -> &[u8] {
+    match cell.is_ascii() {
+        true => cell.trim_ascii(),
+        false => str::from_utf8(cell).map_or(cell, |text| text.trim().as_bytes()),
+    }
+}
+
+fn quote(cell: &[u8]) -> String {
+    match cell.len() > QUOTED_BYTES_MAX {
+        true => "…".into(),
+        false => String::from_utf8_lossy(cell).escape_debug().to_string(),
+    }
+}
+
+/// Ends every line with one line feed, which is all that `csv` counts lines by.
+struct Newlines<R> {
+    input: R,
+    follows_return: bool,
+}
+
+impl<R: Read> Read for Newlines<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let (read, mut kept) = (self.input.read(buffer)?, 0);
+            for at in 0..read {
+                let byte = buffer[at];
+                if !(self.follows_return && byte == b'\n') {
+                    buffer[kept] = if byte == b'\r' { b'\n' } else { byte };
+                    kept += 1;
+                }
+                self.follows_return = byte == b'\r';
+            }
+            if kept > 0 || read == 0 {
+                return Ok(kept);
+            }
+        }
+    }
+}
