@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
-use kestrel_server::{Authority, CLUSTER_SIZES, Credentials, write_secret};
+use kestrel_server::{Authority, CLUSTER_SIZES, write_secret};
 use kestrel_store::RealDisk;
 use kestrel_types::{
     ClusterId, Digest, Identity, KeyId, MemberId, MemberKey, MemberLimits, ReplicaId, SigningKey,
@@ -22,25 +22,28 @@ use serde_json::json;
 
 use crate::{
     bootstrap,
-    certificate::replace,
+    certificate::{CERTIFICATE_DAYS, certify, certify_member, save_authority},
     layout::{Layout, create_private_dir},
     limits::LimitOptions,
     output::show,
+    totals::{ExpectedTotal, Totals},
 };
 
 const GENESIS_FILE: &str = "genesis.snapshot";
 pub(crate) const FIRST_KEY: KeyId = KeyId(1);
-pub(crate) const CERTIFICATE_DAYS: u32 = 730;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// Where to write the cluster. It must be empty or absent.
     #[arg(long)]
     dir: PathBuf,
-    /// The opening accounts, as CSV with the header `account,member,balance[,currency]`. An
-    /// account that names no currency holds euros.
+    /// The opening accounts, as CSV with the header `account,member,balance[,currency]`. Balances
+    /// are in minor units. A file that names no currency is in euros.
     #[arg(long, value_name = "CSV")]
     genesis: Option<PathBuf>,
+    /// Create nothing unless the opening balances add up to this many minor units, as in EUR=123450.
+    #[arg(long, value_name = "CURRENCY=N", value_delimiter = ',', requires = "genesis")]
+    total: Vec<ExpectedTotal>,
     /// Admit members 1 to N, besides those that own an opening account. Each gets a key.
     #[arg(long, default_value_t = 0, value_name = "N")]
     members: u64,
@@ -82,6 +85,8 @@ pub(crate) struct Site {
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     let accounts = args.genesis.as_deref().map(read_accounts).transpose()?.unwrap_or_default();
+    let totals = Totals::of(&accounts);
+    totals.check(&args.total)?;
     let owners = accounts.iter().map(|account| account.owner);
     let members: BTreeSet<_> = (0..=args.members).map(MemberId).chain(owners).collect();
     let (member_count, account_count) = (members.len() - 1, accounts.len());
@@ -99,10 +104,11 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "replicas": Vec::from_iter(layout.configs()),
         "members": member_count,
         "accounts": account_count,
+        "totals": totals.to_json(),
     });
     let text = format!(
-        "Founded cluster {cluster:.12}: {} replicas, {member_count} members, \
-         {account_count} accounts.\n\n  \
+        "Created cluster {cluster:.12}: {} replicas, {member_count} members, \
+         {account_count} accounts.\n\n{totals}  \
          {dir}/replica-N/     keep a copy, take each to its machine, and there run\n      \
          kestrel start --config replica-N/replica.toml\n  \
          {dir}/cluster.toml   give it to every member\n  \
@@ -164,7 +170,7 @@ pub(crate) fn create(
     found(layout, sites, &signing_keys(sites), &mut ledger)
 }
 
-/// Founding a cluster over another would destroy its keys.
+/// Creating a cluster over another would destroy its keys.
 pub(crate) fn ensure_empty(dir: &Path) -> Result<()> {
     let is_empty = fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty: choose another directory", dir.display());
@@ -224,49 +230,6 @@ fn sync_tree(path: &Path) -> std::io::Result<()> {
         fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
     }
     File::open(path)?.sync_all()
-}
-
-/// Writes `ca.pem` and `ca.key`, and returns the first.
-pub(crate) fn save_authority(authority: &Authority, dir: &Path) -> Result<String> {
-    let credentials = authority.credentials()?;
-    create_private_dir(dir)?;
-    write_secret(&dir.join("ca.key"), &credentials.key)?;
-    replace(&dir.join("ca.pem"), &credentials.certificate)?;
-    Ok(credentials.certificate)
-}
-
-/// Writes a replica's `tls.pem` and `tls.key`. The clients of this project check the name that the
-/// profile gives; the hosts are for others, such as `curl`.
-pub(crate) fn certify(
-    authority: &Authority,
-    profile: &Profile,
-    id: ReplicaId,
-    hosts: &[String],
-    valid_days: u32,
-    dir: &Path,
-) -> Result<()> {
-    let mut names =
-        BTreeSet::from([Profile::server_name(id), "localhost".into(), "127.0.0.1".into()]);
-    names.extend(hosts.iter().cloned());
-    let public_key = &profile.replicas[id.index()].public_key;
-    let credentials = authority.issue_sealed(id, public_key, Vec::from_iter(names), valid_days)?;
-    write_secret(&dir.join("tls.key"), &credentials.key)?;
-    replace(&dir.join("tls.pem"), &credentials.certificate)
-}
-
-/// Writes a member's client certificate and its private key, in one file as `curl --cert` takes them.
-pub(crate) fn certify_member(
-    authority: &Authority,
-    member: MemberId,
-    valid_days: u32,
-    layout: &Layout,
-) -> Result<()> {
-    let Credentials { certificate, key } = authority.issue_member(member, valid_days)?;
-    create_private_dir(&layout.keys())?;
-    write_secret(&layout.certificate(member), &format!("{certificate}{key}"))?;
-    // That file is handed over and deleted, and `retire-authorities` must know who signed it.
-    create_private_dir(&layout.issued())?;
-    replace(&layout.issued().join(format!("member-{member}.pem")), &certificate)
 }
 
 fn settings(id: ReplicaId, profile: &Profile, sites: &[Site]) -> String {

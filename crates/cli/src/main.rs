@@ -16,6 +16,7 @@ mod salvage;
 mod start;
 mod status;
 mod stragglers;
+mod totals;
 mod vouch;
 
 use std::process::ExitCode;
