@@ -83,23 +83,32 @@ impl TryFrom<pb::Finality> for Finality {
     }
 }
 
+impl From<BlockId> for pb::BranchPoint {
+    fn from(BlockId { term, height }: BlockId) -> Self {
+        Self { term: term.0, height: height.0 }
+    }
+}
+
+impl From<pb::BranchPoint> for BlockId {
+    fn from(pb::BranchPoint { term, height }: pb::BranchPoint) -> Self {
+        Self { term: Term(term), height: Height(height) }
+    }
+}
+
 impl From<Timeline> for pb::Timeline {
     fn from(Timeline { first_term, branch_points }: Timeline) -> Self {
-        let point = |BlockId { term, height }| pb::BranchPoint { term: term.0, height: height.0 };
         Self {
             first_term: first_term.0,
-            branch_points: branch_points.into_iter().map(point).collect(),
+            branch_points: branch_points.into_iter().map(Into::into).collect(),
         }
     }
 }
 
 impl From<pb::Timeline> for Timeline {
     fn from(pb::Timeline { first_term, branch_points }: pb::Timeline) -> Self {
-        let point =
-            |pb::BranchPoint { term, height }| BlockId { term: Term(term), height: Height(height) };
         Self {
             first_term: Term(first_term),
-            branch_points: branch_points.into_iter().map(point).collect(),
+            branch_points: branch_points.into_iter().map(Into::into).collect(),
         }
     }
 }

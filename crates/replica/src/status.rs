@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_types::{
-    BlockId, DiskState, Header, Height, Incarnation, ReplicaId, Support, Term, Timeline,
+    Block, BlockId, DiskState, Header, Height, Incarnation, ReplicaId, Support, Term, Timeline,
 };
 use serde::Serialize;
 
@@ -48,6 +48,12 @@ pub struct Status {
     pub durable: Height,
     /// The highest block that it knows a certificate for.
     pub certified: Height,
+    /// The term of that block.
+    #[serde(skip)]
+    pub certified_term: Term,
+    /// Its blocks that are not final, for `kestrel recover` to show. Empty while a majority is trusted.
+    #[serde(skip)]
+    pub stalled_blocks: Vec<Block>,
     /// Its newest final header.
     pub final_header: Header,
     /// The final state includes all that was acknowledged to anyone before this moment of the

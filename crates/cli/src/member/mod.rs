@@ -22,7 +22,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub(crate) use self::history::time;
+pub(crate) use self::{history::time, read::describe_request};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

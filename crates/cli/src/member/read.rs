@@ -67,7 +67,7 @@ pub(super) fn describe_account(account: &Account, height: Height) -> (Value, Str
 }
 
 /// A request for programs, as the HTTP API writes it, and for people.
-pub(super) fn describe_request(request: &Request) -> (Value, String) {
+pub(crate) fn describe_request(request: &Request) -> (Value, String) {
     (kestrel_api::json::encode(&pb::Request::from(request)), describe_operation(&request.operation))
 }
 

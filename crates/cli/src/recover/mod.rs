@@ -2,11 +2,14 @@
 //!
 //! It asks every replica what its disk holds, and shows that with what could be lost. Once the
 //! operator confirms, it closes them all to members, moves them to a new timeline, and allows them an
-//! ordinary recovery round, which copies the best log. Nothing is deleted, and a lost disk counts as
-//! lost until it has that log, so the command can be interrupted and run again.
+//! ordinary recovery round, which copies the best log. Nothing is deleted, unless the operator cuts off
+//! the [`uncertified`] requests of a revoked key. A lost disk counts as lost until it has the best log, so
+//! the command can be interrupted and run again.
 
 mod gate;
 mod plan;
+mod report;
+mod uncertified;
 
 use std::{fs, mem, path::PathBuf, process::ExitCode, time::Duration};
 
@@ -17,18 +20,21 @@ use kestrel_api::pb;
 use kestrel_client::{Profile, recover_replica};
 use kestrel_server::Config;
 use kestrel_types::{
-    BlockId, Header, Height, Incarnation, MemberId, RecoveryOrder, ReplicaId, SigningKey, Term,
-    Timeline, quorum,
+    BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, SigningKey,
+    Term, Timeline, quorum,
 };
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::gate::{OpenArgs, open};
-use self::plan::{Disk, Plan};
+use self::{
+    plan::{Disk, Plan},
+    report::{NEW_PROFILE, aftermath, describe, proposal, table},
+    uncertified::Uncertified,
+};
 use crate::{
     certificate::replace,
     layout::Layout,
-    member::time,
     output::show,
     stragglers::{Progress, Unreachable, wait_for_stragglers},
 };
@@ -37,8 +43,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica whose log has not grown for this long is no longer copying one.
 const STANDSTILL: Duration = Duration::from_secs(1);
-const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recovery kept. Give it \
-    to every member, and to whoever checks receipts: an older one still takes those of lost payments.";
 
 #[derive(clap::Args)]
 #[command(
@@ -54,6 +58,16 @@ pub(crate) struct Args {
     /// Accept that answers above this height may be void. It must be the one that the command has shown.
     #[arg(long, value_name = "HEIGHT")]
     continue_from: Option<Height>,
+    /// A key that you have revoked, as MEMBER:KEY or as its file. The command lists its uncertified
+    /// requests, which the recovery would execute. Repeat this for each key.
+    #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
+    revoked: Vec<Identity>,
+    /// Give up the first uncertified block that holds a request of a revoked key, and all after it.
+    #[arg(long, requires = "revoked", conflicts_with = "keep")]
+    cut: bool,
+    /// Execute the uncertified requests of the revoked keys all the same.
+    #[arg(long, requires = "revoked")]
+    keep: bool,
     /// Accepted and ignored, since every recovery closes the cluster to members.
     #[arg(long = "closed", hide = true)]
     _closed: bool,
@@ -71,9 +85,11 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
     if let Some(confirmed) = args.continue_from
-        && replicas.plan(&disks)? != Plan::Nothing
+        && let Plan::Branch { best, .. } = replicas.plan(&disks)?
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
+        let uncertified = replicas.uncertified(&disks, &disks[best.index()], &args.revoked).await?;
+        ensure_choice(&uncertified, &args, "nothing was changed")?;
         replicas.close(&layout, args.key.as_deref()).await?;
         disks = replicas.inspect_at_rest(deadline).await?;
     }
@@ -81,19 +97,36 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
     let mut text = match replicas.plan(&disks)? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &layout)?,
-        Plan::Branch { best, timeline } => {
-            let height = kept_for_sure(&disks);
+        Plan::Branch { best, mut timeline } => {
+            let (best, height) = (&disks[best.index()], kept_for_sure(&disks));
+            let uncertified = replicas.uncertified(&disks, best, &args.revoked).await?;
             summary["continue_from"] = height.0.into();
+            summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
-                let text = format!("{table}\n\n{}", proposal(&disks, best, &args));
+                let text = format!("{table}\n\n{}", proposal(&disks, best, &uncertified, &args));
                 return show(as_json, &summary, text).map(|_| ExitCode::FAILURE);
             };
-            ensure_height(&disks, confirmed, "the replicas were only closed to members")?;
-            match replicas.enter(&disks, timeline.clone(), deadline).await? {
+            let effect = "the replicas were only closed to members";
+            ensure_height(&disks, confirmed, effect)?;
+            ensure_choice(&uncertified, &args, effect)?;
+            let mut text = aftermath(height, &args);
+            let cut_after = uncertified.cut_after().filter(|_| args.cut).or(best.cut_after());
+            if let Some(kept) = cut_after {
+                timeline = timeline.inheriting_through(kept);
+                summary["cut_after"] = kept.height.0.into();
+                text += &format!("\n\nThe blocks above height {} were cut.", kept.height);
+            }
+            let order = RecoveryOrder {
+                timeline,
+                incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
+                cut_through: cut_after.map(|_| best.log_end),
+                read_after: None,
+            };
+            match replicas.enter(&disks, &order, deadline).await? {
                 Entry::Made => {
-                    replicas.note_timeline(&layout, &timeline)?;
+                    replicas.note_timeline(&layout, &order.timeline)?;
                     summary["recovered"] = true.into();
-                    aftermath(height, &args)
+                    text
                 }
                 Entry::Needless(disks) => nothing_to_recover(&replicas, &disks, &layout)?,
             }
@@ -121,6 +154,16 @@ fn ensure_height(disks: &[Disk], confirmed: Height, effect: &str) -> Result<()> 
     Ok(())
 }
 
+fn ensure_choice(uncertified: &Uncertified, args: &Args, effect: &str) -> Result<()> {
+    ensure!(
+        uncertified.cut_after().is_none() || args.cut || args.keep,
+        "a revoked key has uncertified requests, so {effect}. Run this command again, and add --cut \
+         or --keep\n\n{}",
+        uncertified.text(true).trim_end()
+    );
+    Ok(())
+}
+
 /// An earlier run may have been interrupted, and its recovery have ended without it.
 fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], layout: &Layout) -> Result<String> {
     let serving = disks.iter().find(|disk| disk.is_serving).map(|disk| &disk.timeline);
@@ -138,94 +181,6 @@ fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], layout: &Layout) -> R
 /// The best log may go on above this, but the lost disks may have settled other blocks there.
 fn kept_for_sure(disks: &[Disk]) -> Height {
     disks.iter().map(|disk| disk.final_height).max().unwrap_or_default()
-}
-
-fn proposal(disks: &[Disk], best: ReplicaId, args: &Args) -> String {
-    let (height, end) = (kept_for_sure(disks), disks[best.index()].log_end.height);
-    let certified = disks.iter().map(|disk| disk.certified).max().unwrap_or_default();
-    let disputed = disks.iter().filter_map(|disk| disk.disputed).min();
-    let lost = disks.iter().filter(|disk| disk.is_lost).count();
-    let loss = match certified.above(end) {
-        0 if lost < quorum(disks.len()) => "A majority of the disks are kept, so no block is lost.".into(),
-        0 => "A majority of the disks are lost. No disk knows of a later block, but the lost disks may \
-              have certified some by themselves. Their transfers would be lost, although members \
-              were told that they had settled."
-            .into(),
-        blocks => format!(
-            "At least {blocks} later blocks were certified, and are on none of these disks. Their \
-             transfers would be lost, although members may have been told that they had settled."
-        ),
-    };
-    let dispute = disputed.map_or(String::new(), |height| {
-        format!(
-            " From height {height} on, an earlier start computed other results than this release \
-             does, and members may have been told those. They would be replaced."
-        )
-    });
-    format!(
-        "All up to height {height} is final, and would be kept. So would the rest of the best log, \
-         that of replica {best}, which ends at height {end}. {loss}{dispute}\n\n\
-         Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
-         a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
-         Otherwise run this. It keeps the members out until you have made again each revocation, \
-         freeze, suspension and retirement that is lost:\n\n    \
-         kestrel recover --dir {} --continue-from {height}",
-        args.dir.display()
-    )
-}
-
-fn aftermath(height: Height, args: &Args) -> String {
-    let dir = args.dir.display();
-    format!(
-        "The cluster serves again, but only the operator. It has kept all up to height {height}. \
-         First do again whatever you did after that: revoke, freeze, suspend and retire. Then let \
-         the members in, with `kestrel open --dir {dir}`. Tell every member that height. \
-         Every answer above it is void, and some of those requests may now have another outcome. So a \
-         member must first look up each of them, also those that were refused or retired. It then \
-         sends again, under the same number, each payment that has not settled under any. If it had \
-         replaced a request that has now settled, it must not send the replacement, or both are paid. \
-         A receipt, read token or feed cursor above that height is void.{NEW_PROFILE}"
-    )
-}
-
-fn table(disks: &[Disk]) -> String {
-    let heading = "replica  disk                 timeline                term    log ends   disk ends       final  history lacks  final at";
-    let row = |disk: &Disk| {
-        let Disk { replica, log_end, final_height, history_missing_blocks, .. } = disk;
-        format!(
-            "\n{replica:>7}  {:<9}{:>20}{:>20}{:>12}{:>12}{final_height:>12}{history_missing_blocks:>15}  {}",
-            condition(disk),
-            disk.timeline.first_term,
-            log_end.term,
-            log_end.height,
-            disk.last_block().height,
-            time(disk.final_time)
-        )
-    };
-    heading.to_owned() + &String::from_iter(disks.iter().map(row))
-}
-
-fn describe(disk: &Disk) -> Value {
-    json!({
-        "replica": disk.replica,
-        "disk": condition(disk),
-        "timeline": disk.timeline.first_term,
-        "log_end": disk.log_end,
-        "stranded": disk.stranded,
-        "disputed": disk.disputed,
-        "final_height": disk.final_height,
-        "final_time": time(disk.final_time),
-        "history_missing_blocks": disk.history_missing_blocks,
-    })
-}
-
-fn condition(disk: &Disk) -> &'static str {
-    match disk {
-        Disk { is_blank: true, .. } => "empty",
-        Disk { is_lost: true, .. } => "lost",
-        Disk { disputed: Some(_), .. } => "disputed",
-        _ => "kept",
-    }
 }
 
 /// How an order to go on in a timeline has ended.
@@ -323,17 +278,21 @@ impl Replicas {
     }
 
     /// Repeats the order to go on in a timeline, until the cluster serves there.
-    async fn enter(&self, disks: &[Disk], timeline: Timeline, deadline: Instant) -> Result<Entry> {
-        let incarnations = disks.iter().map(|disk| disk.incarnation).collect();
-        let order = RecoveryOrder { timeline: timeline.clone(), incarnations };
+    async fn enter(
+        &self,
+        disks: &[Disk],
+        order: &RecoveryOrder,
+        deadline: Instant,
+    ) -> Result<Entry> {
+        let timeline = &order.timeline;
         // By each one's last answer. One that has been told may stop, and a majority still serve.
         let mut is_told = vec![false; disks.len()];
         loop {
-            let answers = join_all(disks.iter().map(|disk| self.call(disk.replica, &order))).await;
-            let entered = || answers.iter().flatten().filter(|it| it.timeline == timeline);
+            let answers = join_all(disks.iter().map(|disk| self.call(disk.replica, order))).await;
+            let entered = || answers.iter().flatten().filter(|it| it.timeline == *timeline);
             let serving = entered().filter(|disk| disk.is_serving).count();
             for disk in answers.iter().flatten() {
-                is_told[disk.replica.index()] = disk.timeline == timeline;
+                is_told[disk.replica.index()] = disk.timeline == *timeline;
             }
             let told = is_told.iter().filter(|it| **it).count();
             if told == disks.len() && serving >= quorum(disks.len()) {
@@ -345,13 +304,14 @@ impl Replicas {
             let is_void = lives.any(|(now, then)| {
                 now.as_ref().is_ok_and(|it| {
                     it.incarnation != *then
-                        || !timeline.admits(it.last_block())
+                        || !(timeline.admits(it.last_block())
+                            || Some(it.last_block()) <= order.cut_through)
                         || it.timeline.first_term > timeline.first_term
                 })
             });
             if is_void && told == 0 {
                 let disks = self.inspect_at_rest(deadline).await?;
-                let is_untold = disks.iter().all(|disk| disk.timeline != timeline);
+                let is_untold = disks.iter().all(|disk| disk.timeline != *timeline);
                 if is_untold && self.plan(&disks)? == Plan::Nothing {
                     return Ok(Entry::Needless(disks));
                 }
@@ -368,17 +328,23 @@ impl Replicas {
     }
 
     async fn call(&self, id: ReplicaId, order: &RecoveryOrder) -> Result<Disk> {
+        read(id, self.send(id, order).await?).with_context(|| format!("replica {id}"))
+    }
+
+    async fn send(&self, id: ReplicaId, order: &RecoveryOrder) -> Result<pb::RecoverResponse> {
         let signature = self.keys[id.index()].sign(&order.message(self.profile.cluster));
         let request = pb::RecoverRequest {
             incarnations: order.incarnations.iter().map(|life| life.0).collect(),
             timeline: Some(order.timeline.clone().into()),
             signature: signature.to_bytes().into(),
+            cut_through: order.cut_through.map(Into::into),
+            read_after: order.read_after.map(|height| height.0),
         };
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
         let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer");
         let answer = answer.and_then(|it| it.map_err(|status| anyhow!("{}", status.message())));
         let address = &self.profile.replicas[id.index()].address;
-        answer.and_then(|it| read(id, it)).with_context(|| format!("replica {id} at {address}"))
+        answer.with_context(|| format!("replica {id} at {address}"))
     }
 }
 
@@ -402,7 +368,11 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         timeline: response.timeline.unwrap_or_default().into(),
         term_max: Term(response.term_max),
         log_end: BlockId { term: Term(response.ordered_term), height: Height(status.ordered) },
-        certified: Height(status.certified),
+        certified: BlockId {
+            term: Term(response.certified_term),
+            height: Height(status.certified),
+        },
+        final_term: header.term,
         final_height: header.height,
         final_time: header.time,
         history_missing_blocks: response.history_missing_blocks,

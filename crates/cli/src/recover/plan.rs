@@ -25,7 +25,8 @@ pub(super) struct Disk {
     pub(super) stranded: Option<BlockId>,
     /// The first block for which an earlier start computed another header.
     pub(super) disputed: Option<Height>,
-    pub(super) certified: Height,
+    pub(super) certified: BlockId,
+    pub(super) final_term: Term,
     pub(super) final_height: Height,
     pub(super) final_time: Timestamp,
     pub(super) history_missing_blocks: u64,
@@ -37,9 +38,15 @@ impl Disk {
         self.stranded.unwrap_or(self.log_end)
     }
 
-    /// Whether it has entered a timeline of which it holds no block yet.
+    /// Whether it has entered a timeline, and holds no block of a leader of that one yet.
     pub(super) fn is_between_timelines(&self) -> bool {
-        self.log_end.term < self.timeline.first_term
+        self.log_end.term < self.timeline.first_term || self.cut_after().is_some()
+    }
+
+    /// The last block that it has kept, if its log ends in the empty block that a cut leaves.
+    pub(super) fn cut_after(&self) -> Option<BlockId> {
+        let is_cut = self.log_end.term == self.timeline.first_term;
+        self.timeline.branch_points.last().copied().filter(|_| is_cut && self.stranded.is_none())
     }
 }
 
@@ -47,7 +54,8 @@ impl Disk {
 pub(super) enum Plan {
     /// A majority can go on by itself.
     Nothing,
-    /// All enter a new timeline, which goes on from the log of `best`.
+    /// All enter a new timeline, which goes on from the log of `best`. If an interrupted run has cut
+    /// that log, the others are cut at the same place.
     Branch { best: ReplicaId, timeline: Timeline },
 }
 
@@ -75,31 +83,24 @@ impl Plan {
              `kestrel bootstrap`. If not, put a data directory back, or restore a backup: see \
              docs/backup.md"
         );
-        let those = |test: &dyn Fn(&Disk) -> bool| {
-            Vec::from_iter(disks.iter().filter(|disk| test(disk)).map(|disk| disk.replica))
-        };
-        let is_majority = |test: &dyn Fn(&Disk) -> bool| those(test).len() >= quorum(disks.len());
         let is_sound = |disk: &Disk| !disk.is_lost && disk.disputed.is_none();
         let best = disks.iter().max_by_key(|disk| (disk.log_end, !disk.is_lost));
         let best = best.expect("a cluster has a replica");
         let term_max = disks.iter().map(|disk| disk.term_max).max().unwrap_or_default();
         let branch = |disk: &Disk| {
-            let timeline = disk.timeline.branch(disk.last_block(), term_max, random);
+            let end = disk.cut_after().unwrap_or(disk.last_block());
+            let timeline = disk.timeline.branch(end, term_max, random);
             timeline.context("this cluster has used up its timelines: restore a backup of it")
         };
 
-        let serves =
-            |timeline: &Timeline| is_majority(&|it| it.timeline == *timeline && it.is_serving);
+        let serves = |timeline: &Timeline| {
+            is_majority(disks, |it| it.timeline == *timeline && it.is_serving)
+        };
         let strays = match disks.iter().map(|disk| &disk.timeline).find(|it| serves(it)) {
-            Some(serving) => those(&|it| it.timeline != *serving && !it.is_blank),
+            Some(serving) => those(disks, |it| it.timeline != *serving && !it.is_blank),
             None => {
                 let furthest = disks.iter().max_by_key(|disk| disk.last_block()).unwrap_or(best);
-                let (onward, made_in) = (branch(furthest)?, furthest.last_block().term.timeline());
-                // A disk that missed a whole timeline would count as kept, and hide what is lost.
-                let fits = |it: &Disk| {
-                    it.timeline.descends_from(made_in) && onward.admits(it.last_block())
-                };
-                those(&|it| !it.is_blank && !fits(it))
+                strays(disks, furthest, &branch(furthest)?)
             }
         };
         if !strays.is_empty() {
@@ -114,12 +115,12 @@ impl Plan {
         }
         let timeline = disks.iter().find(|disk| !disk.is_blank).map(|disk| &disk.timeline);
         if disks.iter().all(|it| it.is_blank || Some(&it.timeline) == timeline)
-            && is_majority(&is_sound)
+            && is_majority(disks, is_sound)
         {
             return Ok(Self::Nothing);
         }
 
-        let stranded = those(&|it| it.stranded > Some(best.log_end));
+        let stranded = those(disks, |it| it.stranded > Some(best.log_end));
         ensure!(
             stranded.is_empty(),
             "the disks of {} hold blocks that no replica can reach, so nothing was changed. Stop \
@@ -131,6 +132,34 @@ impl Plan {
         );
         Ok(Self::Branch { best: best.replica, timeline: branch(best)? })
     }
+}
+
+fn those(disks: &[Disk], test: impl Fn(&Disk) -> bool) -> Vec<ReplicaId> {
+    disks.iter().filter(|disk| test(disk)).map(|disk| disk.replica).collect()
+}
+
+fn is_majority(disks: &[Disk], test: impl Fn(&Disk) -> bool) -> bool {
+    those(disks, test).len() >= quorum(disks.len())
+}
+
+/// The disks that cannot go on together with the others, if `onward` follows the `furthest` of them.
+fn strays(disks: &[Disk], furthest: &Disk, onward: &Timeline) -> Vec<ReplicaId> {
+    let is_cut = |disk: &Disk| disk.cut_after().is_some();
+    // Disks that have been found since a cut began know better what was certified.
+    if let Some(kept) = furthest.cut_after()
+        && (is_majority(disks, |it| !it.is_lost && !is_cut(it))
+            || disks.iter().any(|it| !is_cut(it) && it.final_height > kept.height))
+    {
+        return those(disks, is_cut);
+    }
+    let made_in = furthest.cut_after().unwrap_or(furthest.last_block()).term.timeline();
+    // A disk that missed a whole timeline would count as kept, and hide what is lost.
+    let fits = |disk: &Disk| {
+        let end = disk.cut_after().unwrap_or(disk.last_block());
+        let awaits_cut = is_cut(furthest) && end.term.timeline() == made_in;
+        disk.timeline.descends_from(made_in) && (onward.admits(disk.last_block()) || awaits_cut)
+    };
+    those(disks, |disk| !disk.is_blank && !fits(disk))
 }
 
 #[cfg(test)]
@@ -221,6 +250,28 @@ mod tests {
             ("5 0s - - -", "the disks of replica 1 hold blocks"),
         ] {
             assert!(plan(sketch).unwrap_err().to_string().contains(words), "{sketch}");
+        }
+    }
+
+    #[test]
+    fn an_interrupted_cut_is_finished_unless_the_lost_disks_are_back() {
+        let at = |height| BlockId { term: Term(5), height: Height(height) };
+        let timeline = Timeline::default().branch(at(10), Term(5), 0).unwrap();
+        let log_end = BlockId { term: timeline.first_term, height: Height(11) };
+        let cut = Disk { log_end, timeline, ..Disk::default() };
+        let whole = Disk { log_end: at(14), ..Disk::default() };
+        let lost = Disk { is_lost: true, ..whole.clone() };
+        let plan = |others: [&Disk; 2]| {
+            let other =
+                |id: u8| Disk { replica: ReplicaId(id), ..others[usize::from(id) - 1].clone() };
+            Plan::of(&[cut.clone(), other(1), other(2)], 0)
+        };
+        let Plan::Branch { best, timeline } = plan([&lost, &lost]).unwrap() else { panic!() };
+        assert_eq!((best, timeline.branch_points), (ReplicaId(0), vec![at(10)]));
+        for others in
+            [[&whole, &whole], [&lost, &Disk { final_height: Height(11), ..lost.clone() }]]
+        {
+            assert!(plan(others).unwrap_err().to_string().contains("now at replica 0 from"));
         }
     }
 

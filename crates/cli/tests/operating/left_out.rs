@@ -51,7 +51,12 @@ async fn stop_during_a_rebuild(cluster: &Cluster) -> Result<()> {
     cluster.start(FIRST)?;
     cluster.status_until(FIRST, |_| true).await?;
     let incarnations = vec![Incarnation(inspect().await?.incarnation); cluster.ids().count()];
-    give_order(cluster, (FIRST, FIRST), RecoveryOrder { timeline, incarnations }).await?;
+    give_order(
+        cluster,
+        (FIRST, FIRST),
+        RecoveryOrder { timeline, incarnations, ..Default::default() },
+    )
+    .await?;
     sleep(Duration::from_secs(1)).await;
     cluster.terminate(FIRST).await?;
     cluster.network().heal();

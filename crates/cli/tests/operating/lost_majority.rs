@@ -79,6 +79,8 @@ pub(super) async fn give_order(
         signature: key.sign(&order.message(cluster.profile().cluster)).to_bytes().into(),
         incarnations: order.incarnations.iter().map(|it| it.0).collect(),
         timeline: Some(order.timeline.into()),
+        cut_through: order.cut_through.map(Into::into),
+        read_after: order.read_after.map(|it| it.0),
     };
     Ok(recover_replica(cluster.profile(), None, id, request).await?)
 }
@@ -101,8 +103,11 @@ pub(super) async fn begin_to_recover(
     let deadline = std::time::Instant::now() + TIMEOUT;
     loop {
         ensure!(std::time::Instant::now() < deadline, "replica {id} does not take the order");
-        let order =
-            RecoveryOrder { timeline: timeline.clone(), incarnations: vec![incarnation; 3] };
+        let order = RecoveryOrder {
+            timeline: timeline.clone(),
+            incarnations: vec![incarnation; 3],
+            ..Default::default()
+        };
         let response = give_order(cluster, (id, signer), order).await?;
         if response.timeline == Some(timeline.clone().into()) {
             return Ok(());

@@ -195,34 +195,6 @@ async fn a_run_succeeds_if_an_earlier_recovery_ends_under_it() -> Result<()> {
     assert_closed(&cluster).await
 }
 
-/// Its disk is just as it would be if the others had certified the payment and acknowledged it.
-/// The leader may step down before it orders the payment, so there are several attempts.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "S3: the revoked key has paid")]
-async fn a_revoked_keys_payment_that_a_deposed_leader_had_ordered_does_not_settle() {
-    let attempt = async || {
-        let cluster = launch(3).await?;
-        let survivor = cluster.leader().await?;
-        let lost = Vec::from_iter(cluster.ids().filter(|id| *id != survivor));
-        let thief = client(&cluster)?.pinned(survivor);
-        _ = thief.submit(666, Seq(1), one_cent()).await?;
-        cluster.network().partition(&[survivor]);
-        let theft = thief.submit(666, Seq(2), one_cent());
-        revoke(&cluster)?;
-        drop((theft, thief));
-        cluster.ids().for_each(|id| cluster.kill(id));
-        cluster.network().heal();
-        lose_disks(&cluster, &lost).await?;
-        let (is_done, said) = recover(&cluster, &advice(&cluster)?)?;
-        ensure!(is_done, "{said}");
-        let operator = cluster.client(MemberId::OPERATOR)?;
-        Ok(operator.balance(PAYEE, Freshness::Linearizable).await?.balance.0)
-    };
-    for _ in 0..5 {
-        assert!(attempt().await.unwrap() < 2, "S3: the revoked key has paid");
-    }
-}
-
 /// It was not there to be closed, so its directory lacks the mark.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_machine_that_joins_a_closed_cluster_is_closed_too() -> Result<()> {

@@ -29,6 +29,7 @@ mod recover;
 mod restart_in_recovery;
 mod restore;
 mod restore_mishaps;
+mod revoked_keys;
 mod rotate;
 mod runbooks;
 mod stragglers;

@@ -1,6 +1,11 @@
 //! Wires recovery to the other stages, and moves the replica from one timeline to another.
 
-use kestrel_types::{DiskState, Generations, RecoveryOrder, ReplicaId, Timeline, quorum};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_types::{
+    Block, BlockId, DiskState, Generations, RecoveryOrder, ReplicaId, Timeline, quorum,
+};
 
 use super::Replica;
 use crate::{
@@ -93,25 +98,62 @@ impl Replica {
     pub(super) fn on_recover(&mut self, order: &RecoveryOrder) {
         let (now, peers) = (self.shell.clock.monotonic, &self.shell.peers);
         let me = peers.me();
-        let trusted = peers.trusted(now) + usize::from(!self.mode.is_recovering());
-        let is_stuck = trusted < quorum(peers.replicas()) || self.log.disputed().is_some();
+        let is_stuck = !self.is_majority_trusted(now) || self.log.disputed().is_some();
         if !is_stuck || order.incarnations.get(me.replica.index()) != Some(&me.incarnation) {
             return;
         }
         if order.timeline != *peers.timeline() {
-            // The disk may have gone further since the operator was shown it.
-            let last = self.disks.stranded(&self.log).unwrap_or(self.log.chain().end());
-            let fits = order.timeline.admits(last) && order.timeline.first_term > self.log.term();
-            if !fits || self.mode.is_fetching() {
+            if !self.may_enter(order) {
                 return;
             }
             self.enter(order.timeline.clone());
+            if order.cut_through.is_some() {
+                self.cut(&order.timeline);
+            }
         }
         self.log.end_dispute();
         if let Some(recovery) = self.mode.recovery_mut()
             && self.shell.peers.are_current(&order.incarnations)
         {
             recovery.force_round(&mut self.disks, &mut self.log, &mut self.shell.context());
+        }
+    }
+
+    fn is_majority_trusted(&self, now: Duration) -> bool {
+        let peers = &self.shell.peers;
+        peers.trusted(now) + usize::from(!self.mode.is_recovering()) >= quorum(peers.replicas())
+    }
+
+    /// See [`Status::stalled_blocks`](crate::Status::stalled_blocks).
+    pub(super) fn stalled_blocks(&self, now: Duration) -> Vec<Block> {
+        if self.is_majority_trusted(now) {
+            return Vec::new();
+        }
+        self.log.chain().blocks_after(self.log.chain().final_height()).cloned().collect()
+    }
+
+    /// The disk may have gone further since the operator was shown it.
+    fn may_enter(&self, RecoveryOrder { timeline, cut_through, .. }: &RecoveryOrder) -> bool {
+        let chain = self.log.chain();
+        let last = self.disks.stranded(&self.log).unwrap_or(chain.end());
+        let may_be_cut = Some(last) <= *cut_through && timeline.admits(chain.final_header().id());
+        (timeline.admits(last) || may_be_cut)
+            && timeline.first_term > self.log.term()
+            && !self.mode.is_fetching()
+    }
+
+    /// Replaces all that follows the last branch point with one empty block of the timeline's first term.
+    /// That term has no leader, so every replica makes the same block. A log that ends in it outranks
+    /// all that were not cut, and the recovery round and Raft replace those as usual.
+    fn cut(&mut self, timeline: &Timeline) {
+        let chain = self.log.chain();
+        let Some(kept) = timeline.branch_points.last().filter(|it| chain.contains(**it)) else {
+            return;
+        };
+        let id = BlockId { term: timeline.first_term, height: kept.height.next() };
+        self.log.append(Block { id, bytes: Bytes::new() }, &mut self.shell.context());
+        if let Mode::Recovering(_, catch_up) | Mode::CatchingUp(catch_up) = &mut self.mode {
+            catch_up.rewind(self.log.chain().final_height());
         }
     }
 

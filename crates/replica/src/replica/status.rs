@@ -57,6 +57,8 @@ impl Replica {
             executed: chain.executed(),
             durable: chain.durable(),
             certified: certified.height,
+            certified_term: certified.term,
+            stalled_blocks: self.stalled_blocks(now),
             final_header: *chain.final_header(),
             current_at: self.recency.current_at(),
             archived: self.gateway.archived(),

@@ -87,7 +87,7 @@ impl World {
     /// Whether the order has been carried out, or is void.
     fn is_over(
         &self,
-        RecoveryOrder { timeline, incarnations }: &RecoveryOrder,
+        RecoveryOrder { timeline, incarnations, .. }: &RecoveryOrder,
         all: &[Status],
     ) -> bool {
         let is_void = all.iter().any(|it| {
@@ -130,7 +130,7 @@ impl World {
             return None;
         }
         let incarnations = all.iter().map(|it| it.incarnation).collect();
-        let order = RecoveryOrder { timeline: branch(best)?, incarnations };
+        let order = RecoveryOrder { timeline: branch(best)?, incarnations, ..Default::default() };
         self.trace.note(self.now(), format_args!("RECOVER {order:?}"));
         Some(order)
     }

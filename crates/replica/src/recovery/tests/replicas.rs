@@ -200,6 +200,7 @@ fn order(timeline: &Timeline) -> Event {
         RecoveryOrder {
             timeline: timeline.clone(),
             incarnations: [1, 2, 3].map(Incarnation).into(),
+            ..RecoveryOrder::default()
         }
         .into(),
     )
@@ -286,6 +287,7 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
     let of_other_lives = RecoveryOrder {
         timeline: timeline.clone(),
         incarnations: [9, 2, 3].map(Incarnation).into(),
+        ..RecoveryOrder::default()
     };
     (0..3).for_each(|id| cluster.tell(id, Event::Recover(of_other_lives.clone().into())));
     cluster.run(5 * SECOND);
@@ -299,6 +301,44 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
     let [Status { ordered_term: term, ordered: height, .. }, ..] = cluster.statuses();
     cluster.tell(0, order(&timeline.branch(BlockId { term, height }, term, 0).unwrap()));
     assert_eq!(cluster.statuses()[0].timeline, timeline, "a cluster that serves stays where it is");
+}
+
+/// The best log has three blocks of term 1 and three of term 3. The second log is a part of that, or a
+/// deposed leader's.
+#[test]
+fn a_cut_replaces_the_end_of_every_log_and_keeps_all_before_it() {
+    let log = |terms: &[u64]| {
+        let block = |(height, term): (u64, &u64)| Block {
+            id: super::block(*term, height),
+            bytes: Default::default(),
+        };
+        let hard_state = HardState { term: Term(3), voted_for: None };
+        Recovered { hard_state, blocks: (1..).zip(terms).map(block).collect(), ..disk(Stale) }
+    };
+    let cut_through = |height| {
+        Event::Recover(Box::new(RecoveryOrder {
+            timeline: Timeline::default().branch(super::block(3, 4), Term(3), 0).unwrap(),
+            incarnations: [1, 2, 3].map(Incarnation).into(),
+            cut_through: Some(super::block(3, height)),
+            read_after: None,
+        }))
+    };
+    for second in [&[1, 1][..], &[1, 1, 1, 3], &[1, 1, 1, 3, 3, 3], &[1, 1, 1, 2, 2, 2, 2]] {
+        let best = Recovered { disk_state: Unknown, ..log(&[1, 1, 1, 3, 3, 3]) };
+        let mut cluster = Cluster::new([best, log(second), disk(Stale)]);
+        cluster.run(SECOND);
+        cluster.tell(0, cut_through(5));
+        assert_eq!(cluster.statuses()[0].ordered, Height(6), "its log has grown since");
+        for _ in 0..2 {
+            (0..3).for_each(|id| cluster.tell(id, cut_through(6)));
+            cluster.run(3 * SECOND);
+        }
+        assert_eq!(cluster.serving(), [true; 3], "{second:?}");
+        for machine in &cluster.machines {
+            assert_eq!(machine.headers[4].term, Term(3), "{second:?}");
+            assert!(machine.headers[5].term.timeline() > Term(0), "{second:?}");
+        }
+    }
 }
 
 #[test]

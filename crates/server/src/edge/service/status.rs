@@ -5,11 +5,16 @@ use std::time::Duration;
 use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
-use kestrel_types::{DiskState, Incarnation, MemberKey, RecoveryOrder, Signature, Support};
+use kestrel_types::{
+    Block, DiskState, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Support,
+};
 use tokio::sync::watch;
 
 use super::Service;
 use crate::{Versions, setup::lockout::MemberLockout};
+
+/// An answer to `kestrel recover` ends with the block that takes it past this size.
+const PAGE_BYTES: usize = 256 << 10;
 
 impl Service {
     /// Whether the replica is active and in touch with a majority.
@@ -47,6 +52,8 @@ impl Service {
         let order = RecoveryOrder {
             timeline: request.timeline.clone().unwrap_or_default().into(),
             incarnations: request.incarnations.iter().copied().map(Incarnation).collect(),
+            cut_through: request.cut_through.map(Into::into),
+            read_after: request.read_after.map(Height),
         };
         let message = order.message(keys.cluster);
         Signature::from_slice(&request.signature)
@@ -54,6 +61,7 @@ impl Service {
             .map_err(|_| {
                 Problem::new(ProblemCode::Unauthenticated, "that is not this replica's signature")
             })?;
+        let blocks = order.read_after.map_or(Vec::new(), |it| page(&status.stalled_blocks, it));
         self.gateway.recover(order);
         let stranded = status.stranded.unwrap_or_default();
         Ok(pb::RecoverResponse {
@@ -66,6 +74,8 @@ impl Service {
             disputed_height: status.disputed.unwrap_or_default().0,
             ordered_term: status.ordered_term.0,
             term_max: status.term_max.0,
+            certified_term: status.certified_term.0,
+            blocks,
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
         })
     }
@@ -95,6 +105,18 @@ impl Service {
             ..describe(&self.gateway.current_status(), &self.gateway.admission())
         })
     }
+}
+
+fn page(blocks: &[Block], after: Height) -> Vec<pb::OrderedBlock> {
+    let (mut page, mut size) = (Vec::new(), 0);
+    for Block { id, bytes } in blocks.iter().filter(|block| block.id.height > after) {
+        page.push(pb::OrderedBlock { term: id.term.0, height: id.height.0, bytes: bytes.to_vec() });
+        size += bytes.len();
+        if size > PAGE_BYTES {
+            break;
+        }
+    }
+    page
 }
 
 fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus {

@@ -1,0 +1,117 @@
+//! What `kestrel recover` tells the operator.
+
+use kestrel_types::{Height, quorum};
+use serde_json::{Value, json};
+
+use super::{Args, kept_for_sure, plan::Disk, uncertified::Uncertified};
+use crate::member::time;
+
+pub(super) const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recovery kept. Give it \
+    to every member, and to whoever checks receipts: an older one still takes those of lost payments.";
+
+pub(super) fn proposal(
+    disks: &[Disk],
+    best: &Disk,
+    uncertified: &Uncertified,
+    args: &Args,
+) -> String {
+    let (height, end) = (kept_for_sure(disks), best.log_end.height);
+    let certified = disks.iter().map(|disk| disk.certified.height).max().unwrap_or_default();
+    let disputed = disks.iter().filter_map(|disk| disk.disputed).min();
+    let lost = disks.iter().filter(|disk| disk.is_lost).count();
+    let loss = match certified.above(end) {
+        0 if lost < quorum(disks.len()) => "A majority of the disks are kept, so no block is lost.".into(),
+        0 => "A majority of the disks are lost. No disk knows of a later block, but the lost disks may \
+              have certified some by themselves. Their transfers would be lost, although members \
+              were told that they had settled."
+            .into(),
+        blocks => format!(
+            "At least {blocks} later blocks were certified, and are on none of these disks. Their \
+             transfers would be lost, although members may have been told that they had settled."
+        ),
+    };
+    let dispute = disputed.map_or(String::new(), |height| {
+        format!(
+            " From height {height} on, an earlier start computed other results than this release \
+             does, and members may have been told those. They would be replaced."
+        )
+    });
+    let cut = best.cut_after().map_or(String::new(), |kept| {
+        format!(
+            " An earlier run began to cut the logs after height {}, and this would finish that.",
+            kept.height
+        )
+    });
+    let requests = uncertified.text(!args.revoked.is_empty());
+    let revoked = args.revoked.iter().map(|it| format!(" --revoked {}:{}", it.member, it.key));
+    let choice = match uncertified.cut_after() {
+        None => "",
+        Some(_) if args.keep => " --keep",
+        Some(_) => " --cut",
+    };
+    let (best, options) = (best.replica, String::from_iter(revoked) + choice);
+    format!(
+        "All up to height {height} is final, and would be kept. So would the rest of the best log, \
+         that of replica {best}, which ends at height {end}. {loss}{dispute}{cut}\n\n\
+         {requests}Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
+         a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
+         Otherwise run this. It keeps the members out until you have made again each revocation, \
+         freeze, suspension and retirement that is lost:\n\n    \
+         kestrel recover --dir {}{options} --continue-from {height}",
+        args.dir.display()
+    )
+}
+
+pub(super) fn aftermath(height: Height, args: &Args) -> String {
+    let dir = args.dir.display();
+    format!(
+        "The cluster serves again, but only the operator. It has kept all up to height {height}. \
+         First do again whatever you did after that: revoke, freeze, suspend and retire. Then let \
+         the members in, with `kestrel open --dir {dir}`. Tell every member that height. \
+         Every answer above it is void, and some of those requests may now have another outcome. So a \
+         member must first look up each of them, also those that were refused or retired. It then \
+         sends again, under the same number, each payment that has not settled under any. If it had \
+         replaced a request that has now settled, it must not send the replacement, or both are paid. \
+         A receipt, read token or feed cursor above that height is void.{NEW_PROFILE}"
+    )
+}
+
+pub(super) fn table(disks: &[Disk]) -> String {
+    let heading = "replica  disk                 timeline                term    log ends   disk ends       final  history lacks  final at";
+    let row = |disk: &Disk| {
+        let Disk { replica, log_end, final_height, history_missing_blocks, .. } = disk;
+        format!(
+            "\n{replica:>7}  {:<9}{:>20}{:>20}{:>12}{:>12}{final_height:>12}{history_missing_blocks:>15}  {}",
+            condition(disk),
+            disk.timeline.first_term,
+            log_end.term,
+            log_end.height,
+            disk.last_block().height,
+            time(disk.final_time)
+        )
+    };
+    heading.to_owned() + &String::from_iter(disks.iter().map(row))
+}
+
+pub(super) fn describe(disk: &Disk) -> Value {
+    json!({
+        "replica": disk.replica,
+        "disk": condition(disk),
+        "timeline": disk.timeline.first_term,
+        "log_end": disk.log_end,
+        "stranded": disk.stranded,
+        "disputed": disk.disputed,
+        "final_height": disk.final_height,
+        "final_time": time(disk.final_time),
+        "history_missing_blocks": disk.history_missing_blocks,
+    })
+}
+
+fn condition(disk: &Disk) -> &'static str {
+    match disk {
+        Disk { is_blank: true, .. } => "empty",
+        Disk { is_lost: true, .. } => "lost",
+        Disk { disputed: Some(_), .. } => "disputed",
+        _ => "kept",
+    }
+}

@@ -1,0 +1,210 @@
+//! The end of the best log, for which no remaining disk knows a certificate.
+//!
+//! The lost disks may have certified these blocks, and members may have been told so. Or a leader that
+//! was cut off ordered them, while the others revoked a key that they use. The remaining disks look the
+//! same in both cases. So the operator names the revoked keys, and chooses to keep or cut their requests.
+
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_types::{
+    Batch, Block, BlockId, Height, Identity, KeyId, MemberId, RecoveryOrder, Request, RulesVersion,
+    Term, quorum,
+};
+use serde_json::{Value, json};
+
+use super::{Replicas, kept_for_sure, plan::Disk};
+use crate::member::{describe_request, session::read_key};
+
+/// The text lists this many requests of revoked keys. The JSON has them all.
+const REQUESTS_SHOWN_MAX: usize = 50;
+
+/// Reads `MEMBER:KEY`, or else the key in the file of that name.
+pub(super) fn parse_key(text: &str) -> Result<Identity> {
+    let ids = |(member, key): (&str, &str)| {
+        Some(Identity { member: member.parse().ok()?, key: key.parse().ok()? })
+    };
+    if let Some(identity) = text.split_once(':').and_then(ids) {
+        return Ok(identity);
+    }
+    let key = read_key(Path::new(text));
+    Ok(key.context("give the ids of a member and its key, such as 7:2, or a key's file")?.identity)
+}
+
+/// The uncertified batches, in the order of the log.
+#[derive(Default)]
+pub(super) struct Uncertified(Vec<Ordered>);
+
+struct Ordered {
+    /// The block before the one that holds the batch.
+    parent: BlockId,
+    batch: Batch,
+    is_revoked: bool,
+}
+
+impl Replicas {
+    /// Reads them from the best log. There are none to decide on unless a majority of the disks are lost,
+    /// since the ledger then still has every revocation.
+    pub(super) async fn uncertified(
+        &self,
+        disks: &[Disk],
+        best: &Disk,
+        revoked: &[Identity],
+    ) -> Result<Uncertified> {
+        if disks.iter().filter(|disk| disk.is_lost).count() < quorum(disks.len()) {
+            return Ok(Uncertified::default());
+        }
+        let (mut batches, certified) = (Vec::new(), certified_height(disks, best));
+        let mut parent = BlockId { term: best.final_term, height: best.final_height };
+        while parent < best.log_end {
+            let blocks = self.blocks_after(best, parent).await?;
+            for block in blocks.iter().take_while(|block| block.id <= best.log_end) {
+                if block.id.height > certified {
+                    batches.extend(block.open(RulesVersion::NEWEST).batches.into_iter().map(
+                        |batch| {
+                            let sender = Identity { member: batch.client.member, key: batch.key };
+                            Ordered { parent, batch, is_revoked: revoked.contains(&sender) }
+                        },
+                    ));
+                }
+                parent = block.id;
+            }
+        }
+        Ok(Uncertified(batches))
+    }
+
+    async fn blocks_after(&self, disk: &Disk, parent: BlockId) -> Result<Vec<Block>> {
+        let question = RecoveryOrder { read_after: Some(parent.height), ..Default::default() };
+        let response = self.send(disk.replica, &question).await?;
+        let blocks = Vec::from_iter(response.blocks.into_iter().map(|block| Block {
+            id: BlockId { term: Term(block.term), height: Height(block.height) },
+            bytes: block.bytes.into(),
+        }));
+        ensure!(
+            response.incarnation == disk.incarnation.0
+                && !blocks.is_empty()
+                && Block::form_chain(parent, &blocks, disk.log_end.term),
+            "the log of replica {} has changed while it was read, so run this command again",
+            disk.replica
+        );
+        Ok(blocks)
+    }
+}
+
+/// The height up to which the best log is known to be certified. A certified block is in every log that
+/// ends in its term or a later one, and is long enough. A certificate of a later term proves nothing.
+fn certified_height(disks: &[Disk], best: &Disk) -> Height {
+    let certified = disks.iter().map(|disk| disk.certified);
+    let of_this_log = certified.filter(|block| block.term <= best.log_end.term);
+    of_this_log.map(|block| block.height).fold(kept_for_sure(disks), Ord::max)
+}
+
+impl Uncertified {
+    /// The last block that a cut would keep, or `None` if no revoked key has a request here.
+    pub(super) fn cut_after(&self) -> Option<BlockId> {
+        self.0.iter().find(|it| it.is_revoked).map(|it| it.parent)
+    }
+
+    fn revoked_requests(&self) -> impl Iterator<Item = (Height, &Batch, &Request)> {
+        self.0.iter().filter(|it| it.is_revoked).flat_map(|Ordered { parent, batch, .. }| {
+            batch.requests.iter().map(move |request| (parent.height.next(), batch, request))
+        })
+    }
+
+    fn requests_by_key(&self) -> BTreeMap<(MemberId, KeyId), usize> {
+        let mut counts = BTreeMap::new();
+        for Ordered { batch, .. } in &self.0 {
+            *counts.entry((batch.client.member, batch.key)).or_default() += batch.requests.len();
+        }
+        counts
+    }
+
+    /// Paragraphs for the operator, each followed by a blank line.
+    pub(super) fn text(&self, has_named_keys: bool) -> String {
+        let line = |((member, key), count)| format!("\n  key {member}:{key}  {count}");
+        let counts = String::from_iter(self.requests_by_key().into_iter().map(line));
+        let mut text = String::new();
+        if !counts.is_empty() {
+            text += &format!(
+                "The best log ends in requests that no disk knows to be certified. Their keys, as \
+                 MEMBER:KEY, and how many each has sent:\n{counts}\n\n"
+            );
+        }
+        match self.cut_after() {
+            Some(kept) => text += &self.choice(kept),
+            None if has_named_keys => {
+                text +=
+                    "The revoked keys have no uncertified request, so there is nothing to cut.\n\n";
+            }
+            None if counts.is_empty() => {}
+            None => {
+                text += "They would be executed, even if the lost disks had revoked their key. If \
+                         you have revoked one of these keys, run this again with --revoked \
+                         MEMBER:KEY before you go on.\n\n";
+            }
+        }
+        text
+    }
+
+    fn choice(&self, kept: BlockId) -> String {
+        let line = |(height, batch, request): (Height, &Batch, &Request)| {
+            let (Batch { client, key, .. }, (_, operation)) = (batch, describe_request(request));
+            format!(
+                "\n  height {height}, key {}:{key}, client {}, number {}: {operation}",
+                client.member, client.number, request.seq
+            )
+        };
+        let mut requests = self.revoked_requests();
+        let mut lines = String::from_iter(requests.by_ref().take(REQUESTS_SHOWN_MAX).map(line));
+        if let more @ 1.. = requests.count() {
+            lines += &format!("\n  and {more} more, which --json lists");
+        }
+        let others = self.0.iter().filter(|it| it.parent >= kept && !it.is_revoked);
+        let others: usize = others.map(|it| it.batch.requests.len()).sum();
+        format!(
+            "These were sent with a revoked key:\n{lines}\n\n\
+             --keep executes them. --cut gives up every block above height {}, which also holds \
+             {others} requests of other keys. Members may have been told that those had settled, and \
+             must send them again.\n\n",
+            kept.height
+        )
+    }
+
+    pub(super) fn json(&self) -> Value {
+        let key = |((member, key), requests)| json!({ "member": member, "key": key, "requests": requests });
+        let request = |(height, batch, request): (Height, &Batch, &Request)| {
+            json!({
+                "height": height,
+                "member": batch.client.member,
+                "key": batch.key,
+                "client": batch.client.number.to_string(),
+                "request": describe_request(request).0,
+            })
+        };
+        json!({
+            "keys": Vec::from_iter(self.requests_by_key().into_iter().map(key)),
+            "revoked": Vec::from_iter(self.revoked_requests().map(request)),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_certificate_that_covers_the_best_log_protects_its_blocks_from_a_cut() {
+        let block = |term, height| BlockId { term: Term(term), height: Height(height) };
+        let best = Disk { log_end: block(3, 20), final_height: Height(10), ..Disk::default() };
+        for (certified, final_height, expected) in [
+            (block(2, 8), 8, 10),
+            (block(2, 12), 8, 12),
+            (block(3, 15), 14, 15),
+            (block(3, 25), 8, 25),
+            (block(4, 15), 11, 11),
+        ] {
+            let other = Disk { certified, final_height: Height(final_height), ..Disk::default() };
+            assert_eq!(certified_height(&[best.clone(), other], &best), Height(expected));
+        }
+    }
+}
