@@ -33,7 +33,7 @@ cluster.stop(0, 1)
 for i in 0, 1:
     shutil.rmtree(cluster.data(i))
 cluster.start(0, 1, 2)
-cluster.recover("--closed")
+cluster.recover(stay_closed=True)
 
 assert 2 in cluster.api(2, "/v1/member", member=0)["member"]["keys"], "the revocation was not lost"
 assert overview(cluster.key(0)) == 200

@@ -27,7 +27,7 @@ for i in 1, 2:
 while cluster.status()["replicas"][0]["leader"] == 0:
     time.sleep(0.1)
 cluster.start(1, 2)
-cluster.recover("--closed")
+cluster.recover(stay_closed=True)
 # This ends the client's streams to the other two, and a closed replica refuses new ones.
 cluster.stop(1, 2)
 cluster.start(1, 2)

@@ -32,7 +32,7 @@ for i in 1, 2:
 while cluster.status()["replicas"][0]["leader"] == 0:
     time.sleep(0.1)
 cluster.start(1, 2)
-cluster.recover("--closed")
+cluster.recover(stay_closed=True)
 refusal = cluster.call(0, "/v1/accounts/101", None, member=1)
 assert "has not yet opened" in refusal["detail"], refusal
 readiness, is_counted = admin("/readyz"), "\nkestrel_serving 1" in admin("/metrics")[1]

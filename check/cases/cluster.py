@@ -61,8 +61,8 @@ class Cluster:
         assert self.ready(*range(self.replicas)), "the new cluster does not serve"
         return self
 
-    def recover(self, *options):
-        """Runs `kestrel recover` as it advises, and then `kestrel open` unless `--closed` is among the options."""
+    def recover(self, *options, stay_closed=False):
+        """Runs `kestrel recover` as it advises, and then `kestrel open` unless the cluster is to stay closed."""
         for _ in range(300):
             said = self.cli("recover", "--dir", self.dir)[1]
             if found := re.search(r"--continue-from (\d+)", said):
@@ -71,7 +71,7 @@ class Cluster:
         assert found, said
         code, said = self.cli("recover", "--dir", self.dir, "--continue-from", found[1], *options)
         assert code == 0, said
-        if "--closed" not in options:
+        if not stay_closed:
             code, said = self.cli("open", "--dir", self.dir)
             assert code == 0 and self.ready(*range(self.replicas)), said
 

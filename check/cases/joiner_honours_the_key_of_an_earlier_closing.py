@@ -29,7 +29,7 @@ def lose_two_disks():
 
 assert cluster.pay(2, 1, 1)["verdict"] == "settled"
 lose_two_disks()
-cluster.recover("--closed")
+cluster.recover(stay_closed=True)
 kept_copy = mark.read_text()
 assert cluster.cli("open", "--dir", cluster.dir)[0] == 0 and cluster.ready(0, 1, 2)
 
@@ -38,7 +38,7 @@ assert cluster.pay(2, 2, 1)["verdict"] == "settled"
 cluster.stop(2)
 assert cluster.cli("member", "keys", "revoke", 0, 1, "--key", good)[0] == 0
 lose_two_disks()
-cluster.recover("--closed", "--key", good)
+cluster.recover("--key", good, stay_closed=True)
 
 # Machine 0 is installed anew, from the kept copy of its directory.
 cluster.stop(0)

@@ -22,7 +22,7 @@ cluster.stop(0, 1)
 for i in 0, 1:
     shutil.rmtree(cluster.data(i))
 cluster.start(0, 1, 2)
-cluster.recover("--closed")
+cluster.recover(stay_closed=True)
 mark, numbers = cluster.dir / "replica-0/closed-to-members", itertools.count(2)
 
 for attempt in range(1, 6):

@@ -20,7 +20,7 @@ cluster.stop(0, 1)
 for i in 0, 1:
     shutil.rmtree(cluster.data(i))
 cluster.start(0, 1, 2)
-cluster.recover("--closed")
+cluster.recover(stay_closed=True)
 
 cluster.stop(0)
 shutil.rmtree(cluster.data(0))

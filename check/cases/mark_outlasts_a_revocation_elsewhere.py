@@ -27,7 +27,7 @@ cluster.stop(0, 1)
 for i in 0, 1:
     shutil.rmtree(cluster.data(i))
 cluster.start(0, 1, 2)
-cluster.recover("--closed")
+cluster.recover(stay_closed=True)
 print("the revocation, made again:", cluster.cli(*revoke))
 assert cluster.cli("open", "--dir", cluster.dir)[0] == 0 and cluster.ready(0, 1, 2)
 print("the admission, under its old number:", cluster.cli(*admit, 1))

@@ -22,7 +22,7 @@ cluster.stop(0, 1)
 for i in 0, 1:
     shutil.rmtree(cluster.data(i))
 cluster.start(0, 1, 2)
-cluster.recover("--closed")
+cluster.recover(stay_closed=True)
 print("the revocation, made again:", cluster.cli("member", "keys", "revoke", 1, 2))
 assert cluster.cli("open", "--dir", cluster.dir)[0] == 0 and cluster.ready(0, 1, 2)
 print("a new key:", cluster.cli("member", "keys", "add", 1))

@@ -23,7 +23,7 @@ use kestrel_types::{
     BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, SigningKey,
     Term, Timeline, quorum,
 };
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::gate::{OpenArgs, open};
@@ -68,9 +68,6 @@ pub(crate) struct Args {
     /// Execute the uncertified requests of the revoked keys all the same.
     #[arg(long, requires = "revoked")]
     keep: bool,
-    /// Accepted and ignored, since every recovery closes the cluster to members.
-    #[arg(long = "closed", hide = true)]
-    _closed: bool,
     /// The one key of the operator's that is honoured until `kestrel open` [default: keys/operator.key in --dir]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,

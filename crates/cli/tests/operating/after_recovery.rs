@@ -578,7 +578,7 @@ async fn the_new_profile_refuses_the_receipt_of_a_lost_payment() -> Result<()> {
     Ok(())
 }
 
-/// A recovery without `--closed` that has lost a payment of member 1's, and then its key's revocation.
+/// A recovery that has lost a payment of member 1's, and then its key's revocation.
 async fn recovered_without_a_payment_and_a_revocation() -> (Cluster, Receipt) {
     let cluster = launch(3).await.unwrap();
     cluster.kill(ReplicaId(2));

@@ -181,7 +181,7 @@ async fn a_run_succeeds_if_an_earlier_recovery_ends_under_it() -> Result<()> {
     let (dir, advised) = (cluster.dir(), advice(&cluster)?);
     sh(&dir, "mkfifo pipe")?;
     let height = advised.rsplit(' ').next().expect("it ends in a height");
-    let command = format!("recover --dir . --closed --key pipe --continue-from {height}");
+    let command = format!("recover --dir . --key pipe --continue-from {height}");
     let second = std::thread::spawn(move || kestrel(&dir, &command));
     let open = || async { pipe::OpenOptions::new().open_sender(cluster.dir().join("pipe")).ok() };
     let mut pipe = eventually(open).await.expect("the second run reads its key");
