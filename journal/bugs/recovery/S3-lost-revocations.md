@@ -1,6 +1,6 @@
 # S3: a revoked key paid between two steps of the restore runbook
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The cluster served every key as soon as it served at all. The runbook relied on 
 A replica can be *closed*. It then honours just one key of the operator's, for reads as for requests, and fails the other calls as retryable. Streams that were open get no
 further. The mark is a file in the replica's own directory, so neither a restart nor an empty disk opens it. `kestrel status` names the closed replicas.
 
-`kestrel restore` writes every replica closed, and `kestrel recover --continue-from` closes all of them before it moves any. (`--closed` is accepted, and changes nothing.)
+`kestrel restore` writes every replica closed, and `kestrel recover --continue-from` closes all of them before it moves any.
 `kestrel open` lets the members in. Both orders are signed with each replica's own key, over a challenge that is good once.
 
 A call may have passed the check before the closing. So a replica that enters a new timeline fails every batch that it holds, as retryable, and a read is checked again just before it looks at the state.
@@ -42,12 +42,12 @@ The command now plans again after closing, and again if no replica takes its ord
 while the logs of an earlier recovery still grow, since an order that came just as that ended could move only some of the replicas.
 `a_run_succeeds_if_an_earlier_recovery_ends_under_it` holds the command between its plan and its order.
 
-## Still open
+## A deposed leader's last blocks
 
-A leader that is cut off goes on ordering until it steps down. If its log is the one that is kept, those requests settle, even if the others had meanwhile revoked
-their key. `a_revoked_keys_payment_that_a_deposed_leader_had_ordered_does_not_settle` is expected to fail.
+A leader that is cut off goes on ordering until it steps down. If its log is the one that is kept, those requests settled, even if the others had meanwhile revoked
+their key. `a_revoked_keys_payment_that_a_deposed_leader_had_ordered_does_not_settle` was expected to fail.
 
 No replica can detect this. In a twin run the leader's blocks reached the others, who certified and acknowledged them, and only their votes were lost. The surviving
 disk is the same in both. Giving up the end of the log would stop the theft in the first run, and lose acknowledged payments in the second, although a disk holds them. The
 key was also in force when the leader took the request, by all that the kept log says, so its holder could have made the same payment a moment sooner.
-The runbook says to look for such requests.
+The operator does know, and [now names the key to `kestrel recover`](../../decisions/cutting-a-log.md). That test passes.

@@ -14,8 +14,7 @@ The audit listed three kinds of loss that may have no fix. Five scripts in `chec
 | `recover_beside_old_disks_makes_two_ledgers.py` | A recovery runs while the old majority is only out of reach. Each side settles another payment under one number. |
 | `refused_request_settles_after_recover.py` | A recovery loses a refusal, and a copy of the request then settles. |
 
-So does one test in `crates/cli/tests/operating`, `a_revoked_keys_payment_that_a_deposed_leader_had_ordered_does_not_settle`: a recovery keeps the log of a leader that
-was cut off, and [a payment in it settles although the others had revoked its key](S3-lost-revocations.md#still-open).
+A fifth, a revoked key's payment in the log that a recovery keeps, is now [left to the operator](../../decisions/cutting-a-log.md).
 
 ## Cause
 
