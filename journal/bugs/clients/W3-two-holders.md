@@ -110,7 +110,7 @@ and `without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_refus
 
 ## A payment that was kept without its binding
 
-A leader that is cut off goes on ordering for a moment, and its log [can be the one that is kept](../recovery/S3-lost-revocations.md#still-open). In eight trials of eight on three real replicas, such a log
+A leader that is cut off goes on ordering for a moment, and its log [can be the one that is kept](../recovery/S3-lost-revocations.md#a-deposed-leaders-last-blocks). In eight trials of eight on three real replicas, such a log
 held a request that was sent after another had been acknowledged, and lacked that other. So it can hold a payment without its binding. A copy that had written as many names of its own, as during the outage,
 was then told that payment's outcome for another name, and paid the first name again.
 

@@ -12,8 +12,13 @@ const THEFT: i64 = 100;
 const HONEST_BEFORE: i64 = 10;
 const HONEST_AFTER: i64 = 1000;
 
+fn reference(cents: i64) -> String {
+    format!("a payment of {cents} cents")
+}
+
 fn payment(cents: i64) -> Operation {
-    Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(cents as _)))
+    let reference = Some(reference(cents).into());
+    Operation::Transfer(Transfer { reference, ..Transfer::new(PAYER, PAYEE, Amount(cents as _)) })
 }
 
 /// Member 1's client, with its second key.
@@ -49,7 +54,7 @@ async fn with_an_uncertified_theft(followers: usize) -> Result<(Cluster, Vec<Rep
     {
         unanswered.push(sender.submit(666, Seq(seq), payment(cents)));
         for &id in &survivors {
-            let is_ordered = || async { holds(&cluster, id, Seq(seq)).await.ok().filter(|it| *it) };
+            let is_ordered = || async { has_logged(&cluster, id, cents).then_some(()) };
             eventually(is_ordered).await.expect("the payment is ordered");
         }
     }
@@ -62,15 +67,9 @@ async fn with_an_uncertified_theft(followers: usize) -> Result<(Cluster, Vec<Rep
     Ok((cluster, survivors))
 }
 
-/// Whether a block that is on this replica's disk, but not final, holds a request with this number.
-async fn holds(cluster: &Cluster, id: ReplicaId, seq: Seq) -> Result<bool> {
-    let question = RecoveryOrder { read_after: Some(Height(0)), ..RecoveryOrder::default() };
-    let response = give_order(cluster, (id, id), question).await?;
-    let durable = response.status.unwrap_or_default().durable;
-    Ok(response.blocks.into_iter().filter(|it| it.height <= durable).any(|it| {
-        let block = kestrel_types::Block { id: BlockId::default(), bytes: it.bytes.into() };
-        block.open(kestrel_types::RulesVersion::NEWEST).requests().any(|(_, it)| it.seq == seq)
-    }))
+/// Whether the files of this replica's log hold the payment of this amount.
+fn has_logged(cluster: &Cluster, id: ReplicaId, cents: i64) -> bool {
+    sh(&cluster.data_dir(id), &format!("grep -qF '{}' log-*", reference(cents))).is_ok()
 }
 
 /// What every replica shows as received, also after all of them have restarted.
