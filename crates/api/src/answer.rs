@@ -78,6 +78,7 @@ impl From<(ClientId, &Request, Effect)> for pb::LogEntry {
             Effect::KeyRevoked => (Verdict::KeyRevoked, 0),
             Effect::Suspended => (Verdict::Suspended, 0),
             Effect::Retired => (Verdict::Retired, 0),
+            Effect::OtherTimeline => (Verdict::OtherTimeline, 0),
         };
         Self {
             member: client.member.0,
@@ -99,6 +100,7 @@ impl TryFrom<pb::LogEntry> for (ClientId, Request, Effect) {
             Verdict::KeyRevoked => Effect::KeyRevoked,
             Verdict::Suspended => Effect::Suspended,
             Verdict::Retired => Effect::Retired,
+            Verdict::OtherTimeline => Effect::OtherTimeline,
             verdict => Effect::Recorded(decode(verdict, entry.refusal)?),
         };
         let request = entry.request.ok_or(Invalid("a log entry needs a request"))?.try_into()?;

@@ -41,3 +41,6 @@ pub const STREAM_BATCHES_MAX: usize = 1 << 14;
 pub const STREAM_REQUESTS_MAX: usize = 1 << 18;
 /// The longest silence on a `Submit` stream whose replica is well and owes replies.
 pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_millis(50);
+
+/// The gRPC metadata, or HTTP header, in which a response carries a checked read token.
+pub const TOKEN_HEADER: &str = "kestrel-token";

@@ -67,7 +67,7 @@ impl ProblemCode {
             Self::Invalid => Code::InvalidArgument,
             Self::Unauthenticated => Code::Unauthenticated,
             Self::Forbidden | Self::Suspended => Code::PermissionDenied,
-            Self::Retired => Code::FailedPrecondition,
+            Self::Retired | Self::Recovered | Self::Forked => Code::FailedPrecondition,
             Self::NotFound => Code::NotFound,
             Self::Conflict => Code::AlreadyExists,
             Self::TooOld => Code::OutOfRange,

@@ -2,8 +2,10 @@
 
 use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
-use kestrel_api::{Invalid, Problem, ProblemCode, pb::operator_client::OperatorClient};
-use kestrel_types::{Height, ReplicaId};
+use kestrel_api::{
+    Invalid, Problem, ProblemCode, TOKEN_HEADER, pb::operator_client::OperatorClient,
+};
+use kestrel_types::{Height, ReadToken, ReplicaId};
 use tokio::time::{Instant, sleep, timeout_at};
 use tonic::{Request, Response, Status, transport::Channel};
 
@@ -24,6 +26,7 @@ pub enum Freshness {
     /// its earlier reads. The nearest replica answers alone. But the first such read is linearizable,
     /// so that it includes what earlier runs were told, and so is the first after an error that
     /// tells of the ledger, such as a conflict. After a recovery it includes what was kept.
+    /// If the ledger has lost blocks in any other way, the read is [`Error::Forked`].
     #[default]
     Session,
     /// It includes everything acknowledged to anyone before the read began. It takes as long as a
@@ -31,6 +34,9 @@ pub enum Freshness {
     Linearizable,
     /// It is final at least this far. See [`Client::token`].
     AtLeast(Height),
+    /// It includes the very block that this [checked token](Client::checked_token) names. If the ledger
+    /// lacks that block, the read is [`Error::Forked`].
+    Includes(ReadToken),
 }
 
 /// One pass of a read over the usable replicas.
@@ -45,6 +51,10 @@ pub(crate) fn operator(channel: Channel) -> OperatorClient<Channel> {
     OperatorClient::new(channel).max_decoding_message_size(kestrel_api::RESPONSE_BYTES_MAX)
 }
 
+fn token_of<R>(response: &Response<R>) -> Option<ReadToken> {
+    response.metadata().get(TOKEN_HEADER)?.to_str().ok()?.parse().ok().map(ReadToken)
+}
+
 impl From<Invalid> for Error {
     fn from(invalid: Invalid) -> Self {
         Self::Malformed(invalid.0)
@@ -56,9 +66,10 @@ impl Client {
     pub(crate) fn begin_read(&self, freshness: Freshness) -> ReadStart {
         let coverage = &self.0.shared.coverage;
         coverage.begin(match freshness {
-            Freshness::Session => coverage.is_complete().then(|| self.token().0),
+            Freshness::Session => coverage.is_complete().then(|| self.checked_token().0),
             Freshness::Linearizable => None,
             Freshness::AtLeast(height) => Some(height.0),
+            Freshness::Includes(token) => Some(token.0),
         })
     }
 
@@ -73,15 +84,20 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        let read = self.begin_read(freshness);
-        match self.call(message(read.token), &method).await {
-            Err(Error::Invalid(_)) if freshness == Freshness::Session && read.token.is_some() => {
-                let mut again = self.begin_read(Freshness::Linearizable);
-                again.doubt = Some(self.0.shared.token.doubt());
-                Ok((again, self.call(message(None), &method).await?))
-            }
-            response => Ok((read, response?)),
+        let session = &self.0.shared.token;
+        let (timeline, read) = (session.timeline(), self.begin_read(freshness));
+        let response = self.call(message(read.token), &method).await;
+        let is_void = match (&response, read.token.filter(|_| freshness == Freshness::Session)) {
+            (Err(Error::Invalid(_)), Some(_)) => true,
+            (Err(Error::Forked(_)), Some(token)) => !session.note_fork(timeline, ReadToken(token)),
+            _ => false,
+        };
+        if !is_void {
+            return Ok((read, response?));
         }
+        let mut again = self.begin_read(Freshness::Linearizable);
+        again.doubt = Some(session.doubt());
+        Ok((again, self.call(message(None), &method).await?))
     }
 
     /// Notes that a read has found the state at `height`.
@@ -133,9 +149,15 @@ impl Client {
                 if !matches!(obstacle, Obstacle::TurnedAway(..)) {
                     obstacle = Obstacle::Unanswered(id);
                 }
+                let timeline = shared.token.timeline();
                 let attempt = method(channel, self.0.bearer.sign(message.clone()));
                 let status = match self.watch_over(id, attempt).await {
-                    Some(Ok(response)) => return Ok(response.into_inner()),
+                    Some(Ok(response)) => {
+                        shared
+                            .token
+                            .raise_checked(timeline, token_of(&response).unwrap_or_default());
+                        return Ok(response.into_inner());
+                    }
                     Some(Err(status)) => status,
                     None => continue,
                 };

@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_types::{ClusterId, ClusterKeys, Height, Identity, MemberKey, ReplicaId};
+use kestrel_types::{
+    ClusterId, ClusterKeys, Height, Identity, MemberKey, ReadToken, ReplicaId, TimelineId,
+};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -84,6 +86,7 @@ impl Client {
         options: Options,
     ) -> Self {
         let shared = Shared::new(options.bounded(), Arc::default());
+        shared.token.enter(profile.timeline.clone().unwrap_or_default().id(profile.cluster));
         Self::start(shared, Bearer::new(key), profile.keys(), key.identity, endpoints, None)
     }
 
@@ -155,6 +158,18 @@ impl Client {
     /// [at least](crate::Freshness::AtLeast) this far sees all that this one has seen.
     pub fn token(&self) -> Height {
         Height(self.0.shared.token.get())
+    }
+
+    /// Like [`token`](Self::token), but it also names a block's header. Save it, and a later read that
+    /// [includes](crate::Freshness::Includes) it shows that the ledger has lost nothing that this client saw.
+    pub fn checked_token(&self) -> ReadToken {
+        self.0.shared.token.checked()
+    }
+
+    /// The latest timeline that the profile or a serving replica has named. Each recovery or restore
+    /// begins a new one. Before the client is [ready](Self::ready), only the profile has been heard.
+    pub fn timeline(&self) -> TimelineId {
+        self.0.shared.token.timeline()
     }
 
     /// What the client has met so far.

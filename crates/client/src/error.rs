@@ -12,7 +12,8 @@ use kestrel_types::ReplicaId;
 /// alone: the ledger cannot tell whether the same payment was also sent under another.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The deadline passed. A request **may yet settle**: send it again under the same number.
+    /// The deadline passed, or a recovery overtook the call. A request **may yet settle**: send it again
+    /// under the same number.
     #[error("not yet known: {0}")]
     Unknown(Arc<Delay>),
     /// The number was already used for a different operation. This one was not applied under it.
@@ -38,6 +39,14 @@ pub enum Error {
     /// From [`Client::next_seq`](crate::Client::next_seq) it says nothing of any request.
     #[error("retired: the operator has retired this client number")]
     Retired,
+    /// The request [named a timeline](crate::Client::submit_in) that a recovery or a restore has ended.
+    /// This attempt recorded nothing. An earlier one may have been kept, so look the number up.
+    #[error("recovered: the cluster has been recovered or restored since the request's timeline")]
+    Recovered,
+    /// The cluster lacks blocks that were final, or this is the older of two ledgers. Payments that were
+    /// acknowledged **may be missing**: stop, and tell the operator.
+    #[error("forked: {0}")]
+    Forked(Arc<str>),
     /// Only the operator may ask this.
     #[error("not permitted: {0}")]
     Forbidden(Arc<str>),
@@ -71,6 +80,8 @@ impl Error {
             ProblemCode::TooOld => Some(Self::TooOld),
             ProblemCode::Suspended => Some(Self::Suspended),
             ProblemCode::Retired => Some(Self::Retired),
+            ProblemCode::Recovered => Some(Self::Recovered),
+            ProblemCode::Forked => Some(Self::Forked(detail)),
             _ => None,
         }
     }
@@ -114,6 +125,12 @@ pub enum Obstacle {
          same again, under the same number"
     )]
     OverBound,
+    /// A recovery ended the timeline in which the request was first sent.
+    #[error(
+        "the cluster has been recovered, and may have forgotten a refusal. Send the request again only \
+         if you have not replaced it"
+    )]
+    Recovered,
     /// The replica turned the call away for now.
     #[error("replica {0} said: {1}")]
     TurnedAway(ReplicaId, Arc<str>),

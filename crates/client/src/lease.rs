@@ -4,7 +4,9 @@
 //! holder that leaves its numbers also makes an empty file, the *seal*, and writes down what no copy
 //! of that file keeps: its inode, the time of that inode's last change, and the machine's boot.
 //! A clone of a running machine keeps even those, so [`Client::leased_sender`] also makes a claim in the
-//! ledger. The seal is for when a recovery has forgotten that claim.
+//! ledger. A recovery may forget that claim, so a lease is good only in the timeline that it names.
+//!
+//! The file is one line: the client number, the next sequence number, the timeline and the seal.
 
 use std::{
     fs,
@@ -13,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kestrel_types::Seq;
+use kestrel_types::{Seq, TimelineId};
 
 use crate::{Client, locked::LockedFile};
 
@@ -26,8 +28,17 @@ const LEASES_MAX: usize = 256;
 pub struct Lease {
     file: LockedFile,
     seal: PathBuf,
-    /// A client number, and the lowest of its sequence numbers that was never given out.
-    pub(crate) numbers: Option<(u64, Seq)>,
+    pub(crate) numbers: Option<Numbers>,
+}
+
+/// Where a sender stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Numbers {
+    pub(crate) client: u64,
+    /// The lowest sequence number that was never given out.
+    pub(crate) next: Seq,
+    /// The timeline in which the client number was taken.
+    pub(crate) timeline: TimelineId,
 }
 
 impl Lease {
@@ -56,11 +67,11 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        if let Some((number, next)) = self.numbers {
+        if let Some(Numbers { client, next, timeline }) = self.numbers {
             // Failing costs only a client number.
             let sealed = fs::write(&self.seal, "").and_then(|()| fingerprint(&self.seal));
             _ = sealed.and_then(|seal| {
-                self.file.0.write_all(format!("{number} {next} {seal}\n").as_bytes())
+                self.file.0.write_all(format!("{client} {next} {timeline} {seal}\n").as_bytes())
             });
         }
     }
@@ -74,8 +85,24 @@ fn fingerprint(seal: &Path) -> io::Result<String> {
 }
 
 /// `None` if the file is empty or torn, or was written with another seal.
-fn parse(bytes: &[u8], seal: &str) -> Option<(u64, Seq)> {
+fn parse(bytes: &[u8], seal: &str) -> Option<Numbers> {
     let numbers = str::from_utf8(bytes).ok()?.strip_suffix(&format!(" {seal}\n"))?;
-    let (number, next) = numbers.split_once(' ')?;
-    number.parse().ok().zip(next.parse().ok())
+    let mut words = numbers.split(' ');
+    let (client, next) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+    // Release 0.1.0 wrote no timeline. Its leases are sound as long as there has been no recovery.
+    let timeline = words.next().map_or(Ok(TimelineId::FIRST), str::parse).ok()?;
+    Some(Numbers { client, next, timeline })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lease_that_names_no_timeline_is_of_the_first() {
+        let numbers = |id| Some(Numbers { client: 7, next: Seq(3), timeline: TimelineId(id) });
+        assert_eq!(parse(b"7 3 1:2:3.4:boot\n", "1:2:3.4:boot"), numbers(0));
+        assert_eq!(parse(b"7 3 99 1:2:3.4:boot\n", "1:2:3.4:boot"), numbers(99));
+        assert_eq!(parse(b"7 3 99 1:2:3.4:boot", "1:2:3.4:boot"), None);
+    }
 }

@@ -260,6 +260,7 @@ impl Names {
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || name.contains('\n') {
             return Err(LogbookError::InvalidName);
         }
+        self.groups.lock().require_sound()?;
         let mut file = self.file.take().ok_or_else(|| io::Error::other("a write has failed"))?;
         // The lock keeps the group from being closed between the choice of the mark and its entry.
         let (seq, mut groups) = (self.next(), self.groups.lock());

@@ -2,7 +2,9 @@
 //! returned, so it needs no trust in the replica that gave it.
 
 use kestrel_api::{Invalid, pb};
-use kestrel_types::{AccountId, BalanceProof, ClusterKeys, Fact, Height, Place, Receipt};
+use kestrel_types::{
+    AccountId, BalanceProof, ClusterKeys, Fact, Height, Place, ReadToken, Receipt,
+};
 
 use crate::{Client, Error, Freshness, call::ledger};
 
@@ -29,7 +31,8 @@ impl Client {
         let (read, proof) = self
             .read(freshness, request, |to, it| async { ledger(to).get_balance_proof(it).await })
             .await?;
-        let proof = check_balance_proof(proof, account, read.token.map(Height), &self.0.keys)?;
+        let height_min = read.token.map(|token| ReadToken(token).height());
+        let proof = check_balance_proof(proof, account, height_min, &self.0.keys)?;
         self.finish_read(read, proof.finality.header.height.0);
         Ok(proof)
     }

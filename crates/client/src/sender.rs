@@ -7,9 +7,9 @@
 
 use std::time::UNIX_EPOCH;
 
-use kestrel_types::{AccountId, Amount, Operation, Seq, Transfer};
+use kestrel_types::{AccountId, Amount, Operation, Seq, TimelineId, Transfer};
 
-use crate::{Client, Decision, Error, Lease};
+use crate::{Client, Decision, Error, Lease, lease::Numbers};
 
 /// The random part of a new client number. With the day above it, the whole stays below 2^53, and so
 /// is exact in any JSON reader.
@@ -23,8 +23,7 @@ const DAYS_AHEAD_MAX: u64 = 16;
 /// payment needs a [`Logbook`](crate::Logbook).
 pub struct Sender {
     client: Client,
-    number: u64,
-    next: Seq,
+    numbers: Numbers,
     lease: Option<Lease>,
 }
 
@@ -42,35 +41,34 @@ impl Client {
     /// A sender with a [new client number](Self::new_client_number). The ledger bounds a member's
     /// client numbers, so a program that starts often should use [`Client::leased_sender`].
     pub async fn sender(&self) -> Result<Sender, Error> {
-        let number = self.new_client_number().await?;
-        Ok(Sender { client: self.clone(), number, next: Seq(1), lease: None })
+        Ok(Sender { client: self.clone(), numbers: self.new_numbers().await?, lease: None })
     }
 
     /// A sender that goes on where the last holder of `lease` stopped, if the ledger agrees on
     /// where that was, and otherwise has a new client number. A ledger that is behind has a request
     /// in doubt, which would leave a gap. One that is ahead shows that the file is an old copy.
+    /// A ledger that has been recovered since may have forgotten numbers, and so proves nothing.
     ///
     /// To go on, it spends the next number on a transfer of nothing, which the feed shows as refused.
     pub async fn leased_sender(&self, mut lease: Lease) -> Result<Sender, Error> {
-        let (number, next) = match lease.numbers {
-            Some((number, next)) if self.take_over(number, next).await? => {
-                *lease.numbers.insert((number, Seq(next.0 + 1)))
+        let numbers = match lease.numbers {
+            Some(left) if self.take_over(left).await? => {
+                *lease.numbers.insert(Numbers { next: Seq(left.next.0 + 1), ..left })
             }
-            _ => (self.new_client_number().await?, Seq(1)),
+            _ => self.new_numbers().await?,
         };
-        Ok(Sender { client: self.clone(), number, next, lease: Some(lease) })
+        Ok(Sender { client: self.clone(), numbers, lease: Some(lease) })
     }
 
     /// Two clones of a machine have equal leases, and the ledger agrees with both. So each claims the
     /// next number with a random reference, and the ledger records only one.
-    async fn take_over(&self, number: u64, next: Seq) -> Result<bool, Error> {
-        match self.next_seq(number).await {
-            Ok(known) if known == next => {}
-            Ok(_) | Err(Error::Retired) => return Ok(false),
-            Err(error) => return Err(error),
+    async fn take_over(&self, Numbers { client, next, timeline }: Numbers) -> Result<bool, Error> {
+        let used = self.used(client, true).await?;
+        if used.retired() || (used.timeline(), used.next_seq) != (timeline.0, next.0) {
+            return Ok(false);
         }
         let claim = remark(format!("lease {:032x}", rand::random::<u128>()));
-        match self.submit(number, next, claim).await {
+        match self.submit_in(timeline, client, next, claim).await {
             Err(error @ Error::Unknown(_)) => Err(error),
             // Whatever else stands in the way, such as a suspension, the caller's request will meet.
             claim => Ok(claim.is_ok()),
@@ -81,12 +79,22 @@ impl Client {
     /// 1970, so that the operator can retire all those of past days as one span. If today's
     /// are retired too, it tries the next few days'.
     pub async fn new_client_number(&self) -> Result<u64, Error> {
+        Ok(self.new_numbers().await?.client)
+    }
+
+    async fn new_numbers(&self) -> Result<Numbers, Error> {
         let today = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / (24 * 60 * 60);
         let mut day = today;
         loop {
-            let number = day << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
-            match self.next_seq(number).await {
-                Ok(Seq(1)) => return Ok(number),
+            let client = day << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
+            match self.used(client, false).await {
+                Ok(used) if used.next_seq == 1 => {
+                    return Ok(Numbers {
+                        client,
+                        next: Seq(1),
+                        timeline: TimelineId(used.timeline()),
+                    });
+                }
                 Ok(_) => {}
                 Err(Error::Retired) if day < today + DAYS_AHEAD_MAX => day += 1,
                 Err(error) => return Err(error),
@@ -109,12 +117,12 @@ impl Sender {
 
     /// Binds `operation` to the next number.
     pub fn number(&mut self, operation: Operation) -> Numbered {
-        let seq = self.next;
-        self.next = Seq(seq.0 + 1);
+        let Numbers { client: number, next: seq, .. } = self.numbers;
+        self.numbers.next = Seq(seq.0 + 1);
         if let Some(lease) = &mut self.lease {
-            lease.numbers = Some((self.number, self.next));
+            lease.numbers = Some(self.numbers);
         }
-        Numbered { client: self.client.clone(), number: self.number, seq, operation }
+        Numbered { client: self.client.clone(), number, seq, operation }
     }
 }
 

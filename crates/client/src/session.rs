@@ -3,9 +3,13 @@
 //! The token is the highest height that the application has been told of, but it is told of some
 //! things with no height: what its earlier runs were told, and every error, such as a conflict. Only a
 //! linearizable read that began afterwards raises the token above those.
+//!
+//! Replicas also give checked tokens, which name a header. A session read presents the newest, so it fails
+//! on a ledger that has lost that header. A recovery is announced by a new timeline, and voids the token.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use kestrel_types::{ReadToken, TimelineId};
 use parking_lot::Mutex;
 
 /// The highest block that the application has been told of, and that no recovery is known to have lost.
@@ -19,6 +23,12 @@ struct Heights {
     since_doubt: Option<u64>,
     /// How many doubts have been settled.
     settled: u64,
+    /// The latest timeline that the profile or a serving replica has named.
+    timeline: TimelineId,
+    /// The highest checked token of that timeline.
+    checked: ReadToken,
+    /// Whether a replica has refused `checked`. It is then kept, so that the fork stays visible.
+    is_forked: bool,
 }
 
 /// Shows that a read began while the token was in doubt.
@@ -34,6 +44,42 @@ impl Token {
         let heights = &mut *self.0.lock();
         heights.highest = heights.highest.max(height);
         heights.since_doubt = heights.since_doubt.map(|it| it.max(height));
+    }
+
+    /// What a session read presents.
+    pub(crate) fn checked(&self) -> ReadToken {
+        let Heights { highest, checked, is_forked, .. } = *self.0.lock();
+        if is_forked || checked.height().0 >= highest { checked } else { ReadToken(highest) }
+    }
+
+    /// Takes a checked token that was given in `timeline`.
+    pub(crate) fn raise_checked(&self, timeline: TimelineId, token: ReadToken) {
+        let heights = &mut *self.0.lock();
+        let is_higher = token.height() > heights.checked.height();
+        if is_higher && timeline == heights.timeline && !heights.is_forked {
+            heights.checked = token;
+        }
+    }
+
+    pub(crate) fn timeline(&self) -> TimelineId {
+        self.0.lock().timeline
+    }
+
+    /// Moves on to a later timeline. An earlier one that still serves is another ledger.
+    pub(crate) fn enter(&self, timeline: TimelineId) {
+        let heights = &mut *self.0.lock();
+        if timeline > heights.timeline {
+            *heights = Heights { timeline, checked: ReadToken(0), is_forked: false, ..*heights };
+        }
+    }
+
+    /// A replica lacks the block of `token`, which is of `timeline`. False if a recovery explains that.
+    pub(crate) fn note_fork(&self, timeline: TimelineId, token: ReadToken) -> bool {
+        let heights = &mut *self.0.lock();
+        if timeline == heights.timeline {
+            (heights.checked, heights.is_forked) = (token, true);
+        }
+        timeline == heights.timeline
     }
 
     /// The cluster has refused the token, and a linearizable read is about to begin.
@@ -118,6 +164,26 @@ mod tests {
         assert_eq!(token.get(), 15);
         token.settle(third, 3);
         assert_eq!(token.get(), 3, "a second recovery");
+    }
+
+    #[test]
+    fn a_fork_stays_visible_until_a_recovery_explains_it() {
+        use kestrel_types::{Header, Height};
+        let at = |height| ReadToken::of(&Header { height: Height(height), ..Header::default() });
+        let (token, first, second) = (Token::default(), TimelineId::FIRST, TimelineId(5));
+        token.raise_checked(first, at(10));
+        assert!(token.note_fork(first, at(10)));
+        token.raise(20);
+        token.raise_checked(first, at(20));
+        assert_eq!(token.checked(), at(10));
+
+        token.enter(second);
+        token.enter(first);
+        token.raise_checked(first, at(40));
+        assert!(!token.note_fork(first, at(10)));
+        assert_eq!((token.timeline(), token.checked()), (second, ReadToken(20)));
+        token.raise_checked(second, at(30));
+        assert_eq!(token.checked(), at(30));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use kestrel_api::pb;
-use kestrel_types::{Operation, Request, Seq};
+use kestrel_types::{Operation, Request, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -49,6 +49,7 @@ impl Client {
 
     /// Sends `operation` as number `seq` of the member's client `number`, and waits for the
     /// decision. Calling it again with the same arguments is always safe.
+    /// The call is bound to the timeline in which it is first sent, and is unknown if a recovery ends that.
     ///
     /// The request is queued by this call, not by the first poll, and dropping the future does not
     /// take it back.
@@ -61,7 +62,20 @@ impl Client {
         self.submit_from(number.into(), seq, operation)
     }
 
-    /// Likewise, but it is [`Error::Invalid`] once a recovery has ended the timeline of `origin`.
+    /// Likewise, but it is [`Error::Recovered`] once a recovery or a restore has ended `timeline`.
+    ///
+    /// A recovery may forget that a request was refused. An application that may repeat a request after
+    /// it has replaced it should save the [`timeline`](Self::timeline) with the number, and call this.
+    pub fn submit_in(
+        &self,
+        timeline: TimelineId,
+        number: u64,
+        seq: Seq,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        self.submit_from(Origin::named(number, timeline, 0), seq, operation)
+    }
+
     pub(crate) fn submit_from(
         &self,
         origin: Origin,

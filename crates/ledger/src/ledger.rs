@@ -7,7 +7,7 @@ use std::{
 
 use kestrel_types::{
     Block, ClusterId, Currencies, Digest, Effect, Executed, Globals, Header, Height, RulesSet,
-    Term, UpgradeNeeded,
+    Term, TimelineId, UpgradeNeeded,
 };
 use parking_lot::RwLock;
 
@@ -221,6 +221,7 @@ impl Ledger {
             state: &mut self.state.write(),
             globals: self.globals[self.globals.len() - 1],
             limits: self.limits,
+            timeline: TimelineId::of(parent.cluster, block.id.term),
             version: parent.next_rules,
             next_version: parent.next_rules,
             support: &body.support,

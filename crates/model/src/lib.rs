@@ -14,7 +14,7 @@ use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
     Account, AccountId, AccountStatus, Amount, Balance, Block, ClientId, Currencies, Currency,
     Digest, Effect, Executed, Globals, Header, HoldId, KeyId, MemberId, MemberLimits, Opening,
-    Operation, Outcome, Request, RequestTree, RulesSet, Timestamp,
+    Operation, Outcome, Request, RequestTree, RulesSet, TimelineId, Timestamp,
 };
 pub use traffic::{Shape, Traffic, attested_block, block, key};
 
@@ -122,6 +122,10 @@ impl Model {
         let (mut effects, mut openings) = (Vec::new(), BTreeMap::new());
         let mut currencies = Currencies::default();
         for batch in &body.batches {
+            if batch.timeline != TimelineId::of(parent.cluster, block.id.term) {
+                effects.extend(batch.requests.iter().map(|_| Effect::OtherTimeline));
+                continue;
+            }
             let first = effects.len();
             for (at, request) in batch.requests.iter().enumerate() {
                 let must_wait = effects[first..].contains(&Effect::OverBound);

@@ -7,7 +7,7 @@ use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
     Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
     MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq, Support,
-    Term, Ticket, Timestamp, Transfer, codec,
+    Term, Ticket, TimelineId, Timestamp, Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -130,7 +130,8 @@ impl Traffic {
             .map(|_| Request { seq: self.seq(member, number), operation: self.operation(member) });
         let requests = requests.collect();
         let key = KeyId(self.random.random_bool(0.05).into());
-        Batch { client: ClientId { member, number: number as u64 }, key, requests }
+        let timeline = TimelineId(self.random.random_bool(0.02).into());
+        Batch { client: ClientId { member, number: number as u64 }, key, timeline, requests }
     }
 
     fn seq(&mut self, member: MemberId, client: usize) -> Seq {

@@ -33,6 +33,8 @@ numbers! {
     Height(u64);
     /// A Raft term. At most one leader cuts blocks in each.
     Term(u64);
+    /// The name by which members know a [`Timeline`](crate::Timeline) of one cluster.
+    TimelineId(u64);
     /// A replica's place in the cluster, from 0.
     ReplicaId(u8);
     /// One life of a replica's process, drawn at random when it starts.

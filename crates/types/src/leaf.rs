@@ -185,6 +185,7 @@ impl Message {
             Effect::KeyRevoked => [4, 0],
             Effect::Suspended => [5, 0],
             Effect::Retired => [6, 0],
+            Effect::OtherTimeline => [7, 0],
         };
         self.bytes(seal).bytes(&effect).numbers([member.0])
     }

@@ -25,6 +25,7 @@ mod receipt;
 mod record;
 mod session;
 mod timeline;
+mod token;
 mod version;
 
 pub use account::*;
@@ -46,4 +47,5 @@ pub use receipt::*;
 pub use record::*;
 pub use session::*;
 pub use timeline::*;
+pub use token::*;
 pub use version::*;

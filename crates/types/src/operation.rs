@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, ClientId, Currency, Digest, HoldId, KeyId, LimitsChange, MemberId,
-    ReplicaId, RulesVersion, Seq, Timestamp,
+    ReplicaId, RulesVersion, Seq, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -24,6 +24,9 @@ pub struct Batch {
     /// The key that the gateway checked. Execution checks that it is still in force, so a
     /// revocation holds from its place in the log however far a gateway lags.
     pub key: KeyId,
+    /// The only timeline in which it may be recorded. A recovery or a restore forgets used numbers,
+    /// so a late copy of a request that was decided before would otherwise be decided again.
+    pub timeline: TimelineId,
     /// At most [`BATCH_REQUESTS_MAX`].
     pub requests: Vec<Request>,
 }

@@ -24,6 +24,8 @@ pub enum Effect {
     /// The client is retired, and the ledger no longer knows whether it used the number. Nothing
     /// changed.
     Retired,
+    /// The batch names another timeline than that of its block. Nothing changed.
+    OtherTimeline,
 }
 
 /// The ledger's decision on a request. It uses up the request's number.

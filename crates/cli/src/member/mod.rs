@@ -39,7 +39,7 @@ pub(crate) enum Command {
     Feed(history::FeedArgs),
     /// Fetch the proof of a request's outcome.
     Receipt(proof::ReceiptArgs),
-    /// Check a receipt or a proof of a balance, offline.
+    /// Check a receipt or a proof of a balance. It is offline unless you give --online.
     Verify(proof::VerifyArgs),
     /// Open, fund, freeze and close accounts, as the operator.
     Account(administer::AccountArgs),
@@ -58,7 +58,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Statement(args) => history::statement(args, json).await,
         Command::Feed(args) => history::feed(args, json).await,
         Command::Receipt(args) => proof::receipt(args, json).await,
-        Command::Verify(args) => proof::verify(&args, json),
+        Command::Verify(args) => proof::verify(&args, json).await,
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
         Command::Rules(args) => rules::run(args, json).await,

@@ -11,7 +11,7 @@ use std::{env, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, anyhow};
 use kestrel_client::{Decision, Error, Freshness, Lease, Recorded};
-use kestrel_types::{Operation, Outcome, Place, Seq};
+use kestrel_types::{Operation, Outcome, Place, Seq, TimelineId};
 use serde_json::{Value, json};
 
 use super::session::Session;
@@ -31,18 +31,35 @@ pub(super) struct Numbering {
     /// command safely; otherwise a fresh number is taken.
     #[arg(long, global = true, requires = "client")]
     seq: Option<Seq>,
+    /// Send it only in this timeline, which --json showed at the first run. A repeat then cannot settle
+    /// after a recovery has forgotten that the request was refused.
+    #[arg(long, global = true, requires = "seq")]
+    timeline: Option<TimelineId>,
 }
 
 /// A request and its end.
 pub(super) struct Submitted {
     pub(super) client: u64,
     pub(super) seq: Seq,
+    /// The timeline that was named, or else the one that answered. Later steps are bound to it.
+    pub(super) timeline: TimelineId,
     pub(super) result: Result<Decision, Error>,
 }
 
 impl Numbering {
     pub(super) fn given(&self) -> Option<(u64, Seq)> {
         self.client.zip(self.seq)
+    }
+
+    fn ended(
+        &self,
+        session: &Session,
+        client: u64,
+        seq: Seq,
+        result: Result<Decision, Error>,
+    ) -> Submitted {
+        let timeline = self.timeline.unwrap_or_else(|| session.client.timeline());
+        Submitted { client, seq, timeline, result }
     }
 
     /// What the given number was used for, if the command is being repeated. Whatever a command
@@ -62,7 +79,7 @@ impl Numbering {
         note: String,
     ) -> Result<ExitCode> {
         let (client, seq) = self.given().expect("only a given number has a first use");
-        Submitted { client, seq, result: Err(error) }.report(session, &[("note", note)])
+        self.ended(session, client, seq, Err(error)).report(session, &[("note", note)])
     }
 
     /// Ends a command that could not read what it needs for its request. If it is a repeat, its
@@ -70,7 +87,7 @@ impl Numbering {
     pub(super) fn give_up(&self, session: &Session, error: Error) -> Result<ExitCode> {
         match self.given() {
             Some((client, seq)) if !matches!(error, Error::NotFound(_) | Error::Forbidden(_)) => {
-                Submitted { client, seq, result: Err(error) }.report(session, &[])
+                self.ended(session, client, seq, Err(error)).report(session, &[])
             }
             _ => Err(error).context("nothing was sent"),
         }
@@ -83,8 +100,8 @@ impl Numbering {
     ) -> Result<Submitted> {
         let begin = async |client, seq| {
             session.catch_signals().context("nothing was sent")?;
-            let result = send(session, client, seq, operation.clone()).await;
-            anyhow::Ok(Submitted { client, seq, result })
+            let result = send(session, self.timeline, client, seq, operation.clone()).await;
+            anyhow::Ok(self.ended(session, client, seq, result))
         };
         if let Some((client, seq)) = self.given() {
             return begin(client, seq).await;
@@ -104,12 +121,18 @@ impl Numbering {
 
 async fn send(
     session: &Session,
+    timeline: Option<TimelineId>,
     client: u64,
     seq: Seq,
     operation: Operation,
 ) -> Result<Decision, Error> {
     // The block puts off the queueing, so a command that has been told to stop sends nothing more.
-    let answer = async { session.client.submit(client, seq, operation).await };
+    let answer = async {
+        match timeline {
+            Some(timeline) => session.client.submit_in(timeline, client, seq, operation).await,
+            None => session.client.submit(client, seq, operation).await,
+        }
+    };
     session.wait(format!("the answer to --client {client} --seq {seq}"), answer).await
 }
 
@@ -152,7 +175,8 @@ impl Submitted {
     ) -> Result<Decision, Error> {
         let hash = blake3::hash(format!("steps of {} {}", self.client, self.seq).as_bytes());
         let bits = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
-        send(session, STEP_CLIENTS + bits % STEP_CLIENTS, Seq(step), operation).await
+        let client = STEP_CLIENTS + bits % STEP_CLIENTS;
+        send(session, Some(self.timeline), client, Seq(step), operation).await
     }
 
     /// Ends the command that this request began, after a later step has gone wrong.
@@ -198,6 +222,11 @@ impl Submitted {
                 let advice = "It may have settled. Check your own records before you pay it again.";
                 (5, (undecided("too_old", &error), format!("{error}\n{advice}")))
             }
+            Err(error @ Error::Recovered) => {
+                let advice = "Nothing was recorded now. `kestrel request` shows whether an earlier attempt was kept.";
+                (5, (undecided("recovered", &error), format!("{error}\n{advice}")))
+            }
+            Err(error @ Error::Forked(_)) => (5, (undecided("forked", &error), error.to_string())),
             // The client may have sent it to several replicas, and this is the word of only one.
             Err(error) => {
                 let advice = "It may still settle. Repeat the command with these two options:";
@@ -205,6 +234,7 @@ impl Submitted {
             }
         };
         (json["client"], json["seq"]) = (json!(client), json!(seq));
+        json["timeline"] = json!(self.timeline.to_string());
         text += &format!("\n  --client {client} --seq {seq}");
         for (name, value) in more {
             json[name] = json!(value);

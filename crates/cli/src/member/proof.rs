@@ -8,16 +8,16 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use kestrel_api::{json, pb};
-use kestrel_types::{BalanceProof, ClusterKeys, Finality, Place, Receipt};
+use kestrel_types::{BalanceProof, ClusterKeys, Finality, Header, Place, Receipt};
 use serde_json::{Value, json};
 
 use super::{
     fact::describe_receipt,
     history::{place, time},
     read::describe_account,
-    session::{Cluster, Connection, FIRST_MEMBER},
+    session::{Connection, FIRST_MEMBER},
 };
 use crate::output::show;
 
@@ -48,18 +48,33 @@ pub(super) fn write_proof(proof: &Value) -> Result<ExitCode> {
 pub(crate) struct VerifyArgs {
     /// A receipt or a proof of a balance [default: standard input]
     file: Option<PathBuf>,
+    /// Also ask the cluster whether it still has the proof's block, which a recovery or a restore may
+    /// have given up. This takes a member's key.
+    #[arg(long)]
+    online: bool,
     #[command(flatten)]
-    cluster: Cluster,
+    connection: Connection,
 }
 
 /// Exits with 0 if the proof holds, whatever it proves: a refusal has a receipt too.
-pub(super) fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode> {
-    let keys = args.cluster.load()?.keys();
+pub(super) async fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode> {
+    let keys = args.connection.cluster.load()?.keys();
     let input: Box<dyn Read> = match &args.file {
         Some(path) => Box::new(File::open(path).with_context(|| path.display().to_string())?),
         None => Box::new(io::stdin()),
     };
-    match check(&io::read_to_string(input.take(PROOF_BYTES_MAX))?, &keys) {
+    let mut checked = check(&io::read_to_string(input.take(PROOF_BYTES_MAX))?, &keys);
+    if let (true, Ok((json, text, finality))) = (args.online, &mut checked) {
+        let is_kept = is_kept(&args.connection, &finality.header).await;
+        if is_kept.context("the signatures hold, but the cluster has not confirmed the block")? {
+            json["online"] = json!(true);
+            *text += "\n  The cluster still has its block.";
+        } else {
+            checked =
+                Err(anyhow!("forked: the block was signed, but the cluster no longer has it"));
+        }
+    }
+    match checked {
         Ok((mut json, text, Finality { header, certificate, .. })) => {
             let signers: Vec<_> = certificate.signatures.iter().map(|(id, _)| id.0).collect();
             let signed =
@@ -74,6 +89,15 @@ pub(super) fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode> {
             Ok(ExitCode::FAILURE)
         }
     }
+}
+
+/// Whether the present ledger has this header. The first read is linearizable, so a replica that a
+/// recovery has left behind cannot answer it.
+async fn is_kept(connection: &Connection, header: &Header) -> Result<bool> {
+    let session = connection.open(FIRST_MEMBER, false)?;
+    let read = |height| session.wait("the header", session.client.header(height));
+    let (newest, _) = read(None).await?;
+    Ok(newest.height >= header.height && read(Some(header.height)).await?.0 == *header)
 }
 
 /// What the proof in `text` proves, for programs and for people.

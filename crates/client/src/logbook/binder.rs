@@ -33,13 +33,12 @@
 //! a payment without its binding. Only a file with a star over that payment opens then, and it keeps the star.
 //!
 //! A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
-//! like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
-//! of its bindings, the anchor.
+//! like any other.
 
-use std::{collections::BTreeSet, fs::File, io, os::unix::fs::FileExt, sync::Arc};
+use std::{collections::BTreeSet, fs::File, io, mem, os::unix::fs::FileExt, sync::Arc};
 
 use kestrel_api::pb;
-use kestrel_types::{ClusterId, Height, Operation, Seq};
+use kestrel_types::{ClusterId, Height, Operation, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -143,6 +142,9 @@ pub(super) struct Groups {
     pub(super) stamp: Stamp,
     /// Whether the last group takes more names, which it does until its binding is first sent.
     is_open: bool,
+    /// Whether a write or a sync has failed. A later sync may succeed without the lost bytes, so
+    /// nothing more is written or sent.
+    has_failed: bool,
 }
 
 impl Groups {
@@ -181,47 +183,59 @@ impl Groups {
         remark(format!("logbook names {:.32}", self.ends[nth as usize - 1].link))
     }
 
-    /// Unsynced, and it may fail: a star that is lost is written again at the next opening.
+    pub(super) fn require_sound(&self) -> io::Result<()> {
+        if self.has_failed { Err(io::Error::other("a write has failed")) } else { Ok(()) }
+    }
+
+    /// Changes the file in place, unless the logbook has been closed.
+    fn write(&mut self, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        self.require_sound()?;
+        self.file.as_ref().map_or(Ok(()), change).inspect_err(|_| self.has_failed = true)
+    }
+
+    /// Unsynced, since a star that is lost is written again at the next opening.
     /// The ledger must have the stamp's last mark.
-    fn star(&mut self, groups: u64) {
+    fn star(&mut self, groups: u64) -> io::Result<()> {
         if self.ends[..groups as usize].last().is_some_and(|line| !line.has_star)
             && let Some(home) = self.stamp.home
-            // A ledger without that mark may have a copy's binding of this group.
-            && self.restamp(home, [self.stamp.marks; 2], self.len()).is_ok()
+            && (self.file.is_some() || self.stamp.earlier == self.stamp.marks)
         {
-            let line = &mut self.ends[groups as usize - 1];
-            line.has_star = true;
-            let offset = line.star_offset;
-            self.file.iter().for_each(|file| _ = file.write_all_at(&[STAR as u8], offset));
+            // A ledger without that mark may have a copy's binding of this group.
+            self.restamp(home, [self.stamp.marks; 2], self.len())?;
+            let offset = self.ends[groups as usize - 1].star_offset;
+            self.write(|file| file.write_all_at(&[STAR as u8], offset))?;
+            self.ends[groups as usize - 1].has_star = true;
         }
+        Ok(())
     }
 
     /// Synced, since past retention nothing else shows that these groups are not bound.
-    fn unstar_above(&mut self, groups: u64) {
-        let mut written = None;
-        for line in &mut self.ends[groups as usize..] {
-            if std::mem::take(&mut line.has_star)
-                && let Some(file) = &self.file
-            {
-                _ = file.write_all_at(b" ", line.star_offset);
-                written = Some(file);
-            }
+    fn unstar_above(&mut self, groups: u64) -> io::Result<()> {
+        let unstar = |line: &mut Line| mem::take(&mut line.has_star).then_some(line.star_offset);
+        let offsets = Vec::from_iter(self.ends[groups as usize..].iter_mut().filter_map(unstar));
+        if offsets.is_empty() {
+            return Ok(());
         }
-        _ = written.map(File::sync_data);
+        self.write(|file| {
+            offsets.iter().try_for_each(|offset| file.write_all_at(b" ", *offset))?;
+            file.sync_data()
+        })
     }
 
     /// The new stamp vouches for all stars, so those above `groups` must be gone before it.
     fn restamp(&mut self, home: u64, sums: [u64; 2], groups: u64) -> io::Result<()> {
         if (Some(home), sums) != (self.stamp.home, [self.stamp.earlier, self.stamp.marks]) {
             // A mark that the stamp lacks would shut the file out.
-            let file = self.file.as_ref().ok_or_else(|| io::Error::other("it has been closed"))?;
-            for line in &self.ends[groups as usize..] {
-                file.write_all_at(b" ", line.star_offset)?;
-            }
-            file.sync_data()?;
-            let text = Stamp::text(&self.stamp.id, home, sums);
-            file.write_all_at(text.as_bytes(), self.stamp.offset)?;
-            file.sync_data()?;
+            self.file.as_ref().ok_or_else(|| io::Error::other("it has been closed"))?;
+            let stars =
+                Vec::from_iter(self.ends[groups as usize..].iter().map(|it| it.star_offset));
+            let (text, offset) = (Stamp::text(&self.stamp.id, home, sums), self.stamp.offset);
+            self.write(|file| {
+                stars.iter().try_for_each(|star| file.write_all_at(b" ", *star))?;
+                file.sync_data()?;
+                file.write_all_at(text.as_bytes(), offset)?;
+                file.sync_data()
+            })?;
         }
         (self.stamp.home, [self.stamp.earlier, self.stamp.marks]) = (Some(home), sums);
         Ok(())
@@ -276,7 +290,7 @@ impl Binder {
     }
 }
 
-/// What the ledger has of the file, for as long as it has the anchor.
+/// What the ledger has of the file, until its timeline ends.
 #[derive(Clone, Default)]
 struct Known {
     /// How many groups are bound.
@@ -284,7 +298,7 @@ struct Known {
     /// Of the claim and those bindings, the one that stands last in the log.
     anchor: Option<(Seq, Recorded)>,
     /// The timeline in which the ledger had them.
-    timeline: Option<u64>,
+    timeline: u64,
     /// Whether the client number was retired then.
     is_retired: bool,
     /// The height at which the file was checked.
@@ -296,9 +310,8 @@ struct Known {
 impl Known {
     /// For a request that relies on all of this.
     fn fence(&self, client: u64) -> Origin {
-        let Some(timeline) = self.timeline else { return client.into() };
         let anchor = self.anchor.as_ref().map_or(0, |(_, it)| it.decision.place.height.0);
-        Origin { client, timeline: Some(timeline), after_height: self.height.max(anchor) }
+        Origin::named(client, TimelineId(self.timeline), self.height.max(anchor))
     }
 
     fn add(&mut self, seq: Seq, recorded: Recorded) {
@@ -322,7 +335,7 @@ impl Task {
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Payment>) {
         let mut waiting = Vec::new();
         while queue.recv_many(&mut waiting, usize::MAX).await > 0 {
-            // All that wait share one look at the anchor. And they share a failure, or each would wait
+            // All that wait share one look at the timeline. And they share a failure, or each would wait
             // for a deadline in turn, but a name that is bound does not depend on later bindings.
             let (mut is_confirmed, mut looking, mut binding) = (false, Ok(()), Ok(()));
             let mut reading = Ok(());
@@ -367,8 +380,7 @@ impl Task {
         tokio::spawn(async move {
             let answer = answer.await;
             let needs_check = match answer {
-                // A payment is also invalid if its timeline has ended.
-                Ok(_) | Err(Error::Invalid(_)) => true,
+                Ok(_) | Err(Error::Recovered) => true,
                 Err(Error::Conflict | Error::Retired) => may_hide_pledges,
                 Err(_) => false,
             };
@@ -391,6 +403,7 @@ impl Task {
 
     /// Binds one more group if `seq` needs that, and says whether the ledger still has all that are bound.
     async fn advance(&mut self, seq: Seq) -> Result<bool, Error> {
+        self.groups.lock().require_sound().map_err(LogbookError::Io)?;
         // Look first. The binding of a copy that has lost would take a number of the winner's.
         if self.is_kept(&self.known).await? {
             if self.covers(seq) {
@@ -400,17 +413,13 @@ impl Task {
             let (seq, binding) =
                 (Seq(BINDINGS + known.bound), self.groups.lock().binding(known.bound));
             let recorded = self.record(&mut known, seq, binding).await;
-            let is_in_doubt = match &recorded {
-                Ok(()) => known.timeline.is_none(),
-                Err(error) => matches!(error, Error::Invalid(_)),
-            };
-            if !is_in_doubt || self.is_kept(&self.known).await? {
+            if recorded != Err(Error::Recovered) || self.is_kept(&self.known).await? {
                 recorded.map_err(|error| match error {
                     // That speaks of the binding's number, and says nothing of the payment.
                     Error::Conflict => LogbookError::Behind.into(),
                     error => error,
                 })?;
-                self.learn(known);
+                self.learn(known)?;
                 return Ok(true);
             }
         }
@@ -419,7 +428,7 @@ impl Task {
             Err(error @ (LogbookError::Ledger(_) | LogbookError::Io(_))) => Err(error.into()),
             Err(error) => {
                 // The file may yet grow until it seems to have all the numbers that are used.
-                self.groups.lock().unstar_above(0);
+                self.groups.lock().unstar_above(0).map_err(LogbookError::Io)?;
                 Err(error.into())
             }
         }
@@ -428,33 +437,20 @@ impl Task {
     /// False if a recovery may have lost any binding.
     async fn is_kept(&self, known: &Known) -> Result<bool, Error> {
         let used = self.used().await?;
-        // This needs no history, which only replicas that are down may have.
-        if used.timeline.is_some() || known.timeline.is_some() {
-            return Ok((used.timeline, used.retired()) == (known.timeline, known.is_retired));
-        }
-        let Some((seq, anchor)) = &known.anchor else { return Ok(true) };
-        match self.client.status(self.number, *seq, Freshness::Linearizable).await {
-            Err(Error::Retired | Error::TooOld) => Ok(false),
-            found => Ok(found?.as_ref() == Some(anchor)),
-        }
+        Ok((used.timeline(), used.retired()) == (known.timeline, known.is_retired))
     }
 
     async fn used(&self) -> Result<pb::GetClientResponse, Error> {
-        match self.client.used(self.number, true).await {
-            // From a replica of an earlier build.
-            Err(Error::Retired) => {
-                Ok(pb::GetClientResponse { retired: Some(true), ..Default::default() })
-            }
-            used => used,
-        }
+        self.client.used(self.number, true).await
     }
 
-    fn learn(&mut self, known: Known) {
+    fn learn(&mut self, known: Known) -> Result<(), LogbookError> {
         // A retired client number is shown no marks, so no stamp can vouch for a new star.
         if !known.is_retired {
-            self.groups.lock().star(known.bound);
+            self.groups.lock().star(known.bound)?;
         }
         self.known = known;
+        Ok(())
     }
 
     /// Checks that the client number is this file's, and that the file has all that the ledger has.
@@ -462,15 +458,15 @@ impl Task {
     async fn open(&mut self) -> Result<bool, LogbookError> {
         loop {
             let used = self.used().await?;
-            let (timeline, is_retired, height) = (used.timeline, used.retired(), used.height);
+            let (timeline, is_retired, height) = (used.timeline(), used.retired(), used.height);
             let pledges = self.check_pledges(&used)?;
             let names = used.used.iter().filter(|it| it.first < MARKS);
             let last_used = Seq(names.map(|it| it.last).max().unwrap_or(0));
             let (last, marks) = self.last_bound(used).await?;
-            let here = timeline.map_or(0, |it| mark_of(self.client.cluster(), it));
+            let here = mark_of(self.client.cluster(), timeline);
             let home = self.groups.lock().stamp.home.unwrap_or(here);
             let is_unmarked = marks.as_ref().is_some_and(|it| !it.contains(&here));
-            let is_exempt = timeline.unwrap_or(0) == 0 && here == home;
+            let is_exempt = timeline == 0 && here == home;
             let due = if is_unmarked && !is_exempt { here } else { 0 };
             // The stamp is written before the mark is sent, so it may be ahead of the ledger.
             let sums = marks.map(|it| it.iter().sum()).map(|sum: u64| [sum, sum + due]);
@@ -479,7 +475,7 @@ impl Task {
             let bound = self.check_bindings(last, sums).await?;
             let mut known = Known { timeline, is_retired, height, feed_checked, ..bound };
             // A lookup names no timeline, so the binding may be from after a recovery.
-            if known.anchor.is_some() && timeline.is_some() && !self.is_kept(&known).await? {
+            if known.anchor.is_some() && !self.is_kept(&known).await? {
                 continue;
             }
             // With no anchor, only a star shows that these groups are bound.
@@ -496,7 +492,7 @@ impl Task {
             }
             // While the client number is retired, nothing shows which stars are of lost bindings.
             if let Some(sums) = sums {
-                self.groups.lock().unstar_above(known.bound.max(paid));
+                self.groups.lock().unstar_above(known.bound.max(paid))?;
                 let sums = self.groups.lock().stamp.next_sums(sums);
                 self.groups.lock().restamp(home, sums, known.bound.max(paid))?;
             }
@@ -506,7 +502,7 @@ impl Task {
                 }
                 self.check_pledges(&self.used().await?)?;
             }
-            self.learn(known);
+            self.learn(known)?;
             self.openings += 1;
             return Ok(is_retired);
         }
@@ -517,7 +513,7 @@ impl Task {
         match self.record(known, Seq(number), self.claim.clone()).await {
             Ok(()) => Ok(true),
             Err(Error::Retired) => Ok(false),
-            Err(Error::Invalid(_)) if !self.is_kept(known).await? => Ok(false),
+            Err(Error::Recovered) if !self.is_kept(known).await? => Ok(false),
             Err(Error::Conflict) => Err(LogbookError::Behind),
             Err(error) => Err(error.into()),
         }
@@ -630,7 +626,7 @@ impl Task {
                     known.add(seq, found);
                 }
                 Ok(Some(_)) => {
-                    groups.unstar_above(0);
+                    groups.unstar_above(0)?;
                     return Err(LogbookError::Behind);
                 }
                 // The client number was retired first, or a recovery has just lost it.
@@ -706,12 +702,12 @@ mod tests {
 
     #[test]
     fn a_fence_names_the_height_of_the_check_and_of_all_that_was_recorded_since() {
-        let mut known = Known { timeline: Some(3), height: 10, ..Known::default() };
+        let mut known = Known { timeline: 3, height: 10, ..Known::default() };
         for (height, named) in [(4, 10), (12, 12), (11, 12)] {
             let place = Place { height: Height(height), index: 0 };
             let decision = Decision { outcome: Outcome::Settled, place };
             known.add(Seq(height), Recorded { operation: remark("it".into()), decision });
-            assert!(known.fence(7) == Origin { client: 7, timeline: Some(3), after_height: named });
+            assert!(known.fence(7) == Origin::named(7, TimelineId(3), named));
         }
     }
 
@@ -721,6 +717,16 @@ mod tests {
         groups.stamp.home = Some(2);
         assert!(groups.restamp(2, [0, 0], 0).is_ok());
         assert!(groups.restamp(2, [0, MARKS], 0).is_err() && groups.stamp.marks == 0);
+    }
+
+    /// `/dev/null` takes a write, and fails a sync.
+    #[test]
+    fn a_star_whose_removal_is_not_synced_stops_the_logbook() {
+        let file = File::options().write(true).open("/dev/null").ok();
+        let mut groups = Groups { file, ..Groups::default() };
+        groups.add(Line { seq: Seq(1), link: String::new(), star_offset: 0, has_star: true }, true);
+        assert!(groups.unstar_above(1).is_ok() && groups.require_sound().is_ok());
+        assert!(groups.unstar_above(0).is_err() && groups.require_sound().is_err());
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_types::{BATCH_REQUESTS_MAX, Outcome, Place, Request};
+use kestrel_types::{BATCH_REQUESTS_MAX, Outcome, Place, Request, TimelineId};
 
 use crate::error::Error;
 
@@ -44,15 +44,23 @@ pub type Sink = Arc<dyn Fn(&[Completion]) + Send + Sync>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Origin {
     pub(crate) client: u64,
-    /// The only timeline in which they may be applied.
-    pub(crate) timeline: Option<u64>,
+    /// The only timeline in which they may be applied. By default it is that of their first send.
+    pub(crate) timeline: Option<TimelineId>,
+    /// Whether the caller chose the timeline.
+    pub(crate) is_named: bool,
     /// The block that a log must hold before it takes them.
     pub(crate) after_height: u64,
 }
 
 impl From<u64> for Origin {
     fn from(client: u64) -> Self {
-        Self { client, timeline: None, after_height: 0 }
+        Self { client, timeline: None, is_named: false, after_height: 0 }
+    }
+}
+
+impl Origin {
+    pub(crate) fn named(client: u64, timeline: TimelineId, after_height: u64) -> Self {
+        Self { client, timeline: Some(timeline), is_named: true, after_height }
     }
 }
 

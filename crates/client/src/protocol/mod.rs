@@ -19,7 +19,9 @@ use std::{
 };
 
 use kestrel_api::{Problem, ProblemCode, SEND_INTERVAL_MAX, pb};
-use kestrel_types::{Answer, BATCH_REQUESTS_MAX, Height, ReplicaId, Request};
+use kestrel_types::{
+    Answer, BATCH_REQUESTS_MAX, Height, ReadToken, ReplicaId, Request, TimelineId,
+};
 use parking_lot::Mutex;
 
 pub use self::inbox::{Completion, Decision, Origin, Sink};
@@ -245,15 +247,26 @@ impl Protocol {
                 .send_interval_us_max
                 .fetch_max(interval.as_micros() as u64, Ordering::Relaxed);
         }
+        let timeline = TimelineId(response.timeline);
+        if !response.not_serving {
+            self.shared.token.enter(timeline);
+        }
+        self.shared.token.raise_checked(timeline, ReadToken(response.token));
         for reply in response.replies {
-            if self.on_reply(now, id, reply).is_none() {
+            if self.on_reply(now, id, timeline, reply).is_none() {
                 return self.close(now, id, Trouble::Unreachable("a malformed reply".into()));
             }
         }
     }
 
-    /// `None` if the reply breaks the contract.
-    fn on_reply(&mut self, now: Instant, id: ReplicaId, reply: pb::BatchReply) -> Option<()> {
+    /// Takes a reply from a gateway in `timeline`. `None` if it breaks the contract.
+    fn on_reply(
+        &mut self,
+        now: Instant,
+        id: ReplicaId,
+        timeline: TimelineId,
+        reply: pb::BatchReply,
+    ) -> Option<()> {
         self.route.replica(id).answered();
         self.outbox.on_reply(reply.id);
         let retry = reply.retry.as_ref();
@@ -273,7 +286,10 @@ impl Protocol {
             }
             Some(problem) if retry.is_none() => {
                 self.shared.coverage.miss();
-                self.outbox.fail(reply.id, &Error::lasting(&problem)?)
+                match self.outbox.take_if_outside(reply.id, timeline) {
+                    Some(draft) => self.end_outside(now, draft, timeline),
+                    None => self.outbox.fail(reply.id, &Error::lasting(&problem)?),
+                }
             }
             Some(Problem { code: ProblemCode::Overloaded, .. }) => {
                 self.shared.overloads.fetch_add(1, Ordering::Relaxed);
@@ -284,6 +300,20 @@ impl Protocol {
             }
         }
         Some(())
+    }
+
+    /// Ends requests of another timeline than `present`. Only the application can tell whether it still
+    /// wants them, so they are never moved to that one.
+    fn end_outside(&self, now: Instant, draft: Draft, present: TimelineId) {
+        let error = if draft.origin.is_named {
+            Error::Recovered
+        } else if draft.origin.timeline > Some(present) {
+            Error::Forked("the replica serves a timeline from before the last recovery".into())
+        } else {
+            let (waited, troubles) = (now - draft.begun, self.view().troubles);
+            Error::Unknown(Arc::new(Delay { waited, obstacle: Obstacle::Recovered, troubles }))
+        };
+        draft.fail(&error);
     }
 
     /// Does all that is due, and returns when to look again. Sending comes between two looks at
@@ -365,11 +395,12 @@ impl Protocol {
     fn flush(&mut self, now: Instant) -> usize {
         let Some(id) = self.route.current() else { return 0 };
         let (credit, mut sent) = (self.route.replica(id).credit, 0);
+        let timeline = self.shared.token.timeline();
         loop {
             let (mut batches, mut room) = (Vec::new(), MESSAGE_REQUESTS_MAX);
             loop {
                 self.outbox.admit(&mut self.shared.inbox.lock(), credit);
-                let Some(batch) = self.outbox.send(id, credit, room) else { break };
+                let Some(batch) = self.outbox.send(id, credit, room, timeline) else { break };
                 self.route.replica(id).sent(now);
                 room -= batch.requests.len();
                 batches.push(batch);

@@ -2,7 +2,8 @@
 //!
 //! A batch keeps its requests until each has a final answer or the deadline passes, and is sent
 //! again whenever the stream that it was on ends. So it is on at most one stream at a time. The
-//! ledger applies a number at most once, so sending again is always safe.
+//! ledger applies a number at most once, so sending again is always safe. A recovery may forget a number,
+//! so every copy of a batch names the timeline of the first.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +11,7 @@ use std::{
 };
 
 use kestrel_api::pb;
-use kestrel_types::{Answer, Height, REPLICAS_MAX, ReplicaId};
+use kestrel_types::{Answer, Height, REPLICAS_MAX, ReplicaId, TimelineId};
 
 use super::inbox::{Completion, Decision, Draft, Inbox, Origin};
 use crate::{
@@ -153,12 +154,13 @@ impl Outbox {
     }
 
     /// The next batch to send, if `replica` holds less than its `credit` and the batch has at most
-    /// `room` requests. From now on that replica holds it.
+    /// `room` requests. From now on that replica holds it. Its first send binds it to `timeline`.
     pub(crate) fn send(
         &mut self,
         replica: ReplicaId,
         credit: usize,
         room: usize,
+        timeline: TimelineId,
     ) -> Option<pb::Batch> {
         let id = *self.waiting.first()?;
         let batch = self.batches.get_mut(&id).expect("only a batch that is kept waits");
@@ -172,8 +174,9 @@ impl Outbox {
             batch.obstacle = Obstacle::Unanswered(replica);
         }
         let requests = batch.draft.requests.iter().map(pb::Request::from).collect();
-        let Origin { client, timeline, after_height } = batch.draft.origin;
-        Some(pb::Batch { id, client, requests, timeline, after_height })
+        let TimelineId(timeline) = *batch.draft.origin.timeline.get_or_insert(timeline);
+        let Origin { client, after_height, .. } = batch.draft.origin;
+        Some(pb::Batch { id, client, requests, timeline: Some(timeline), after_height })
     }
 
     /// The stream to `replica` has ended. Its batches will be sent again in their first order.
@@ -198,6 +201,12 @@ impl Outbox {
             self.in_flight[replica.index()] -= batch.transfers;
             self.paused.insert((until, id));
         }
+    }
+
+    /// Removes a batch that is bound to another timeline than `present`.
+    pub(crate) fn take_if_outside(&mut self, id: u64, present: TimelineId) -> Option<Draft> {
+        self.batches.get(&id).filter(|batch| batch.draft.origin.timeline != Some(present))?;
+        self.remove(id).map(|batch| batch.draft)
     }
 
     /// Ends a batch with `error`.

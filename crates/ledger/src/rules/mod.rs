@@ -17,7 +17,7 @@ mod payments;
 
 use kestrel_types::{
     Admin, Currencies, Globals, MemberId, Opening, Operation, Refusal, RulesVersion, Support,
-    Timestamp,
+    TimelineId, Timestamp,
 };
 
 use crate::{
@@ -38,6 +38,8 @@ pub(crate) struct Rules<'a> {
     /// The parent's globals, with this block's changes so far.
     pub(crate) globals: Globals,
     pub(crate) limits: Limits,
+    /// The timeline of this block.
+    pub(crate) timeline: TimelineId,
     /// The rules of this block.
     pub(crate) version: RulesVersion,
     /// Those of the next, so far.

@@ -96,9 +96,11 @@ pub(crate) fn admit<'a>(
 
 /// Why none of a batch's requests can be recorded now, if that is so.
 #[inline]
-fn bar(rules: &Rules<'_>, &Batch { client, key, .. }: &Batch) -> Option<Effect> {
+fn bar(rules: &Rules<'_>, &Batch { client, key, timeline, .. }: &Batch) -> Option<Effect> {
     let member = client.member;
-    if rules.state.key_in_force(Identity { member, key }).is_none() {
+    if timeline != rules.timeline {
+        Some(Effect::OtherTimeline)
+    } else if rules.state.key_in_force(Identity { member, key }).is_none() {
         Some(Effect::KeyRevoked)
     } else if rules.is_retired(client) {
         Some(Effect::Retired)

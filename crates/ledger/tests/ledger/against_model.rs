@@ -102,6 +102,7 @@ fn the_traffic_meets_every_rule() {
         Effect::KeyRevoked,
         Effect::Suspended,
         Effect::Retired,
+        Effect::OtherTimeline,
     ];
     for effect in outcomes.map(Effect::Recorded).chain(unrecorded) {
         assert!(seen.contains(&effect), "{effect:?} never happened");

@@ -51,7 +51,8 @@ impl Bench {
         self.outbox.resume(self.now);
         let next = || {
             self.outbox.admit(&mut self.inbox, self.credit);
-            let batch = self.outbox.send(replica, self.credit, BATCH_REQUESTS_MAX)?;
+            let batch =
+                self.outbox.send(replica, self.credit, BATCH_REQUESTS_MAX, TimelineId::FIRST)?;
             Some((batch.id, batch.requests.iter().map(|request| request.seq).collect()))
         };
         std::iter::from_fn(next).collect()
@@ -196,17 +197,34 @@ fn a_batch_that_is_wholly_over_bound_is_sent_again_in_runs_of_consecutive_number
 fn each_batch_carries_its_own_fence_whenever_it_is_sent() {
     let mut bench = Bench::new(100);
     for after_height in [5, 8] {
-        let origin = Origin { client: 1, timeline: Some(3), after_height };
+        let origin = Origin::named(1, TimelineId(3), after_height);
         let request = Request { seq: Seq(after_height), operation: Operation::Release(HoldId(1)) };
         bench.inbox.push(bench.now, &bench.sink, origin, (request, after_height));
     }
     for replica in [HERE, THERE] {
         let sent = std::iter::from_fn(|| {
             bench.outbox.admit(&mut bench.inbox, bench.credit);
-            bench.outbox.send(replica, bench.credit, BATCH_REQUESTS_MAX)
+            bench.outbox.send(replica, bench.credit, BATCH_REQUESTS_MAX, TimelineId::FIRST)
         });
         let fences = Vec::from_iter(sent.map(|it| (it.timeline, it.after_height)));
         assert_eq!(fences, [(Some(3), 5), (Some(3), 8)]);
         bench.outbox.recall(replica);
     }
+}
+
+#[test]
+fn a_retry_keeps_the_timeline_of_its_first_send_although_batches_are_merged() {
+    let mut bench = Bench::new(100);
+    for seq in 0..2 * MERGED_FROM as u64 {
+        bench.submit(1, &[seq]);
+        bench.flush(0, HERE);
+    }
+    bench.outbox.recall(HERE);
+    bench.submit(1, &[99]);
+    let sent = std::iter::from_fn(|| {
+        bench.outbox.admit(&mut bench.inbox, bench.credit);
+        bench.outbox.send(THERE, bench.credit, BATCH_REQUESTS_MAX, TimelineId(7))
+    });
+    let sent = Vec::from_iter(sent.map(|it| (it.requests.len(), it.timeline)));
+    assert_eq!(sent, [(2 * MERGED_FROM, Some(0)), (1, Some(7))]);
 }
