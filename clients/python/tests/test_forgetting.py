@@ -11,12 +11,12 @@ import pytest
 from kestrel import (
     Conflict,
     Decision,
-    Invalid,
     Logbook,
     LogbookError,
     Place,
     Profile,
     Recorded,
+    Recovered,
     Retired,
     TooOld,
     Transfer,
@@ -83,7 +83,7 @@ class LedgerWithTimelines(Ledger):
     ) -> Decision:
         self.before.pop(seq, lambda: None)()
         if timeline < self.timeline:
-            raise Invalid
+            raise Recovered
         assert after_height < len(self.requests), "no replica would ever take it"
         self.named[seq] = after_height
         return self.submit(client, seq, operation)

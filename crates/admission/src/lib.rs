@@ -12,5 +12,5 @@ mod session;
 
 pub use control::{AdmissionControl, Offer};
 pub use member::{Cost, Quota};
-pub use refusal::{Refusal, retryable, turned_away};
+pub use refusal::{Refusal, in_another_timeline, retryable, turned_away};
 pub use session::{Session, Taken, retry_some};

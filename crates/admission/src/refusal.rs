@@ -83,3 +83,12 @@ pub fn turned_away(retry: Retry) -> Problem {
     };
     Problem { code, detail: retry.to_string(), retry_after }
 }
+
+/// The problem of a batch that names another timeline than its gateway's. A gateway that serves is in
+/// the present one, and answers with the code `ended`. Any other may have yet to enter the batch's.
+pub fn in_another_timeline(is_serving: bool, ended: ProblemCode) -> Problem {
+    match is_serving {
+        true => Problem::new(ended, "the cluster has been recovered since the batch's timeline"),
+        false => retryable(ProblemCode::Stalled, "this replica is not in the batch's timeline"),
+    }
+}

@@ -46,6 +46,7 @@ fn vectors() -> Value {
     let batches = requests.iter().zip(1..).map(|((_, member, operation), seq)| Batch {
         client: ClientId { member: MemberId(*member), number: 77 },
         key: KeyId(0),
+        timeline: TimelineId::FIRST,
         requests: vec![Request { seq: Seq(seq), operation: operation.clone() }],
     });
     let time = Timestamp(1_800_000_000_000_000);

@@ -133,8 +133,11 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
     let mut seeds = vec![seed(1, "POST /v1/transfers", transfer.as_bytes())];
     for batch in batches() {
         let (member, requests) = (batch.client.member.0 as u8, batch.requests.iter());
-        let batch =
-            pb::SubmitBatchRequest { client: 0, requests: requests.map(Into::into).collect() };
+        let batch = pb::SubmitBatchRequest {
+            client: 0,
+            timeline: None,
+            requests: requests.map(Into::into).collect(),
+        };
         seeds.push(seed(member, "POST /v1/batches", json::encode(&batch).to_string().as_bytes()));
         seeds.push(grpc(member, "Ledger/SubmitBatch", &batch.encode_to_vec()));
     }

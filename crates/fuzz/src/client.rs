@@ -16,7 +16,12 @@ pub(crate) fn submit(bytes: &[u8]) {
     let Ok(message) = pb::SubmitRequest::decode(bytes) else { return };
     let admit = |batch: pb::Batch| {
         let client = ClientId { member: MemberId(batch.id % 3), number: batch.client };
-        Some(Batch { client, key: KeyId(0), requests: kestrel_api::requests(batch.requests).ok()? })
+        Some(Batch {
+            client,
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: kestrel_api::requests(batch.requests).ok()?,
+        })
     };
     let batches: Vec<_> = message.batches.into_iter().filter_map(admit).collect();
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };

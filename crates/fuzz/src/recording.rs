@@ -63,6 +63,7 @@ pub(crate) fn batches() -> Vec<Batch> {
     let batch = |((member, operation), seq)| Batch {
         client: ClientId { member, number: 0 },
         key: KeyId(0),
+        timeline: TimelineId::FIRST,
         requests: vec![Request { seq: Seq(seq), operation }],
     };
     all.zip(1..).map(batch).collect()

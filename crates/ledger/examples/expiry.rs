@@ -40,7 +40,16 @@ fn main() {
     let holds: Vec<_> = (0..HOLDS.into()).map(hold).collect();
     for requests in holds.chunks(1024) {
         let client = ClientId { member: MEMBER, number: 0 };
-        settle(&mut ledger, 0, &[Batch { client, key: KeyId(0), requests: requests.into() }]);
+        settle(
+            &mut ledger,
+            0,
+            &[Batch {
+                client,
+                key: KeyId(0),
+                timeline: TimelineId::FIRST,
+                requests: requests.into(),
+            }],
+        );
     }
 
     let timed_block = || {

@@ -43,7 +43,12 @@ fn fill(
         let batch = |member| {
             let (number, seq, operation) = request(member, nth);
             let requests = vec![Request { seq: Seq(seq), operation }];
-            Batch { client: ClientId { member: MemberId(member), number }, key: KeyId(0), requests }
+            Batch {
+                client: ClientId { member: MemberId(member), number },
+                key: KeyId(0),
+                timeline: TimelineId::FIRST,
+                requests,
+            }
         };
         let (height, batches) =
             (ledger.tip().height.next(), Vec::from_iter((1..=MEMBERS).map(batch)));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kestrel_replica::{CallId, Event, Freshness, Reply, Retry};
 use kestrel_types::{
-    Answer, Batch, ClientId, Height, MemberId, Operation, ReplicaId, Request, Seq,
+    Answer, Batch, ClientId, Height, MemberId, Operation, ReplicaId, Request, Seq, TimelineId,
 };
 
 use crate::{
@@ -17,6 +17,9 @@ use crate::{
     workload::{self, LASTING_KEY, MEMBERS},
     world::{Happening, World},
 };
+
+/// One call in this many names the first timeline, whichever its gateway is in.
+const LATE_COPY_INTERVAL: u64 = 4;
 
 /// A client with this many errands open starts no more.
 const ERRANDS_MAX: usize = 12;
@@ -239,7 +242,13 @@ impl World {
             Errand::Settle(requests) => {
                 let passing = self.rng.chance(0.03);
                 let key = if passing { workload::passing_key(&mut self.rng) } else { LASTING_KEY };
-                let batch = Batch { client: sender.id, key, requests: requests.clone() };
+                let (id, requests) = (sender.id, requests.clone());
+                // After a recovery, some calls stand for late copies that a gateway has passed on.
+                let is_late =
+                    !self.nemesis.is_retired() && call.0.is_multiple_of(LATE_COPY_INTERVAL);
+                let timeline =
+                    if is_late { TimelineId::FIRST } else { self.port(replica).timeline() };
+                let batch = Batch { client: id, key, timeline, requests };
                 let now = self.now();
                 let Some(Ok(submission)) = self.port(replica).admit(now, call, &batch) else {
                     return self.marks.hit(Mark::Overloaded);

@@ -7,7 +7,8 @@ use kestrel_ledger::Ledger;
 use kestrel_store::{History, HistoryOptions, HistoryOwner, Salt, SimDisk};
 use kestrel_types::{
     Batch, Block, BlockId, Certificate, Claim, ClientId, Executed, FinalBlock, Header, Height,
-    Incarnation, Parcel, ReplicaId, Request, Seq, Term, Ticket, Timestamp, Verifier, codec, quorum,
+    Incarnation, Parcel, ReplicaId, Request, Seq, Term, Ticket, TimelineId, Timestamp, Verifier,
+    codec, quorum,
 };
 
 use crate::{
@@ -44,7 +45,12 @@ impl Past {
                     seq: Seq(seq as u64),
                     operation: workload::operation(client.member, false, rng),
                 }));
-                Batch { client, key: LASTING_KEY, requests: made[first..].to_vec() }
+                Batch {
+                    client,
+                    key: LASTING_KEY,
+                    timeline: TimelineId::FIRST,
+                    requests: made[first..].to_vec(),
+                }
             });
             let time = EPOCH - BLOCK_INTERVAL * (kept + lost - height) as u32;
             blocks.push(block(Height(height), time, batches));

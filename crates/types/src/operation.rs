@@ -1,6 +1,6 @@
 //! What a member can ask the ledger to do.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     AccountId, Amount, ClientId, Currency, Digest, HoldId, KeyId, LimitsChange, MemberId,
@@ -17,7 +17,10 @@ pub const TEXT_BYTES_MAX: usize = 64;
 pub const HOLD_LIFETIME_MS_MAX: u64 = 366 * 24 * 60 * 60 * 1000;
 
 /// Requests of one client, which are executed in order and in one block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// It is encoded as the client, one varint of `timeline << 32 | key`, and the requests. So the first
+/// timeline takes no room, and batches of rules 1, which named none, decode unchanged.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
     /// The sender.
     pub client: ClientId,
@@ -29,6 +32,21 @@ pub struct Batch {
     pub timeline: TimelineId,
     /// At most [`BATCH_REQUESTS_MAX`].
     pub requests: Vec<Request>,
+}
+
+impl Serialize for Batch {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let packed = u128::from(self.timeline.0) << u32::BITS | u128::from(self.key.0);
+        (self.client, packed, &self.requests).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Batch {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (client, packed, requests) = <(_, u128, _)>::deserialize(from)?;
+        let timeline = u64::try_from(packed >> u32::BITS).map_err(de::Error::custom)?;
+        Ok(Self { client, key: KeyId(packed as u32), timeline: TimelineId(timeline), requests })
+    }
 }
 
 /// An operation under the number that makes it safe to send again.
@@ -127,11 +145,12 @@ pub enum Admin {
 }
 
 impl Batch {
-    /// The oldest rules that have all of its operations.
+    /// The oldest rules that have all of its operations, and its timeline.
     #[inline]
     pub fn rules_min(&self) -> RulesVersion {
         let each = self.requests.iter().map(|request| request.operation.since());
-        each.fold(RulesVersion::V1, Ord::max)
+        let is_first = self.timeline == TimelineId::FIRST;
+        each.fold(if is_first { RulesVersion::V1 } else { RulesVersion::V2 }, Ord::max)
     }
 }
 

@@ -10,6 +10,7 @@ from typing import Any, Literal, Self
 from google.protobuf.message import Message
 
 from . import errors, model
+from .continuity import Continuity, height_of
 from .driver import Driver, M
 from .model import (
     Account,
@@ -36,9 +37,11 @@ Freshness = Literal["session", "linearizable"] | int
 `"session"` includes everything that this client has been told, and its gateway answers
 alone. But the first such read is linearizable, so that it includes what earlier runs were
 told, and so is the first after an error that tells of the ledger, such as a conflict. After
-a recovery it includes what was kept.
+a recovery it includes what was kept. If the ledger has lost blocks in any other way, it
+raises `Forked`.
 `"linearizable"` includes everything acknowledged to anyone, and takes as long as a
-transfer. A number is a height to reach at least, such as another client's `token`.
+transfer. A number is a height to reach at least, such as another client's `token`. It may
+also be a `checked_token`, which raises `Forked` if the ledger lacks that very block.
 """
 
 # How long a replica waits for news before it sends an empty page of a feed.
@@ -79,7 +82,8 @@ class Client:
             raise ValueError("a deadline is a number of seconds")
         self.member = int(parts[1])
         self._profile, self._deadline_s = profile, deadline_s
-        self._driver = Driver(profile, parts[0], certificate)
+        self._continuity = Continuity()
+        self._driver = Driver(profile, parts[0], certificate, self._continuity)
         self._close = weakref.finalize(self, self._driver.close)
         self._token, self._token_lock = 0, threading.Lock()
         # How many things the application was told that have no height, and how many of them the
@@ -106,40 +110,69 @@ class Client:
         return self._token
 
     @property
+    def checked_token(self) -> int:
+        """Like `token`, but it also names a block's header.
+
+        Save it, and a later read at it shows that the ledger has lost nothing that this client saw.
+        """
+        return self._continuity.token(self._token)
+
+    def timeline(self) -> int:
+        """The cluster's timeline, read linearizably. Each recovery or restore begins a new one."""
+        return self._used(0).timeline
+
+    @property
     def replica(self) -> int | None:
         """The replica that it sends to now."""
         return self._driver.gateway()
 
-    def submit(self, client: int, seq: int, operation: Operation) -> Decision:
+    def submit(
+        self, client: int, seq: int, operation: Operation, *, timeline: int | None = None
+    ) -> Decision:
         """Sends `operation` as number `seq` of the member's client number `client`.
 
-        Calling it again with the same arguments is always safe.
+        Calling it again with the same arguments is always safe. The call is bound to the timeline
+        in which it is first sent, and is `Unknown` if a recovery ends that.
+
+        A recovery may forget that a request was refused. An application that may repeat a request
+        after it has replaced it should save `timeline()` with the number, and name it here. In any
+        other timeline the call raises `Recovered`.
         """
+        if timeline is not None:
+            return self._submit_in(timeline, client, seq, operation)
         [result] = self.submit_batch(client, [(seq, operation)])
         if isinstance(result, errors.KestrelError):
             raise result
         return result
 
     def submit_batch(
-        self, client: int, requests: Sequence[tuple[int, Operation]]
+        self, client: int, requests: Sequence[tuple[int, Operation]], *, timeline: int | None = None
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 numbered operations in one round trip, and gives each one's result."""
+        return self._send(client, requests, timeline)
+
+    def _send(
+        self,
+        client: int,
+        requests: Sequence[tuple[int, Operation]],
+        timeline: int | None,
+        after_height: int = 0,
+    ) -> list[Decision | errors.KestrelError]:
         # A bad number must raise here, and not in whichever thread sends the batch.
-        client = ledger_pb2.Batch(client=whole(client)).client
-        wire = [model.wire_request(*request) for request in requests]
-        ends = self._driver.submit(client, wire, self._deadline_s) if wire else []
+        ledger_pb2.Batch(
+            client=whole(client), timeline=None if timeline is None else whole(timeline)
+        )
+        if not (wire := [model.wire_request(*request) for request in requests]):
+            return []
+        ends = self._driver.submit(client, wire, self._deadline_s, timeline, after_height)
         return [self._result(request.seq, end) for request, end in zip(wire, ends, strict=True)]
 
     def _submit_in(
         self, timeline: int, client: int, seq: int, operation: Operation, after_height: int = 0
     ) -> Decision:
-        """As `submit`, but it is `Invalid` once a recovery has ended `timeline`.
-
-        It is ordered only in a log that holds the block at `after_height`.
-        """
-        wire = [model.wire_request(seq, operation)]
-        [end] = self._driver.submit(whole(client), wire, self._deadline_s, timeline, after_height)
-        if isinstance(result := self._result(seq, end), errors.KestrelError):
+        """As `submit`, but it is ordered only in a log that holds the block at `after_height`."""
+        [result] = self._send(client, [(seq, operation)], timeline, after_height)
+        if isinstance(result, errors.KestrelError):
             raise result
         return result
 
@@ -224,7 +257,7 @@ class Client:
         request = ledger_pb2.GetBalanceProofRequest(account=whole(account), token=token)
         wire = self._read_at(freshness, "Ledger/GetBalanceProof", request, proof_pb2.BalanceProof)
         proof = BalanceProof(wire, self._profile)
-        if proof.account.id != account or proof.account.height < request.token:
+        if proof.account.id != account or proof.account.height < height_of(request.token):
             raise errors.InvalidProof("the proof is of another account or an earlier height")
         self._observe(proof.account.height, covers=0 if request.HasField("token") else told)
         return proof
@@ -312,11 +345,17 @@ class Client:
 
         The token is then lowered, and the request is sent again without one.
         """
+        if freshness != "session" or not request.HasField("token"):
+            return self._read(method, request, reply)
+        # The timeline is taken first, so that the token is of no earlier one.
+        timeline, request.token = self._continuity.timeline, self.checked_token
         try:
             return self._read(method, request, reply)
-        except errors.Invalid:
-            if freshness != "session" or not request.HasField("token"):
+        except errors.Forked:
+            if self._continuity.note_fork(timeline, request.token):
                 raise
+        except errors.Invalid:
+            pass
         this = object()
         try:
             with self._token_lock:

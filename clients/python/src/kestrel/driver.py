@@ -15,6 +15,7 @@ import grpc
 from google.protobuf.message import Message
 
 from . import errors
+from .continuity import Continuity
 from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
 from .outbox import End, Outbox
@@ -92,7 +93,15 @@ class Link:
 class Driver:
     """The links to the replicas of one cluster."""
 
-    def __init__(self, profile: Profile, key: str, certificate: str | None) -> None:
+    def __init__(
+        self,
+        profile: Profile,
+        key: str,
+        certificate: str | None,
+        continuity: Continuity | None = None,
+    ) -> None:
+        self._continuity = continuity or Continuity()
+        self._continuity.enter(profile.timeline_id())
         own = certificate.encode() if certificate else None
         self._tls = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
         self._profile, self._key = profile, key
@@ -178,10 +187,12 @@ class Driver:
                     self._got_gateway.wait(ROUND_PAUSE_S)
                     continue
                 asked.add(replica.id)
+                timeline = self._continuity.timeline
                 attempt = self._links[replica.id].start(method, request, reply)
             if not self._watch_over(replica, attempt, deadline):
                 attempt.cancel()
             elif attempt.code() == grpc.StatusCode.OK:
+                self._continuity.observe(timeline, _token(attempt))
                 return attempt.result()
             else:
                 obstacle = f"replica {replica.id} said: {attempt.details()}"
@@ -262,8 +273,11 @@ class Driver:
         now = time.monotonic()
         self._denials.clear()
         self._route.heard(now, replica, response)
+        if not response.not_serving:
+            self._continuity.enter(response.timeline)
+        self._continuity.observe(response.timeline, response.token)
         for reply in response.replies:
-            self._outbox.on_reply(now, replica, reply)
+            self._outbox.on_reply(now, replica, reply, response.timeline)
         self._advance()
 
     def _advance(self) -> None:
@@ -275,7 +289,8 @@ class Driver:
         if error := self._hopeless():
             for batch in list(outbox.batches.values()):
                 outbox.fail(batch, error)
-        while route.gateway and (message := outbox.next_message(now, route.gateway)):
+        timeline = self._continuity.timeline
+        while route.gateway and (message := outbox.next_message(now, route.gateway, timeline)):
             self._send(now, route.gateway, message)
         if route.gateway and not had_gateway:
             self._got_gateway.notify_all()
@@ -358,6 +373,10 @@ class Driver:
 
 def _metadata(ended: grpc.Call, name: str) -> str | None:
     return next((str(value) for key, value in ended.trailing_metadata() or () if key == name), None)
+
+
+def _token(call: grpc.Call) -> int:
+    return next((int(it) for key, it in call.initial_metadata() or () if key == "kestrel-token"), 0)
 
 
 def _problem(ended: grpc.Call) -> str | None:

@@ -6,7 +6,10 @@ class KestrelError(Exception):
 
 
 class Unknown(KestrelError):
-    """The deadline passed. A request may yet settle: send it again under the same number."""
+    """The deadline passed, or a recovery overtook the call.
+
+    A request may yet settle: send it again under the same number.
+    """
 
 
 class Conflict(KestrelError):
@@ -45,6 +48,20 @@ class Invalid(KestrelError):
     """The call is malformed. This says nothing of earlier attempts under the number."""
 
 
+class Recovered(Invalid):
+    """The request named a timeline that a recovery or a restore has ended.
+
+    This attempt recorded nothing. An earlier one may have been kept, so look the number up.
+    """
+
+
+class Forked(KestrelError):
+    """The cluster lacks blocks that were final, or this is the older of two ledgers.
+
+    Payments that were acknowledged may be missing: stop, and tell the operator.
+    """
+
+
 class InvalidProof(KestrelError):
     """A receipt or a proof of a balance does not hold against the profile's keys."""
 
@@ -61,5 +78,7 @@ LASTING: dict[str, type[KestrelError]] = {
     "too_old": TooOld,
     "suspended": Suspended,
     "retired": Retired,
+    "recovered": Recovered,
+    "forked": Forked,
 }
 """The problems that no retry would cure, by their codes."""

@@ -44,13 +44,11 @@ file was made, the logbook therefore looks for them in the feed, from its last b
 answer.
 
 A recovery may keep the log of a leader that was cut off. So each batch also names the height of all
-that it relies on, and such a leader does not order it. One of an earlier build may have ordered a
-payment without its binding. Only a file with a star over that payment opens then, and it keeps the
-star.
+that it relies on, and such a leader does not order it. If a number is used without its binding all
+the same, only a file with a star over that payment opens, and it keeps the star.
 
 A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
-like any other. Only a replica of an earlier build tells none. The logbook then looks up the latest
-of its bindings, the anchor.
+like any other.
 """
 
 import contextlib
@@ -59,13 +57,14 @@ import os
 import re
 import secrets
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, NoReturn, Self
 
 from blake3 import blake3
 
 from .client import Client
-from .errors import Conflict, Invalid, LogbookError, Retired, TooOld
+from .errors import Conflict, LogbookError, Recovered, Retired, TooOld
 from .model import Decision, Operation, Place, Recorded, Transfer, whole
 from .v1.ledger_pb2 import GetClientResponse
 
@@ -102,7 +101,7 @@ class Line(NamedTuple):
 
 
 class Known(NamedTuple):
-    """What the ledger has of the file, for as long as it has the anchor."""
+    """What the ledger has of the file, until its timeline ends."""
 
     # How often the file has been checked against the ledger.
     openings: int
@@ -111,7 +110,7 @@ class Known(NamedTuple):
     # Of the claim and those bindings, the one that stands last in the log.
     anchor: Recorded | None = None
     # The timeline in which the ledger had them.
-    timeline: int | None = None
+    timeline: int = 0
     # How many groups keep their stars though they may not be bound, since the ledger has a payment.
     paid: int = 0
     # Whether the client number was retired when the file was checked.
@@ -127,10 +126,6 @@ class Known(NamedTuple):
         if self.anchor and self.anchor.decision.place > recorded.decision.place:
             return self
         return self._replace(anchor=recorded)
-
-
-def _timeline_of(reply: GetClientResponse) -> int | None:
-    return reply.timeline if reply.HasField("timeline") else None
 
 
 def _mark_of(cluster: bytes, timeline: int) -> int:
@@ -184,6 +179,7 @@ class Logbook:
         # The stamp. A file that has just been made has no home until the ledger has named one.
         self._home: int | None = None
         self._earlier = self._marks = 0
+        self._has_failed = False
         # A forked child would inherit a buffer, and write it out when it closes the file.
         self._file = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0)
         try:
@@ -255,7 +251,7 @@ class Logbook:
 
     def _send(self, known: Known | None, seq: int, operation: Operation) -> Decision:
         """Sends a request that relies on all that is `known`."""
-        if not known or known.timeline is None:
+        if not known:
             return self._client.submit(self._number, seq, operation)
         height = max(known.height, known.anchor.decision.place.height if known.anchor else 0)
         return self._client._submit_in(known.timeline, self._number, seq, operation, height)
@@ -272,9 +268,9 @@ class Logbook:
     def _open(self, before: Known) -> Known:
         """Checks that the client number is this file's, and the file has all the ledger has."""
         reply = self._used()
-        timeline, (last_bound, last_used, marks) = _timeline_of(reply), self._last_bound(reply)
+        timeline, (last_bound, last_used, marks) = reply.timeline, self._last_bound(reply)
         pledges = self._check_pledges(reply)
-        here = 0 if timeline is None else _mark_of(self._client._profile.cluster, timeline)
+        here = _mark_of(self._client._profile.cluster, timeline)
         is_exempt = not timeline and self._home in (None, here)
         due = 0 if marks is None or here in marks or is_exempt else here
         # The stamp is written before the mark is sent, so it may be ahead of the ledger.
@@ -291,7 +287,7 @@ class Logbook:
         )
         known = self._check_bindings(known._replace(marks=stamped), last_bound, sums)
         # A lookup names no timeline, so the binding may be from after a recovery.
-        if known.anchor and timeline is not None and not self._is_kept(known):
+        if known.anchor and not self._is_kept(known):
             return self._open(before)
         # With no anchor, only a star shows that these groups are bound.
         if due and known.bound and not known.anchor:
@@ -322,7 +318,7 @@ class Logbook:
             return self._remark(known, seq, f"logbook {self._id}")
         except Retired:
             return None
-        except Invalid:
+        except Recovered:
             if self._is_kept(known):
                 raise
             return None
@@ -365,14 +361,24 @@ class Logbook:
         if (home, earlier, marks) != (self._home, self._earlier, self._marks):
             # A mark that the stamp lacks would shut the file out.
             self._require_open()
-            for line in self._groups[bound:]:
-                os.pwrite(self._file.fileno(), NO_STAR, line.star_offset)
-            os.fsync(self._file.fileno())
-            stamp = _stamp(self._id, home, earlier, marks)
-            os.pwrite(self._file.fileno(), stamp, self._stamp_offset)
-            os.fsync(self._file.fileno())
+            with self._writing() as file:
+                for line in self._groups[bound:]:
+                    os.pwrite(file, NO_STAR, line.star_offset)
+                os.fsync(file)
+                os.pwrite(file, _stamp(self._id, home, earlier, marks), self._stamp_offset)
+                os.fsync(file)
         self._unstar_above(bound)
         self._home, self._earlier, self._marks = home, earlier, marks
+
+    @contextlib.contextmanager
+    def _writing(self) -> Iterator[int]:
+        """After a failure, a sync may succeed without the lost bytes. So the logbook stops."""
+        try:
+            yield self._file.fileno()
+        except OSError:
+            self._has_failed = True
+            self.close()
+            raise
 
     def _stars_count(self, sums: list[int]) -> bool:
         return self._earlier in sums or self._marks in sums
@@ -436,11 +442,7 @@ class Logbook:
         return known
 
     def _used(self) -> GetClientResponse:
-        try:
-            return self._client._used(self._number)
-        except Retired:
-            # From a replica of an earlier build.
-            return GetClientResponse(retired=True)
+        return self._client._used(self._number)
 
     def _last_bound(self, reply: GetClientResponse) -> tuple[int, int, list[int] | None]:
         """The last group that may be bound with no gap, the last name used, and the marks.
@@ -483,25 +485,16 @@ class Logbook:
         """`None` after a recovery. Threads may do this at once: they send the same request."""
         nth = known.bound + 1
         try:
-            after = self._remark(known, BINDINGS + nth, self._binding(nth))._replace(bound=nth)
-        except Invalid:
+            return self._remark(known, BINDINGS + nth, self._binding(nth))._replace(bound=nth)
+        except Recovered:
             if self._is_kept(known):
                 raise
             return None
-        return after if known.timeline is not None or self._is_kept(known) else None
 
     def _is_kept(self, known: Known) -> bool:
         """False if a recovery may have lost any binding."""
-        timeline = _timeline_of(reply := self._used())
-        # This needs no history, which only replicas that are down may have.
-        if timeline is not None or known.timeline is not None:
-            return (timeline, reply.retired) == (known.timeline, known.is_retired)
-        if not (anchor := known.anchor):
-            return True
-        try:
-            return self._client.status(self._number, anchor.seq, "linearizable") == anchor
-        except (Retired, TooOld):
-            return False
+        reply = self._used()
+        return (reply.timeline, reply.retired) == (known.timeline, known.is_retired)
 
     def _reopen(self, before: Known) -> None:
         try:
@@ -513,14 +506,15 @@ class Logbook:
 
     def _unstar_above(self, bound: int) -> None:
         """Synced, since past retention nothing else shows that these groups are not bound."""
-        with self._lock, contextlib.suppress(OSError, ValueError):
+        with self._lock:
             starred = [n for n in range(bound, len(self._groups)) if self._groups[n].has_star]
             for n in starred:
                 self._groups[n] = self._groups[n]._replace(has_star=False)
-            for n in starred:
-                os.pwrite(self._file.fileno(), NO_STAR, self._groups[n].star_offset)
-            if starred:
-                os.fsync(self._file.fileno())
+            if starred and not self._file.closed:
+                with self._writing() as file:
+                    for n in starred:
+                        os.pwrite(file, NO_STAR, self._groups[n].star_offset)
+                    os.fsync(file)
 
     def _learn(self, before: Known, after: Known) -> None:
         """Moves on from `before`, unless another thread has."""
@@ -534,18 +528,23 @@ class Logbook:
             # Another thread may have written a new stamp, which would vouch for a lost binding.
             # A retired client number is shown no marks, so no stamp can vouch for a new star.
             if after.bound and after.marks == self._marks and not after.is_retired:
-                # A star that is lost is written again at the next opening.
-                with contextlib.suppress(OSError, ValueError, LogbookError):
-                    self._star(after.bound)
+                self._star(after.bound)
 
     def _star(self, nth: int) -> None:
-        """Unsynced. The ledger must have the stamp's last mark."""
+        """The ledger must have the stamp's last mark.
+
+        It is not synced, since a star that is lost is written again at the next opening.
+        """
         last = self._groups[nth - 1]
+        if self._file.closed and self._earlier != self._marks:
+            return
         if self._home is not None and not last.has_star:
             # A ledger without that mark may have a copy's binding of this group.
             self._restamp(self._home, self._marks, self._marks, len(self._groups))
         self._groups[nth - 1] = last._replace(has_star=True)
-        os.pwrite(self._file.fileno(), STAR, last.star_offset)
+        if not self._file.closed:
+            with self._writing() as file:
+                os.pwrite(file, STAR, last.star_offset)
 
     def _confirm(self, seq: int) -> Known:
         """Waits until the ledger says that the name of `seq` is bound."""
@@ -569,6 +568,8 @@ class Logbook:
                 self._reopen(before)
                 continue
             self._learn(before, after)
+            if self._has_failed:
+                self._require_open()
             if covers(after):
                 return after
 
@@ -647,11 +648,10 @@ class Logbook:
         """
         seq, known = self._bind(name)
         while True:
-            answer: Decision | Invalid
+            answer: Decision | Recovered
             try:
                 answer = self._send(known, seq, operation)
-            except Invalid as error:
-                # A payment is also invalid if its timeline has ended.
+            except Recovered as error:
                 answer = error
             except (Conflict, Retired):
                 self._check_feed(known, known.height)
@@ -659,7 +659,7 @@ class Logbook:
             sent_after, known = known, self._confirm(seq)
             # Otherwise the recovery may have lost this answer too.
             if known.openings == sent_after.openings:
-                if isinstance(answer, Invalid):
+                if isinstance(answer, Recovered):
                     raise answer
                 self._check_feed(known, answer.place.height)
                 return answer

@@ -15,8 +15,12 @@ from .v1 import ledger_pb2, problem_pb2
 from .v1.operation_pb2 import Answer, Request, Verdict
 
 MESSAGE_BYTES_MAX = 2 << 20
-# More than a batch's id, its client number and its framing take.
-BATCH_OVERHEAD_BYTES = 32
+# More than a batch's id, its client number, its timeline and its framing take.
+BATCH_OVERHEAD_BYTES = 48
+OVERTAKEN = (
+    "not yet known: the cluster has been recovered, and may have forgotten a refusal. "
+    "Send the request again only if you have not replaced it"
+)
 
 End = Answer | errors.KestrelError
 
@@ -28,12 +32,14 @@ class Batch:
     client: int
     # Those that have no end yet, by their index in the call.
     requests: dict[int, Request]
-    # The only timeline in which they may be applied.
+    # The only timeline in which they may be applied, if the caller has named one.
     timeline: int | None = None
     # The block that a log must hold before it takes them.
     after_height: int = 0
     ends: dict[int, End] = field(default_factory=dict)
     is_done: threading.Event = field(default_factory=threading.Event)
+    # The timeline of its first send. A recovery may forget a number, so every copy names this one.
+    sent_in: int | None = None
     id: int = 0
     transfers: int = 0
     size_bytes: int = 0
@@ -95,8 +101,13 @@ class Outbox:
             if batch.held_by is replica:
                 batch.held_by = None
 
-    def next_message(self, now: float, gateway: Replica) -> ledger_pb2.SubmitRequest | None:
-        """All that the gateway's credit and send interval allow, and that fits in one message."""
+    def next_message(
+        self, now: float, gateway: Replica, timeline: int = 0
+    ) -> ledger_pb2.SubmitRequest | None:
+        """All that the gateway's credit and send interval allow, and that fits in one message.
+
+        A new batch that names no timeline is bound to `timeline`.
+        """
         if now < self._sent_at + gateway.send_interval_s:
             return None
         begun = [batch for batch in self.batches.values() if batch.retry_at is not None]
@@ -113,6 +124,7 @@ class Outbox:
                 break
             if is_new:
                 unanswered += batch.transfers
+                batch.sent_in = timeline if batch.timeline is None else batch.timeline
                 batch.obstacle = f"replica {gateway.id} has not answered"
             held, room = held + batch.transfers, room - batch.size_bytes
             batch.held_by, batch.retry_at, self._sent_at = gateway, now, now
@@ -120,13 +132,15 @@ class Outbox:
                 id=batch.id,
                 client=batch.client,
                 requests=batch.requests.values(),
-                timeline=batch.timeline,
+                timeline=batch.sent_in,
                 after_height=batch.after_height,
             )
         return message if message.batches else None
 
-    def on_reply(self, now: float, replica: Replica, reply: ledger_pb2.BatchReply) -> None:
-        """Takes the reply to a batch, whose caller may have stopped waiting."""
+    def on_reply(
+        self, now: float, replica: Replica, reply: ledger_pb2.BatchReply, timeline: int = 0
+    ) -> None:
+        """Takes a reply from a gateway in `timeline`. The batch's caller may have given up."""
         self._given_up.pop(reply.id, None)
         if not (batch := self.batches.get(reply.id)):
             return
@@ -134,6 +148,8 @@ class Outbox:
         if reply.answers:
             again = reply.retry.requests or range(len(reply.answers) * reply.HasField("retry"))
             self._take_answers(batch, reply.answers, set(again))
+        elif not reply.HasField("retry") and batch.sent_in != timeline:
+            return self.fail(batch, _outside(batch, timeline, reply.problem.detail))
         elif not reply.HasField("retry"):
             code = problem_pb2.ProblemCode.Name(reply.problem.code)
             error = errors.LASTING.get(code.removeprefix("PROBLEM_CODE_").lower(), errors.Unknown)
@@ -156,3 +172,12 @@ class Outbox:
             self._insert(batch)
         else:
             batch.is_done.set()
+
+
+def _outside(batch: Batch, present: int, detail: str) -> errors.KestrelError:
+    """The end of a batch of another timeline. Only its caller can tell if it is still wanted."""
+    if batch.timeline is not None:
+        return errors.Recovered(detail)
+    if (batch.sent_in or 0) > present:
+        return errors.Forked("the replica serves a timeline from before the last recovery")
+    return errors.Unknown(OVERTAKEN)

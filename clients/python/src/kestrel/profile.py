@@ -8,6 +8,8 @@ from typing import Self
 
 from blake3 import blake3
 
+TIMELINE_TERMS = 1 << 28
+
 
 @dataclass(frozen=True)
 class Replica:
@@ -48,6 +50,13 @@ class Profile:
             timeline = Timeline(timeline["first_term"], points)
         cluster = bytes.fromhex(text["cluster"])
         return cls(cluster, text["ca_certificate"], tuple(replicas), timeline)
+
+    def timeline_id(self) -> int:
+        """The name of the timeline that the cluster was in when this profile was written."""
+        first_term = self.timeline.first_term if self.timeline else 0
+        if not self.cluster.endswith(b"restored"):
+            return first_term
+        return first_term + 1 + int.from_bytes(self.cluster[:4], "little") % (TIMELINE_TERMS - 1)
 
     def server_name(self, replica: int, key: str) -> str:
         """The TLS name to ask a replica for. Its token gets a member past a flood of handshakes."""

@@ -16,11 +16,10 @@ from . import jsonform, model
 from .errors import InvalidProof, KestrelError
 from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled
 from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
-from .profile import Profile
+from .profile import TIMELINE_TERMS, Profile
 from .v1 import operation_pb2, proof_pb2
 
 ARITY = 4
-TIMELINE_TERMS = 1 << 28
 DIGEST_BYTES, BLIND_BYTES, LEAF_BYTES = 32, 16, 128
 
 

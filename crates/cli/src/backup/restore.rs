@@ -23,7 +23,7 @@ use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt}
 use kestrel_types::{
     Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, Effect, FinalBlock,
     Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
-    Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
+    Request, RulesSet, Seq, SigningKey, Term, Ticket, TimelineId, Timestamp, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -206,16 +206,17 @@ fn replace_operator_keys(
     // lie far from any that it has used or will use.
     let client = ledger.final_state().unretired_near(ClientId { member, number: rand::random() });
     let first_seq = rand::random_range(1 << 47..1 << 48);
+    let parent = *ledger.final_header();
+    let timeline = TimelineId::of(parent.cluster, parent.term);
     let add = (old[0], Admin::AddKey { member, key: id, hash: new.hash() });
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
     let batches = iter::once(add).chain(revoke).zip(first_seq..).map(|((key, admin), seq)| {
         let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
-        Batch { client, key, requests: vec![request] }
+        Batch { client, key, timeline, requests: vec![request] }
     });
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
     let parcel = Parcel { ticket, bytes: batches.flat_map(|it| codec::encode(&it)).collect() };
 
-    let parent = *ledger.final_header();
     let time = BlockTime { time: parent.time, holds_from };
     let block = Block {
         id: BlockId { height: parent.height.next(), ..parent.id() },

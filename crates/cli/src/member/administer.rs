@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::ErrorKind,
     io::Write,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -335,8 +336,16 @@ impl StoredKey {
             let key = MemberKey { identity, secret: rand::random() };
             write_key(&path, &key).with_context(|| format!("cannot write {}", path.display()))?;
         } else if path.is_file() {
-            // A run that was killed may have left it unsynced. Some read-only mounts refuse a sync.
-            _ = File::open(&path).and_then(|file| file.sync_all()).and(sync_parent(&path));
+            // A run that was killed may have left it unsynced.
+            match File::open(&path).and_then(|file| file.sync_all()).and(sync_parent(&path)) {
+                // A read-only mount may refuse a sync, and has nothing to lose.
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::ReadOnlyFilesystem | ErrorKind::InvalidInput
+                    ) => {}
+                synced => synced.with_context(|| format!("cannot sync {}", path.display()))?,
+            }
         }
         let key = read_key(&path)?;
         let is_the_members = key.identity.member == identity.member;

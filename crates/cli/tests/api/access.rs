@@ -160,7 +160,7 @@ async fn every_documented_call_but_ping_needs_a_genuine_key() {
         }
         assert_eq!(code(&stranger.submit().await.unwrap_err()), ProblemCode::Unauthenticated);
         let pb::Batch { client, requests, .. } = batch(1, 10, 20, 1);
-        let request = stranger.sign(pb::SubmitBatchRequest { client, requests });
+        let request = stranger.sign(pb::SubmitBatchRequest { client, timeline: None, requests });
         let status = stranger.ledger().submit_batch(request).await.unwrap_err();
         assert_eq!(code(&status), ProblemCode::Unauthenticated);
     }

@@ -92,7 +92,11 @@ async fn an_oversized_message_ends_only_its_own_call() {
         assert_eq!(code(&until_failure(responses).await.1), ProblemCode::Invalid);
     }
     for (count, expected) in [(1025, Code::InvalidArgument), (50_000, Code::OutOfRange)] {
-        let request = member.sign(pb::SubmitBatchRequest { client: 1, requests: plenty(count) });
+        let request = member.sign(pb::SubmitBatchRequest {
+            client: 1,
+            timeline: None,
+            requests: plenty(count),
+        });
         assert_eq!(member.ledger().submit_batch(request).await.unwrap_err().code(), expected);
     }
     assert_eq!(member.balance(10).await, 1000);

@@ -71,7 +71,7 @@ async fn every_payment_up_to_the_height_that_recover_names_is_kept() -> Result<(
 }
 
 /// Three replicas, of which the last has stopped, and so will be the only one to keep its disk.
-async fn with_a_survivor_behind() -> Result<Cluster> {
+pub(super) async fn with_a_survivor_behind() -> Result<Cluster> {
     let cluster = launch(3).await?;
     leave_the_survivor_behind(&cluster).await?;
     Ok(cluster)
@@ -296,7 +296,6 @@ async fn a_payment_that_is_kept_without_its_binding_is_not_called_retired() {
 
 /// The seal is a link to a file that nothing touches, which stands for a snapshot of the file system.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "W3: two payments have one number")]
 async fn a_lease_that_is_rolled_back_as_far_as_the_ledger_gives_out_no_number_twice() {
     let cluster = launch(3).await.unwrap();
     let (bank, leases) = (client(&cluster).unwrap(), cluster.dir().join("leases"));

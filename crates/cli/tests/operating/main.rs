@@ -30,6 +30,7 @@ mod restore;
 mod restore_mishaps;
 mod rotate;
 mod runbooks;
+mod timelines;
 mod uneven_retention;
 mod upgrade;
 mod watch;

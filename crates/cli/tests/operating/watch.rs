@@ -86,6 +86,7 @@ async fn the_console_shows_data_to_the_operator_alone_and_changes_nothing() -> R
     // gRPC pays no heed to the method. This is a batch of client 7 that releases a hold.
     let batch = pb::SubmitBatchRequest {
         client: 7,
+        timeline: None,
         requests: vec![(&Request { seq: Seq(1), operation: Operation::Release(HoldId(0)) }).into()],
     };
     let body = [&[0, 0, 0, 0, batch.encoded_len() as u8], &batch.encode_to_vec()[..]].concat();

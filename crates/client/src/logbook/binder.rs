@@ -29,8 +29,8 @@
 //! was made, the logbook therefore looks for them in the feed, from its last binding up to each answer.
 //!
 //! A recovery may keep the log of a leader that was cut off. So each batch also names the height of
-//! all that it relies on, and such a leader does not order it. One of an earlier build may have ordered
-//! a payment without its binding. Only a file with a star over that payment opens then, and it keeps the star.
+//! all that it relies on, and such a leader does not order it. If a number is used without
+//! its binding all the same, only a file with a star over that payment opens, and it keeps the star.
 //!
 //! A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
 //! like any other.

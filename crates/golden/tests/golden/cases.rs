@@ -44,7 +44,8 @@ cases! {
 
 cases! {
     effect_case(Effect), EFFECTS;
-    V1: [Recorded(Settled), Duplicate, OverBound, KeyRevoked, Suspended, Retired];
+    V1: [Recorded(Settled), Duplicate, OverBound, KeyRevoked, Suspended, Retired]
+    V2: [OtherTimeline];
     Recorded(Refused(refusal)) => refusal_case(refusal)
 }
 

@@ -67,6 +67,7 @@ fn operators_batch(first_seq: u64, operations: Vec<Operation>) -> Batch {
     Batch {
         client: ClientId { member: MemberId::OPERATOR, number: 1 << 40 },
         key: KeyId(0),
+        timeline: TimelineId::FIRST,
         requests,
     }
 }
@@ -109,7 +110,8 @@ fn bounds(height: Height) -> Block {
         let name = "n".repeat(length).into();
         operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));
     }
-    block(height, Timestamp(0), &[operators_batch(0, operations)])
+    let late = Batch { timeline: TimelineId(1), ..operators_batch(0, operations[..1].to_vec()) };
+    block(height, Timestamp(0), &[late, operators_batch(0, operations)])
 }
 
 /// More holds that expire together than a block releases, of two members in turn; and more holds

@@ -330,7 +330,7 @@ fn idle_strangers() -> Hold {
 fn admin_writes(key: &str) -> Hold {
     let pb::Batch { client, requests, .. } =
         batch(ADMIN_WRITES_CLIENT, std::iter::once((1, unknown_release())));
-    let body = framed(&pb::SubmitBatchRequest { client, requests });
+    let body = framed(&pb::SubmitBatchRequest { client, timeline: None, requests });
     let head = format!(
         "GET /kestrel.v1.Ledger/SubmitBatch HTTP/1.1\r\nauthorization: Bearer {key}\r\n\
          content-type: application/grpc\r\ncontent-length: {}\r\n\r\n",
@@ -388,7 +388,10 @@ fn receipts(Place { height, index }: Place) -> Call {
 /// An empty request takes two bytes to send, and over a hundred once it is decoded.
 fn invalid_batch() -> Call {
     let requests = vec![pb::Request::default(); BATCH_BYTES / 2];
-    Call::ledger("SubmitBatch", always(framed(&pb::SubmitBatchRequest { client: 0, requests })))
+    Call::ledger(
+        "SubmitBatch",
+        always(framed(&pb::SubmitBatchRequest { client: 0, timeline: None, requests })),
+    )
 }
 
 fn invalid_json() -> Call {

@@ -46,8 +46,11 @@ fn malformed(invalid: Invalid) -> Status {
 impl Direct {
     /// Submits one batch for one of the member's clients.
     pub async fn submit(&self, client: u64, requests: &[Request]) -> Result<Vec<Answer>, Status> {
-        let batch =
-            pb::SubmitBatchRequest { client, requests: requests.iter().map(Into::into).collect() };
+        let batch = pb::SubmitBatchRequest {
+            client,
+            timeline: None,
+            requests: requests.iter().map(Into::into).collect(),
+        };
         let answers = self.ledger().submit_batch(self.sign(batch)).await?.into_inner().answers;
         if answers.len() != requests.len() {
             return Err(malformed(Invalid("each request needs one answer")));

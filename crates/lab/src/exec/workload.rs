@@ -6,7 +6,7 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember};
 use kestrel_types::{
     AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Batch, Block, BlockId, ClientId, Confirm,
     Currency, Digest, Height, Hold, HoldId, Incarnation, KeyId, MemberId, Operation, Parcel,
-    ReplicaId, Request, Seq, Term, Ticket, Timestamp, Transfer, codec,
+    ReplicaId, Request, Seq, Term, Ticket, TimelineId, Timestamp, Transfer, codec,
 };
 use rand::{prelude::*, rngs::StdRng};
 use serde::Serialize;
@@ -165,7 +165,12 @@ impl Source {
                 Request { seq: Seq(*next_seq), operation: operation.clone() }
             });
             let client = ClientId { member, number: 1 };
-            codec::encode(&Batch { client, key: KeyId(0), requests: requests.collect() })
+            codec::encode(&Batch {
+                client,
+                key: KeyId(0),
+                timeline: TimelineId::FIRST,
+                requests: requests.collect(),
+            })
         });
         let batches: Vec<_> = batches.collect();
 

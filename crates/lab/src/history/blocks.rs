@@ -7,8 +7,8 @@ use std::sync::Arc;
 use kestrel_types::{
     AccountId, Amount, Balance, Batch, Block, BlockId, Certificate, Claim, ClientId, Currencies,
     Currency, Effect, Executed, FinalBlock, Header, Incarnation, KeyId, MemberId, Opening,
-    Operation, Outcome, Parcel, ReplicaId, Request, Seq, Signature, Ticket, Timestamp, Transfer,
-    codec,
+    Operation, Outcome, Parcel, ReplicaId, Request, Seq, Signature, Ticket, TimelineId, Timestamp,
+    Transfer, codec,
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
@@ -133,7 +133,12 @@ impl Blocks {
         let transfer = Transfer::new(from.account(), to.account(), Amount(amount));
         let request =
             Request { seq: self.last_seq(member), operation: Operation::Transfer(transfer) };
-        Batch { client: ClientId { member, number: 1 }, key: KeyId(1), requests: vec![request] }
+        Batch {
+            client: ClientId { member, number: 1 },
+            key: KeyId(1),
+            timeline: TimelineId::FIRST,
+            requests: vec![request],
+        }
     }
 
     /// An account, drawn as those of transfers are.

@@ -33,7 +33,12 @@ fn next_block(random: &mut StdRng, height: Height) -> Block {
     let request = |(seq, it)| Request { seq: Seq(seq), operation: Operation::Admin(Box::new(it)) };
     let requests = Vec::from_iter((1..).zip(commands).map(request));
     let client = ClientId { member: MemberId::OPERATOR, number: height.0 };
-    let batch = (!requests.is_empty()).then_some(Batch { client, key: KeyId(0), requests });
+    let batch = (!requests.is_empty()).then_some(Batch {
+        client,
+        key: KeyId(0),
+        timeline: TimelineId::FIRST,
+        requests,
+    });
     block(height, Timestamp(height.0), batch.as_slice())
 }
 

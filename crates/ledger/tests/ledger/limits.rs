@@ -4,7 +4,7 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Options};
 use kestrel_model::{block, key};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, ClientId, Currency, Effect, Height, Hold, HoldId, KeyId,
-    LimitsChange, MemberId, Operation, Outcome, Request, Seq, Timestamp, Transfer,
+    LimitsChange, MemberId, Operation, Outcome, Request, Seq, TimelineId, Timestamp, Transfer,
 };
 
 const MEMBERS: u64 = 4;
@@ -36,7 +36,7 @@ fn fill(ledger: &mut Ledger, member: u64, request: fn(u64, Transfer) -> (u64, Re
     let mut batches = (0..).map(|nth| {
         let (number, request) = request(nth, transfer.clone());
         let client = ClientId { member: MemberId(member), number };
-        Batch { client, key: KeyId(0), requests: vec![request] }
+        Batch { client, key: KeyId(0), timeline: TimelineId::FIRST, requests: vec![request] }
     });
     let next_block = || {
         let (height, batches) = (ledger.tip().height.next(), batches.by_ref().take(1000));
@@ -70,6 +70,7 @@ fn effects_at_the_limit(batches: &[&[u64]]) -> String {
     let batch = |member, requests| Batch {
         client: ClientId { member, number: 7 },
         key: KeyId(0),
+        timeline: TimelineId::FIRST,
         requests,
     };
     let change = LimitsChange { ranges_max: Some(2), ..LimitsChange::default() };

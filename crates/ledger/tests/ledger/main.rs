@@ -11,6 +11,7 @@ mod redo;
 mod rollback;
 mod rules;
 mod streaming;
+mod timelines;
 mod versions;
 
 use std::sync::Arc;

@@ -32,7 +32,7 @@ impl Neighbourhood {
         let height = self.0.tip().height.next();
         let client = ClientId { member: MemberId(member), number: height.0 };
         let requests = vec![Request { seq: Seq(1), operation }];
-        let batch = Batch { client, key: KeyId(0), requests };
+        let batch = Batch { client, key: KeyId(0), timeline: TimelineId::FIRST, requests };
         let executed = self.0.execute(&[block(height, Timestamp(height.0 * 1_000_000), &[batch])]);
         self.0.finalize(height);
         executed[0].effects[0]

@@ -7,7 +7,7 @@ use kestrel_model::{Shape, Traffic, block};
 use kestrel_types::{
     AccountId, Admin, BalanceProof, Batch, Certificate, Claim, ClientId, ClusterKeys, Content,
     Currency, Effect, Fact, Finality, Header, Height, KeyId, Leg, MemberId, Numbers, Operation,
-    Payment, Receipt, ReplicaId, Request, Seq, SigningKey, Timestamp, codec,
+    Payment, Receipt, ReplicaId, Request, Seq, SigningKey, TimelineId, Timestamp, codec,
 };
 
 use crate::{SMALL, extend, start};
@@ -32,7 +32,12 @@ fn opening(account: AccountId) -> Batch {
     let (owner, currency) = (MemberId::OPERATOR, Currency::EUR);
     let operation = Operation::Admin(Box::new(Admin::OpenAccount { account, owner, currency }));
     let requests = vec![Request { seq: Seq(0), operation }];
-    Batch { client: ClientId { member: owner, number: 9 }, key: KeyId(0), requests }
+    Batch {
+        client: ClientId { member: owner, number: 9 },
+        key: KeyId(0),
+        timeline: TimelineId::FIRST,
+        requests,
+    }
 }
 
 /// `bytes` with each byte altered in turn.

@@ -12,7 +12,7 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Opt
 use kestrel_model::{block, key};
 use kestrel_types::{
     Admin, Batch, ClientId, Confirm, Currency, Effect, Hold, KeyId, LimitsChange, MemberId,
-    MemberLimits, Operation, Request, Timestamp, Transfer,
+    MemberLimits, Operation, Request, TimelineId, Timestamp, Transfer,
 };
 
 /// The tens of an account's id are its member.
@@ -438,7 +438,12 @@ fn batch(sender: &str, words: &[&str], next_seqs: &mut [u64]) -> Batch {
     *next_seq += 1;
     let seq = seq.parse().unwrap_or(kestrel_types::Seq(*next_seq));
     let client = ClientId { member: parse(member), number: parse(number) };
-    Batch { client, key: parse(key), requests: vec![Request { seq, operation: operation(words) }] }
+    Batch {
+        client,
+        key: parse(key),
+        timeline: TimelineId::FIRST,
+        requests: vec![Request { seq, operation: operation(words) }],
+    }
 }
 
 fn operation(words: &[&str]) -> Operation {

@@ -13,7 +13,12 @@ const SETTLED: Effect = Effect::Recorded(Outcome::Settled);
 fn batch(first_seq: u64, operations: &[Operation]) -> Batch {
     let numbered = operations.iter().cloned().zip(first_seq..);
     let requests = numbered.map(|(operation, seq)| Request { seq: Seq(seq), operation }).collect();
-    Batch { client: ClientId { member: MemberId::OPERATOR, number: 0 }, key: KeyId(0), requests }
+    Batch {
+        client: ClientId { member: MemberId::OPERATOR, number: 0 },
+        key: KeyId(0),
+        timeline: TimelineId::FIRST,
+        requests,
+    }
 }
 
 fn admin(admin: Admin) -> Operation {

@@ -160,6 +160,9 @@ impl Pending {
                 Effect::KeyRevoked => Answer::KeyRevoked,
                 Effect::Suspended => Answer::Suspended,
                 Effect::Duplicate | Effect::Retired => return false,
+                Effect::OtherTimeline => {
+                    unreachable!("a batch of another timeline holds no repeat")
+                }
             });
         }
         true

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use kestrel_node::{ArchiveWork, Fatal, SnapshotWork, Worker};
 use kestrel_replica::{ArchiveJob, Command, Divergence, Event, Halt, Tick};
 use kestrel_store::{Disk, File, History, snapshot};
-use kestrel_types::{DiskState::*, *};
+use kestrel_types::{DiskState::*, TimelineId, *};
 
 use crate::rig::*;
 
@@ -533,6 +533,7 @@ fn an_activation_stops_a_boot_only_once_it_is_certified() {
     let batch = Batch {
         client: ClientId { member: MemberId::OPERATOR, number: 0 },
         key: KeyId(0),
+        timeline: TimelineId::FIRST,
         requests: vec![Request { seq: Seq(0), operation: Operation::Admin(activate.into()) }],
     };
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };

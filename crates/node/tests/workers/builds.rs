@@ -723,7 +723,16 @@ fn spared_blocks_stay_smaller_than_the_history_while_it_spans_ever_more_heights(
         let seqs = next..next + 60_000 / (height + 100);
         next = seqs.end;
         let requests = seqs.map(|seq| Request { seq: Seq(seq), operation: operation.clone() });
-        block_of(2, height, [Batch { client, key: KeyId(0), requests: requests.collect() }])
+        block_of(
+            2,
+            height,
+            [Batch {
+                client,
+                key: KeyId(0),
+                timeline: TimelineId::FIRST,
+                requests: requests.collect(),
+            }],
+        )
     }));
     let mut host = on(&Host::new(0), || "1".into());
     host.options.schedule = Schedule::every_blocks(1);

@@ -25,7 +25,12 @@ fn batch(client: u64, seqs: impl IntoIterator<Item = u64>) -> Batch {
         }
     };
     let client = ClientId { member: MemberId(1), number: client };
-    Batch { client, key: KeyId(0), requests: seqs.into_iter().map(request).collect() }
+    Batch {
+        client,
+        key: KeyId(0),
+        timeline: TimelineId::FIRST,
+        requests: seqs.into_iter().map(request).collect(),
+    }
 }
 
 /// Large blocks as an overload leaves them. Client 0 has a small batch first in each.

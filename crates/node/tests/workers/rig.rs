@@ -64,6 +64,7 @@ pub(crate) fn block(term: u64, height: u64) -> Block {
     let batch = Batch {
         client: ClientId { member: MemberId(1), number: 0 },
         key: KeyId(0),
+        timeline: TimelineId::FIRST,
         requests: vec![Request { seq: Seq(height), operation }],
     };
     block_of(term, height, [batch])

@@ -59,12 +59,16 @@ impl Gateway {
         effects: &[Effect],
         cx: &mut Context<'_>,
     ) {
+        if effects.first() == Some(&Effect::OtherTimeline) {
+            return cx.reply(Reply::Retry(batch.call, Retry::Recovered));
+        }
         let answers = effects.iter().zip(first.index..).map(|(effect, index)| match *effect {
             Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
             Effect::OverBound => Some(Answer::OverBound),
             Effect::KeyRevoked => Some(Answer::KeyRevoked),
             Effect::Suspended => Some(Answer::Suspended),
             Effect::Duplicate | Effect::Retired => None,
+            Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),
         });
         let call = batch.call;
         if let Some(answers) = answers.collect() {

@@ -26,6 +26,7 @@ use crate::{
         admission::Permit,
         calls::{Caller, Ended, Submitted},
         dispatcher::Dispatcher,
+        tokens::RecentTokens,
     },
     setup::{bootstrap, lockout::MemberLockout},
 };
@@ -207,6 +208,10 @@ impl Gateway {
     /// changed a member's limits.
     pub(crate) fn access_changed_at(&self) -> Height {
         Height(self.dispatcher.access_changed_at.load(Ordering::SeqCst))
+    }
+
+    pub(crate) fn tokens(&self) -> &RecentTokens {
+        &self.dispatcher.tokens
     }
 
     /// The cluster's id and its replicas' public keys.

@@ -15,6 +15,7 @@ use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::tokens::RecentTokens;
 use crate::{
     net::mailbox::Mailbox,
     peers::{Peers, inbox::Inbox},
@@ -66,6 +67,7 @@ pub(crate) struct Dispatcher {
     pub(crate) archived: watch::Sender<Height>,
     /// The height of the last [`access_change`]. It is set before any worker or client learns of that.
     pub(crate) access_changed_at: AtomicU64,
+    pub(crate) tokens: RecentTokens,
     /// `None` if the replica has been part of the cluster before this process started.
     pub(crate) bootstrap: Option<Bootstrap>,
     pub(crate) lockout: Arc<MemberLockout>,
@@ -99,6 +101,7 @@ impl Dispatcher {
             metrics: Metrics::new(),
             archived: watch::Sender::new(status.archived),
             access_changed_at: AtomicU64::new(0),
+            tokens: RecentTokens::default(),
             status: watch::Sender::new(status),
             bootstrap,
             lockout,
@@ -147,6 +150,7 @@ impl Dispatcher {
                 Work::Snapshot(job) => snapshots.push(job),
                 Work::Execution(job) => {
                     if let ExecutionWork::Job(ExecutionJob::Finalize(blocks)) = &job {
+                        blocks.iter().for_each(|block| self.tokens.add(&block.executed.header));
                         finalized.push(blocks.clone());
                     }
                     let refresh = self.admission.refresh_after(&job);

@@ -5,3 +5,4 @@ pub(crate) mod calls;
 pub(crate) mod dispatcher;
 pub(crate) mod metrics;
 pub(crate) mod threads;
+pub(crate) mod tokens;

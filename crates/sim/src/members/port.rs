@@ -11,12 +11,13 @@ use kestrel_admission::{AdmissionControl, Cost, Offer, Refusal, Session, Taken, 
 use kestrel_api::{Problem, pb};
 use kestrel_client::protocol::Event;
 use kestrel_replica::{CallId, Interest, Reply, Retry, Status, Submission, Tuning};
-use kestrel_types::{Answer, Batch, ClientId, FinalBlock, Identity, KeyId, ReplicaId};
+use kestrel_types::{Answer, Batch, ClientId, FinalBlock, Identity, KeyId, ReplicaId, TimelineId};
 
 use super::{Packet, Step, StepKind, reset};
 use crate::{
     cpu::{Costs, Cpu, Thread},
     event_queue::{EventQueue, Moment},
+    scenario::CLUSTER,
 };
 
 /// The ids of members' calls start here, clear of those that a host makes itself.
@@ -82,12 +83,29 @@ impl Port {
         let admission =
             self.admission.get_or_insert_with(|| AdmissionControl::new(status.clone(), tuning));
         let is_news = admission.status().serving_set() != serving;
+        let is_recovered = admission.status().timeline != status.timeline;
         admission.on_status(status);
+        if is_recovered {
+            // As in the server, a stream ends with its timeline.
+            for (id, stream) in std::mem::take(&mut self.streams) {
+                self.tell(
+                    (id, stream.client),
+                    event_queue.now() + stream.delay,
+                    reset(),
+                    event_queue,
+                );
+            }
+        }
         if is_news {
             for id in Vec::from_iter(self.streams.keys().copied()) {
                 self.rouse(id, event_queue, |stream| stream.has_news = true);
             }
         }
+    }
+
+    /// The timeline that it gives a batch which names none.
+    pub(crate) fn timeline(&self) -> TimelineId {
+        self.admission.as_ref().map_or(TimelineId::FIRST, |it| it.status().timeline.id(CLUSTER))
     }
 
     /// Decides on a batch that comes outside a stream. `None` if the process is down.
@@ -178,7 +196,7 @@ impl Port {
                 self.tell((id, client), now + delay, reset(), event_queue);
             }
             Packet::Connect { client, id: owner, delay } => {
-                self.streams.insert(id, Stream::new(client, owner, delay));
+                self.streams.insert(id, Stream::new(client, owner, delay, self.timeline()));
                 let done = cpu.charge(now, Thread::Handshakes, self.costs.handshake);
                 let (gateway, packet) = (self.id, Packet::HandshakeDone);
                 event_queue
@@ -193,7 +211,11 @@ impl Port {
                 self.rouse(old, event_queue, |stream| stream.is_cancelled = true);
                 self.streams.insert(
                     id,
-                    Stream { is_open: true, has_responded, ..Stream::new(client, owner, delay) },
+                    Stream {
+                        is_open: true,
+                        has_responded,
+                        ..Stream::new(client, owner, delay, self.timeline())
+                    },
                 );
             }
             Packet::HandshakeDone => self.rouse(id, event_queue, |_| {}),
@@ -356,12 +378,12 @@ impl Port {
 }
 
 impl Stream {
-    fn new(client: usize, id: ClientId, delay: Duration) -> Self {
+    fn new(client: usize, id: ClientId, delay: Duration, timeline: TimelineId) -> Self {
         Self {
             client,
             id,
             delay,
-            session: Session::new(Identity { member: id.member, key: KeyId(1) }),
+            session: Session::new(Identity { member: id.member, key: KeyId(1) }, timeline),
             unread: VecDeque::new(),
             finished: VecDeque::new(),
             has_news: false,

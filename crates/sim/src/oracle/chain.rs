@@ -14,7 +14,7 @@ use std::{
 use kestrel_ledger::{FinalState, Ledger};
 use kestrel_types::{
     Account, AccountId, Admin, BlockId, Claim, ClientId, Digest, Effect, Executed, Header, Height,
-    Operation, Outcome, Place, ReplicaId, Seq, Term, Timestamp, quorum,
+    Operation, Outcome, Place, ReplicaId, Seq, Term, TimelineId, Timestamp, quorum,
 };
 
 use crate::{
@@ -277,6 +277,7 @@ impl Chain {
 
     /// Notes the fate of each request, and returns the balances that its settled ones lead to.
     fn record_requests(&mut self, executed: &Executed) -> Checked<Vec<i64>> {
+        check_timelines(executed)?;
         let mut balances = self.tip().balances();
         let mut credit = |account: AccountId, amount| balances[account.0 as usize - 1] += amount;
         for (index, (client, request)) in (0..).zip(executed.body.requests()) {
@@ -299,6 +300,7 @@ impl Chain {
                     ensure!(is_retired, NeverLost, "{client:?} is not retired");
                     fate.repeated = true;
                 }
+                Effect::OtherTimeline => {}
                 Effect::OverBound | Effect::KeyRevoked | Effect::Suspended => {
                     fate.turned_away = true;
                 }
@@ -356,4 +358,15 @@ impl Link {
     fn balances(&self) -> Vec<i64> {
         self.accounts.iter().map(|it| it.as_ref().map_or(0, |it| it.balance.0)).collect()
     }
+}
+
+/// Execution turns away exactly the batches that name another timeline than their block's.
+fn check_timelines(Executed { header, body, effects, .. }: &Executed) -> Checked {
+    let own = TimelineId::of(header.cluster, header.term);
+    let named = body.batches.iter().flat_map(|batch| batch.requests.iter().map(|_| batch.timeline));
+    for (named, effect) in named.zip(effects) {
+        let is_right = (named != own) == (*effect == Effect::OtherTimeline);
+        ensure!(is_right, AtMostOnce, "a request of timeline {named} is {effect:?} in {own}");
+    }
+    Ok(())
 }

@@ -22,7 +22,7 @@ use kestrel_replica::{
 };
 use kestrel_types::{
     AccountId, Amount, Batch, ClientId, KeyId, MemberId, Operation, ReplicaId, Request, Seq,
-    Timestamp, Transfer,
+    TimelineId, Timestamp, Transfer,
 };
 use kestrel_wan::Delays;
 
@@ -182,7 +182,12 @@ impl Cluster {
     ) -> usize {
         let request = Request { seq: Seq(0), operation };
         let client = ClientId { member: MemberId(member), number: workers::UNCOUNTED };
-        let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
+        let batch = Batch {
+            client,
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: vec![request; requests as usize],
+        };
         self.submit_batch(site, &batch)
     }
 
@@ -190,7 +195,12 @@ impl Cluster {
     pub fn submit_until_dropped(&mut self, site: usize, requests: u64) -> (usize, Listener) {
         let request = Request { seq: Seq(0), operation: Operation::Transfer(transfer()) };
         let client = ClientId { member: MemberId(1), number: workers::UNCOUNTED };
-        let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
+        let batch = Batch {
+            client,
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: vec![request; requests as usize],
+        };
         let (index, listener) = (self.call(site, 1, requests), Listener::default());
         let port = self.members.port(ReplicaId(site as u8));
         let admitted = port.admit(self.now, CallId(index as u64), &batch);
@@ -203,7 +213,12 @@ impl Cluster {
     pub fn submit_repeats(&mut self, site: usize, member: u64, requests: u64) -> usize {
         let request = Request { seq: Seq(0), operation: Operation::Transfer(transfer()) };
         let client = ClientId { member: MemberId(member), number: u64::MAX };
-        let batch = Batch { client, key: KeyId(0), requests: vec![request; requests as usize] };
+        let batch = Batch {
+            client,
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: vec![request; requests as usize],
+        };
         self.submit_batch(site, &batch)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kestrel_types::{DiskState::*, *};
+use kestrel_types::{DiskState::*, TimelineId, *};
 
 use crate::*;
 
@@ -781,7 +781,8 @@ fn a_batch_that_relies_on_a_block_goes_to_no_leader_from_before_the_newest_certi
         cluster.run_with(SECOND / 5, network);
 
         let client = ClientId { member: MemberId(1), number: 7 };
-        let batch = Batch { client, key: KeyId(0), requests: Vec::new() };
+        let batch =
+            Batch { client, key: KeyId(0), timeline: TimelineId::FIRST, requests: Vec::new() };
         let batch = Submission { after: final_header.height, ..Submission::new(CallId(1), &batch) };
         cluster.tell(gateway, Event::Submit(batch));
         cluster.run_with(SECOND / 5, network);

@@ -14,7 +14,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use kestrel_api::{
-    DESCRIPTORS, Problem, ProblemCode, REQUEST_BYTES_MAX,
+    DESCRIPTORS, Problem, ProblemCode, REQUEST_BYTES_MAX, TOKEN_HEADER,
     pb::{
         self,
         ledger_server::{self, Ledger, LedgerServer},
@@ -107,6 +107,16 @@ async fn report_health(service: Arc<Service>, reporter: HealthReporter) {
 #[derive(Clone)]
 struct Grpc(Arc<Service>);
 
+impl Grpc {
+    fn with_token<T>(&self, message: T) -> Response<T> {
+        let mut response = Response::new(message);
+        if let Some(token) = self.0.newest_token() {
+            response.metadata_mut().insert(TOKEN_HEADER, token.0.into());
+        }
+        response
+    }
+}
+
 type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -122,7 +132,7 @@ macro_rules! serve {
         impl $name for Grpc {
             $(async fn $call(&self, request: Request<pb::$request>) -> Reply<pb::$response> {
                 let (key, request) = open(request)?;
-                Ok(Response::new(self.0.$call(&key, request).await?))
+                Ok(self.with_token(self.0.$call(&key, request).await?))
             })*
             $($rest)*
         }

@@ -19,7 +19,7 @@ use axum::{
     routing::{MethodFilter, MethodRouter, get, on},
 };
 use kestrel_api::{
-    Problem, ProblemCode,
+    Problem, ProblemCode, TOKEN_HEADER,
     json::{self, MessageDescriptor},
     pb,
 };
@@ -140,7 +140,11 @@ impl Endpoint {
             } else {
                 (None, input::parameters(request).await?)
             };
-            Ok::<_, Rejection>(reply(&call(service, key, input).await?))
+            let mut response = reply(&call(service.clone(), key, input).await?);
+            if let Some(token) = service.newest_token() {
+                response.headers_mut().insert(TOKEN_HEADER, token.0.into());
+            }
+            Ok::<_, Rejection>(response)
         };
         let filter = if method == Method::POST { MethodFilter::POST } else { MethodFilter::GET };
         let (input, output) = (json::descriptor::<In>(), Some(json::descriptor::<Out>()));

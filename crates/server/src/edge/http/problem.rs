@@ -54,7 +54,10 @@ impl From<Problem> for Rejection {
             ProblemCode::Unauthenticated => StatusCode::UNAUTHORIZED,
             ProblemCode::Forbidden | ProblemCode::Suspended => StatusCode::FORBIDDEN,
             ProblemCode::NotFound => StatusCode::NOT_FOUND,
-            ProblemCode::Conflict | ProblemCode::Retired => StatusCode::CONFLICT,
+            ProblemCode::Conflict
+            | ProblemCode::Retired
+            | ProblemCode::Recovered
+            | ProblemCode::Forked => StatusCode::CONFLICT,
             ProblemCode::TooOld => StatusCode::GONE,
             ProblemCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             ProblemCode::CatchingUp

@@ -10,10 +10,10 @@ use axum::http::{HeaderMap, header::AUTHORIZATION};
 use kestrel_api::{Invalid, Problem, ProblemCode};
 use kestrel_ledger::FinalState;
 use kestrel_replica::{Freshness, Retry, Standing};
-use kestrel_types::{Finality, Height, MemberId, MemberKey};
+use kestrel_types::{Finality, Height, MemberId, MemberKey, ReadToken};
 use tokio::time::sleep;
 
-use super::{Service, turned_away};
+use super::{Service, continuity::forked, turned_away};
 use crate::net::{budget::MEMBER_CORES, listener::Revocation};
 
 /// The oldest state that a key may be checked against, and so the longest that a revoked key can
@@ -30,6 +30,8 @@ const _: () = assert!(MEMBER_CORES / LOOK_WEIGHT as f64 <= 0.05);
 const STANDSTILL_MAX: Duration = Duration::from_secs(2);
 const HEARTBEATS_WAIT_MAX: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+const UNREACHED: Invalid = Invalid("no replica has reached that height");
 
 /// Whether a check against a state that was current at this moment still counts.
 pub(super) fn is_recent(current_at: Instant) -> bool {
@@ -140,20 +142,41 @@ impl Service {
         token: Option<u64>,
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
+        self.await_token(key, token.map(ReadToken)).await?;
+        self.inspect(key, LOOK_WEIGHT, look).await
+    }
+
+    /// Likewise, for a height that the caller has named as such. A checked token is no height.
+    pub(super) async fn view_from<T: Send + 'static>(
+        &self,
+        key: &MemberKey,
+        height: Option<u64>,
+        look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        if height.is_some_and(|height| ReadToken(height).is_checked()) {
+            self.screen(key).await?;
+            return Err(UNREACHED.into());
+        }
+        self.view(key, height, look).await
+    }
+
+    async fn await_token(&self, key: &MemberKey, token: Option<ReadToken>) -> Result<(), Problem> {
         self.screen(key).await?;
         let may_answer_alone = self.gateway.current_at().is_some_and(is_recent);
-        match token.map(Height) {
-            Some(token) if may_answer_alone && self.is_near(token) => self.reach(token).await?,
+        match token {
+            Some(token) if may_answer_alone && self.is_near(token.height()) => {
+                self.reach(token.height()).await?
+            }
             // A token that no replica gave would wait for ever. Catching up tells which it is,
             // and brings any revocation that the replica has missed.
             token => {
                 let newest = self.catch_up(key.identity.member).await.map_err(turned_away)?;
-                if token > Some(newest) {
-                    return Err(Invalid("no replica has reached that height").into());
+                if let Some(token) = token.filter(|token| token.height() > newest) {
+                    return Err(if token.is_checked() { forked(token) } else { UNREACHED.into() });
                 }
             }
         }
-        self.inspect(key, LOOK_WEIGHT, look).await
+        self.check_token(key.identity.member, token.unwrap_or_default()).await
     }
 
     /// Waits until the final state and the history include all that was acknowledged before now, and

@@ -19,7 +19,7 @@ impl Service {
         request: pb::ExportSnapshotRequest,
     ) -> Result<pb::ExportSnapshotResponse, Problem> {
         let look = |view: View<'_>| view.caller.must_be_operator().map(|()| view.height());
-        let newest = self.view(key, Some(request.height), look).await?;
+        let newest = self.view_from(key, Some(request.height), look).await?;
         let (files, height) = (self.gateway.snapshot_files().clone(), Height(request.height));
         let read = move |_: &_| {
             let file = sound(files.open(height))?;
@@ -41,7 +41,7 @@ impl Service {
         request: pb::ExportHistoryRequest,
     ) -> Result<pb::ExportHistoryResponse, Problem> {
         let pb::ExportHistoryRequest { from_height, to_height, skip_missing } = request;
-        self.view(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
+        self.view_from(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
         self.look_up(key, Height(to_height), move |history| {
             let (mut from, mut bytes) = (from_height.max(history.oldest_anywhere().0), 0);
             if skip_missing == Some(true) {

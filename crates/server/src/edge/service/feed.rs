@@ -57,7 +57,8 @@ impl Service {
         let pass = self.issue_pass(key).await?;
         let from = request.cursor.map(place_of);
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));
-        let (member, now) = self.view(key, from.map(|it| it.height.previous().0), look).await?;
+        let (member, now) =
+            self.view_from(key, from.map(|it| it.height.previous().0), look).await?;
         let timeline = self.check_cursor(key, request.cursor).await?;
         let earliest = request.from_earliest().then(|| self.gateway.history().oldest_in_reach());
         Ok(Feed {

@@ -110,7 +110,7 @@ impl Service {
         request: pb::GetHeaderRequest,
     ) -> Result<pb::GetHeaderResponse, Problem> {
         let look = |view: View<'_>| Ok((*view.state.header(), view.finality.cloned()));
-        let (mut header, mut finality) = self.view(key, request.height, look).await?;
+        let (mut header, mut finality) = self.view_from(key, request.height, look).await?;
         if let Some(height) = request.height.map(Height).filter(|it| *it != header.height) {
             let files = self.gateway.snapshot_files().clone();
             let read = move |it: &History| match it.header(height) {
@@ -135,7 +135,7 @@ impl Service {
         request: pb::GetReceiptRequest,
     ) -> Result<pb::Receipt, Problem> {
         let (height, index) = (Height(request.height), request.index);
-        let caller = self.view(key, Some(height.0), |view| Ok(view.caller)).await?;
+        let caller = self.view_from(key, Some(height.0), |view| Ok(view.caller)).await?;
         if height == Height(0) {
             return Err(not_found("request"));
         }
@@ -157,7 +157,7 @@ impl Service {
                 own.retain(|account| view.account(account.0).is_ok());
                 if own.is_empty() { Err(not_found("request")) } else { Ok(own) }
             };
-            own = self.view(key, Some(height.0), look).await?;
+            own = self.view_from(key, Some(height.0), look).await?;
         }
         let is_shown = move |it: &Transfer| own.contains(&it.from) || own.contains(&it.to);
         let build = move |_: &History| {
@@ -211,7 +211,7 @@ impl Service {
         request: pb::ReadLogRequest,
     ) -> Result<pb::ReadLogResponse, Problem> {
         let look = |view: View<'_>| view.caller.must_be_operator().map(|()| view.height());
-        let newest = self.view(key, request.to_height, look).await?;
+        let newest = self.view_from(key, request.to_height, look).await?;
         let to = request.to_height.map_or(newest, Height);
         self.look_up(key, to, move |history| log_page(history, request.from_height.max(1), to))
             .await

@@ -11,6 +11,7 @@
 //! state     reads of the final state
 //! history   reads of the final history
 //! feed      the history as it grows
+//! continuity  whether this is the ledger that a caller's timeline or token is of
 //! cursor    where a feed or a statement goes on, and in which timeline
 //! backup    snapshots and blocks as they are stored, for the operator
 //! stream watcher   one coarse tick for all long-lived streams, which also tells who uses a revoked key
@@ -19,6 +20,7 @@
 
 mod access;
 mod backup;
+mod continuity;
 mod cursor;
 mod feed;
 mod history;

@@ -126,21 +126,7 @@ impl Service {
         let timeline = self.timeline();
         let found = self.view(key, request.token, look).await?;
         self.ensure_timeline(timeline)?;
-        Ok(pb::GetClientResponse { timeline: Some(timeline), ..found })
-    }
-
-    /// The name of the replica's timeline. Each recovery gives a new one, and so does each restore.
-    pub(super) fn timeline(&self) -> u64 {
-        self.gateway.current_status().timeline.public_name(self.gateway.keys().cluster)
-    }
-
-    /// Fails a call that a recovery has overtaken.
-    pub(super) fn ensure_timeline(&self, timeline: u64) -> Result<(), Problem> {
-        if self.timeline() == timeline {
-            return Ok(());
-        }
-        let detail = "the cluster has been recovered: send the same again";
-        Err(super::retryable(ProblemCode::Stalled, detail))
+        Ok(pb::GetClientResponse { timeline: Some(timeline.0), ..found })
     }
 
     pub(crate) async fn list_balances(

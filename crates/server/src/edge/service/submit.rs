@@ -8,7 +8,7 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt};
 use kestrel_admission::{Refusal, Session, Taken, retry_some};
-use kestrel_api::{Invalid, KEEP_ALIVE, Problem, ProblemCode, pb};
+use kestrel_api::{KEEP_ALIVE, Problem, ProblemCode, pb};
 use kestrel_types::{Answer, Batch, ClientId, Identity, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
@@ -28,11 +28,6 @@ use crate::{
 /// How long a batch outside a stream waits for its answers.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
 
-fn batch(identity: Identity, number: u64, requests: Vec<pb::Request>) -> Result<Batch, Invalid> {
-    let client = ClientId { member: identity.member, number };
-    Ok(Batch { client, key: identity.key, requests: kestrel_api::requests(requests)? })
-}
-
 impl Service {
     /// Settles one batch. The transport holds a [place](Self::reserve_batch) for it.
     pub(crate) async fn submit_batch(
@@ -40,7 +35,7 @@ impl Service {
         key: &MemberKey,
         request: pb::SubmitBatchRequest,
     ) -> Result<pb::SubmitBatchResponse, Problem> {
-        let answers = self.settle(key, request.client, request.requests).await?;
+        let answers = self.settle(key, request).await?;
         let interval = self.gateway.admission().send_interval();
         Ok(pb::SubmitBatchResponse {
             retry: retry_some(&answers),
@@ -55,11 +50,13 @@ impl Service {
         key: &MemberKey,
         request: pb::SubmitTransferRequest,
     ) -> Result<pb::Answer, Problem> {
-        let pb::SubmitTransferRequest { client, seq, from, to, amount, reference } = request;
+        let pb::SubmitTransferRequest { client, seq, from, to, amount, reference, timeline } =
+            request;
         let transfer =
             pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
         let request = pb::Request { seq, operation: Some(transfer) };
-        match self.settle(key, client, vec![request]).await?[0] {
+        let batch = pb::SubmitBatchRequest { client, requests: vec![request], timeline };
+        match self.settle(key, batch).await?[0] {
             answer @ Answer::Final(..) => Ok(answer.into()),
             Answer::Conflict => Err(Problem::new(
                 ProblemCode::Conflict,
@@ -87,14 +84,23 @@ impl Service {
         }
     }
 
+    fn batch(
+        &self,
+        Identity { member, key }: Identity,
+        request: pb::SubmitBatchRequest,
+    ) -> Result<Batch, Problem> {
+        let requests = kestrel_api::requests(request.requests)?;
+        let timeline = self.timeline_for(request.timeline)?;
+        Ok(Batch { client: ClientId { member, number: request.client }, key, timeline, requests })
+    }
+
     async fn settle(
         &self,
         key: &MemberKey,
-        client: u64,
-        requests: Vec<pb::Request>,
+        request: pb::SubmitBatchRequest,
     ) -> Result<Vec<Answer>, Problem> {
         // First, because an invalid batch can take thirty times the memory that it was charged.
-        let batch = batch(key.identity, client, requests);
+        let batch = self.batch(key.identity, request);
         // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
         if batch.is_ok() {
             self.authenticate(key).await?;
@@ -128,7 +134,7 @@ impl Service {
         }
         Ok(SubmitStream {
             sender: key.identity,
-            session: Session::in_timeline(key.identity, self.timeline()),
+            session: Session::new(key.identity, self.timeline()),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
             arrived_at: arrival::current(),
@@ -213,14 +219,18 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         self.resize_lease();
         let gateway = &self.service.gateway;
         let (now, connections) = (gateway.monotonic(), gateway.connections());
-        Some(Ok(self.session.respond(now, &mut gateway.admission(), connections)))
+        let mut response = self.session.respond(now, &mut gateway.admission(), connections);
+        if !response.replies.is_empty() {
+            response.token = self.service.newest_token().unwrap_or_default().0;
+        }
+        Some(Ok(response))
     }
 
     /// Fails if the stream is from before the replica was closed, or recovered. Its end sends the client
     /// to another. The replica itself fails the batches that it holds when it enters a new timeline.
     fn may_go_on(&self) -> Result<(), Problem> {
         self.service.gateway.lockout().admit(self.sender)?;
-        self.session.fence().map_or(Ok(()), |timeline| self.service.ensure_timeline(timeline))
+        self.service.ensure_timeline(self.session.timeline())
     }
 
     fn receive(&mut self, message: pb::SubmitRequest) {
