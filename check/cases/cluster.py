@@ -36,6 +36,7 @@ class Cluster:
         self.home = Path(tempfile.mkdtemp())
         self.dir, self.port, self.replicas, self.running = self.home / "cluster", port, replicas, {}
         self.sets = list(sets)
+        self.token = 0  # The checked token of the last answer.
         self.memory = Path(tempfile.mkdtemp(dir="/dev/shm"))  # A boot marker is believed only on a tmpfs.
         atexit.register(self.end)
         rows = "".join(f"{m}0{a},{m},100000000\n" for m in range(1, 10) for a in range(1, accounts + 1))
@@ -182,7 +183,9 @@ class Cluster:
         context = ssl.create_default_context(cafile=self.dir / "authority/ca.pem")
         context.verify_flags = 0
         try:
-            return json.load(urllib.request.urlopen(request, context=context, timeout=PATIENCE_S))
+            response = urllib.request.urlopen(request, context=context, timeout=PATIENCE_S)
+            self.token = int(response.headers.get("kestrel-token", 0))
+            return json.load(response)
         except urllib.error.HTTPError as error:
             return json.load(error)
 

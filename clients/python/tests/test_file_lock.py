@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from test_forgetting import PAY, LedgerWithTimelines
+from test_forgetting import PAY, Ledger
 
 from kestrel import Logbook, LogbookError
 
@@ -29,7 +29,7 @@ def child_of(logbook: Logbook) -> Iterator[None]:
 def test_a_child_does_not_keep_a_closed_logbook_locked(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str
 ) -> None:
-    ledger: Any = LedgerWithTimelines()
+    ledger: Any = Ledger()
     with contextlib.ExitStack() as children:
 
         def fail(logbook: Logbook, _: object) -> None:
@@ -52,7 +52,7 @@ def test_a_child_does_not_keep_a_closed_logbook_locked(
 def test_a_child_that_closes_the_logbook_leaves_it_locked(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    ledger: Any = LedgerWithTimelines()
+    ledger: Any = Ledger()
     logbook = Logbook(ledger, 7, tmp_path / "logbook")
     # The two processes change roles, so that the test need not fork beside gRPC's threads.
     with child_of(logbook):
@@ -65,7 +65,7 @@ def test_a_child_that_closes_the_logbook_leaves_it_locked(
 
 @pytest.mark.parametrize("room", [0, 5])
 def test_a_write_that_the_kernel_refuses_unlocks_the_file(tmp_path: Path, room: int) -> None:
-    ledger: Any = LedgerWithTimelines()
+    ledger: Any = Ledger()
     path, limits = tmp_path / "logbook", resource.getrlimit(resource.RLIMIT_FSIZE)
     logbook = Logbook(ledger, 7, path)
     with child_of(logbook):
@@ -81,10 +81,10 @@ def test_a_write_that_the_kernel_refuses_unlocks_the_file(tmp_path: Path, room: 
 
 FORK_DURING_A_WRITE = """
 import os, sys
-from test_forgetting import PAY, LedgerWithTimelines
+from test_forgetting import PAY, Ledger
 from kestrel import Logbook
 
-ledger, (wait, wake) = LedgerWithTimelines(), os.pipe()
+ledger, (wait, wake) = Ledger(), os.pipe()
 first = Logbook(ledger, 7, sys.argv[1])
 
 def fork_after_write(frame, event, function):

@@ -37,6 +37,9 @@ class Ledger:
         self.requests = dict[int, Transfer | None]()
         # What happens while the next request under a number is on its way.
         self.before = dict[int, Callable[[], None]]()
+        # The height that each number's request named. A request's own is its place in `requests`.
+        self.named = dict[int, int]()
+        self.timeline = 0
 
     def submit(self, client: int, seq: int, operation: Transfer) -> Decision:
         self.before.pop(seq, lambda: None)()
@@ -54,20 +57,6 @@ class Ledger:
 
     def _decision(self, seq: int) -> Decision:
         return Decision(Place(list(self.requests).index(seq), 0))
-
-    def _used(self, client: int) -> GetClientResponse:
-        return GetClientResponse(used=[SeqRange(first=it, last=it) for it in sorted(self.requests)])
-
-
-class LedgerWithTimelines(Ledger):
-    """As replicas are now. `Ledger` names no timeline, like those of an earlier build."""
-
-    timeline = 0
-
-    def __init__(self) -> None:
-        super().__init__()
-        # The height that each number's request named. A request's own is its place in `requests`.
-        self.named = dict[int, int]()
 
     def ordered_by_a_deposed_leader(
         self, log: dict[int, Transfer | None], final: int, seqs: list[int]
@@ -89,7 +78,8 @@ class LedgerWithTimelines(Ledger):
         return self.submit(client, seq, operation)
 
     def _used(self, client: int) -> GetClientResponse:
-        used, height = super()._used(client).used, max(len(self.requests) - 1, 0)
+        used = [SeqRange(first=it, last=it) for it in sorted(self.requests)]
+        height = max(len(self.requests) - 1, 0)
         return GetClientResponse(used=used, height=height, timeline=self.timeline)
 
 
@@ -141,7 +131,7 @@ def test_a_holder_that_stays_open_through_a_recovery_shares_no_number(tmp_path: 
     with active, standby:
         kept = dict(ledger.requests)
         active.submit("a", PAY)
-        ledger.requests = kept
+        ledger.recover(kept)
         standby.submit("b", PAY)
         with pytest.raises(LogbookError):
             active.submit("a", PAY)
@@ -155,7 +145,7 @@ def test_a_recovery_in_the_middle_of_a_call_gives_no_answer_of_the_other_copy(
     kept = dict(ledger.requests)
 
     def recover() -> None:
-        ledger.requests = kept
+        ledger.recover(kept)
         standby.submit("b", PAY)
 
     with active, standby:
@@ -163,7 +153,7 @@ def test_a_recovery_in_the_middle_of_a_call_gives_no_answer_of_the_other_copy(
         ledger.before[on_its_way] = recover
         with pytest.raises(LogbookError):
             active.submit("c", PAY)
-    assert (2 in ledger.requests) == (on_its_way == 2)
+    assert 2 not in ledger.requests
     with pytest.raises(LogbookError):
         Logbook(ledger, 7, tmp_path / "active")
 
@@ -172,7 +162,7 @@ def test_a_recovery_in_the_middle_of_a_call_gives_no_answer_of_the_other_copy(
 def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(
     tmp_path: Path, on_its_way: int
 ) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     kept = dict(ledger.requests)
 
     def recover() -> None:
@@ -191,7 +181,7 @@ def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(
 def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too(
     tmp_path: Path,
 ) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     kept = dict(ledger.requests)
 
     def recover() -> None:
@@ -217,7 +207,7 @@ def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too
 def test_a_sole_holder_sends_again_what_a_recovery_made_invalid(
     tmp_path: Path, on_its_way: int
 ) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     kept = dict(ledger.requests)
     with active, standby:
         active.submit("a", PAY)
@@ -231,7 +221,7 @@ def test_the_copy_that_goes_on_after_a_recovery_is_not_stopped_by_the_other(tmp_
     with active, standby:
         kept = dict(ledger.requests)
         active.submit("a", PAY)
-        ledger.requests = kept
+        ledger.recover(kept)
         standby.submit("b", PAY)
         with pytest.raises(LogbookError):
             active.submit("c", PAY)
@@ -246,12 +236,12 @@ def test_a_copy_that_has_lost_is_told_no_answer_of_the_winner_after_two_recoveri
     kept = dict(ledger.requests)
 
     def recover() -> None:
-        ledger.requests = dict(kept)
+        ledger.recover(kept)
         ledger.before[BINDINGS + 2] = recover_again
 
     def recover_again() -> None:
-        """It keeps the third binding, and loses the first, which was made anew after that."""
-        ledger.requests = dict(list(ledger.requests.items())[: len(kept) + 1])
+        """It keeps the mark, and loses the first binding, which was made anew after that."""
+        ledger.recover(dict(list(ledger.requests.items())[: len(kept) + 1]))
         standby.submit("x", PAY)
 
     with active, standby:
@@ -261,7 +251,8 @@ def test_a_copy_that_has_lost_is_told_no_answer_of_the_winner_after_two_recoveri
         for name in "ca":
             with pytest.raises(LogbookError):
                 active.submit(name, PAY)
-    assert list(ledger.requests)[2:] == [BINDINGS + 3, BINDINGS + 1, 1, BINDINGS + 2]
+    marks = [_mark_of(b"cluster", timeline) for timeline in (1, 2)]
+    assert list(ledger.requests)[2:] == [*marks, BINDINGS + 1, 1]
     with pytest.raises(LogbookError):
         Logbook(ledger, 7, tmp_path / "active")
 
@@ -271,7 +262,8 @@ def test_an_opening_that_a_recovery_overtakes_leaves_no_binding(tmp_path: Path) 
     kept, used = dict(ledger.requests), ledger._used
 
     def used_and_recover(client: int) -> Any:
-        reply, ledger.requests, ledger._used = used(client), kept, used
+        reply, ledger._used = used(client), used
+        ledger.recover(kept)
         standby.submit("x", PAY)
         return reply
 
@@ -290,7 +282,7 @@ def test_past_retention_a_copy_that_lost_and_stayed_open_stays_refused(tmp_path:
     with active, standby:
         kept = dict(ledger.requests)
         active.submit("a", PAY)
-        ledger.requests = kept
+        ledger.recover(kept)
         standby.submit("b", PAY)
         for _ in range(2):
             with pytest.raises(LogbookError):
@@ -304,7 +296,7 @@ def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path
     with active, standby:
         kept = dict(ledger.requests)
         active.submit("a", PAY)
-        ledger.requests = kept
+        ledger.recover(kept)
         standby.submit("b", PAY)
         with pytest.raises(LogbookError):
             active.submit("a", PAY)
@@ -316,7 +308,7 @@ def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path
 def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice(
     tmp_path: Path,
 ) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         kept = dict(ledger.requests)
         active.submit("lost", PAY)
@@ -334,13 +326,13 @@ def restore(ledger: Any, kept: dict[int, Transfer | None]) -> None:
     ledger._profile = Profile(ledger._profile.cluster + b" restored", "", ())
 
 
-@pytest.mark.parametrize("lose", [LedgerWithTimelines.recover, restore])
+@pytest.mark.parametrize("lose", [Ledger.recover, restore])
 @pytest.mark.parametrize("losses_before", [0, 1])
 def test_past_retention_only_the_copy_that_went_on_after_a_loss_opens(
     tmp_path: Path, lose: Callable[..., None], losses_before: int
 ) -> None:
     """With a loss before, the last one also takes the idle copy's mark."""
-    ledger, idle, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, idle, standby = two_holders(tmp_path)
     idle.close()
     standby.close()
     kept = dict(ledger.requests)
@@ -359,14 +351,14 @@ def test_past_retention_only_the_copy_that_went_on_after_a_loss_opens(
             assert standby.submit("next", PAY).settled
 
 
-@pytest.mark.parametrize("lose", [LedgerWithTimelines.recover, restore])
+@pytest.mark.parametrize("lose", [Ledger.recover, restore])
 def test_past_retention_a_sole_holder_goes_on_after_each_loss(
     tmp_path: Path, lose: Callable[..., None]
 ) -> None:
     def time_out() -> None:
         raise Unknown
 
-    ledger: Any = LedgerWithTimelines()
+    ledger: Any = Ledger()
     path = tmp_path / "logbook"
     for n in range(3):
         with Logbook(ledger, 7, path) as logbook:
@@ -381,7 +373,7 @@ def test_past_retention_a_sole_holder_goes_on_after_each_loss(
 
 
 def test_a_recovery_that_overtakes_a_mark_costs_only_another_check(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         active.submit("a", PAY)
         ledger.recover(ledger.requests)
@@ -396,7 +388,7 @@ def test_past_retention_a_retired_copy_calls_no_paid_invoice_unpaid(tmp_path: Pa
     def refuse(*_: object) -> None:
         raise Retired
 
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         kept = dict(ledger.requests)
         active._number_of("lost")
@@ -404,7 +396,8 @@ def test_past_retention_a_retired_copy_calls_no_paid_invoice_unpaid(tmp_path: Pa
         ledger.recover(kept)
         standby.submit("invoice", PAY)
         ledger.requests = dict.fromkeys(ledger.requests)
-        ledger._used = ledger.before[2] = refuse
+        ledger.before[2] = refuse
+        ledger._used = lambda _: GetClientResponse(retired=True, timeline=ledger.timeline)
         with pytest.raises(TooOld):
             active.submit("invoice", PAY)
 
@@ -413,7 +406,7 @@ def test_a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
     tmp_path: Path,
 ) -> None:
     """The log that is kept is that of a leader which was cut off, and ordered only the payment."""
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         kept = dict(ledger.requests)
         active.submit("invoice", PAY)
@@ -432,7 +425,7 @@ def test_a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
 def test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice(
     tmp_path: Path, lacking: str
 ) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         kept = dict(ledger.requests)
         if lacking != "binding":
@@ -462,7 +455,7 @@ def test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice(
 def test_a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept(
     tmp_path: Path,
 ) -> None:
-    ledger: Any = LedgerWithTimelines()
+    ledger: Any = Ledger()
     with Logbook(ledger, 7, tmp_path / "loser") as loser:
         loser.submit("kept", PAY)
         kept = dict(ledger.requests)
@@ -480,12 +473,12 @@ def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path)
     with active, standby:
         kept = dict(ledger.requests)
         active.submit("a", PAY)
-        ledger.before[BINDINGS + 2] = lambda: setattr(ledger, "requests", kept)
+        ledger.before[BINDINGS + 2] = lambda: ledger.recover(kept)
         assert active.submit("b", PAY).settled
-        assert list(ledger.requests)[2:] == [BINDINGS + 2, BINDINGS + 1, 2]
+        assert list(ledger.requests)[2:] == [_mark_of(b"cluster", 1), BINDINGS + 1, BINDINGS + 2, 2]
 
         # This one keeps the binding with the highest number, and loses the one below.
-        ledger.requests = dict(list(ledger.requests.items())[:3])
+        ledger.recover(kept | {BINDINGS + 2: ledger.requests[BINDINGS + 2]})
         assert active.submit("a", PAY).settled
         with pytest.raises(LogbookError):
             standby.submit("c", PAY)
@@ -499,3 +492,25 @@ def test_a_signal_handler_may_close_a_logbook_in_the_middle_of_a_write(
     monkeypatch.setattr(os, "fsync", lambda _: logbook.close())
     with pytest.raises(LogbookError, match="closed"):
         logbook._bind("a")
+
+
+def test_a_star_whose_removal_is_not_synced_stops_the_logbook(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail_once(_: int) -> None:
+        monkeypatch.undo()
+        raise OSError("the disk has failed")
+
+    ledger, active, standby = two_holders(tmp_path)
+    with active, standby:
+        kept = dict(ledger.requests)
+        active.submit("a", PAY)
+        backup = dict(ledger.requests)
+        ledger.recover(kept)
+        standby.submit("b", PAY)
+        monkeypatch.setattr(os, "fsync", fail_once)
+        with pytest.raises(OSError, match="the disk has failed"):
+            active.submit("a", PAY)
+        ledger.recover(backup)
+        with pytest.raises(LogbookError, match="a write has failed"):
+            active.submit("a", PAY)

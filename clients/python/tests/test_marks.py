@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from test_forgetting import PAY, LedgerWithTimelines, two_holders
+from test_forgetting import PAY, Ledger, two_holders
 
 from kestrel import Decision, Logbook, LogbookError, Recorded, Retired, TooOld, Transfer, Unknown
 from kestrel.keepalive import probe_connections_to
@@ -16,7 +16,7 @@ from kestrel.logbook import BINDINGS, BINDINGS_CHECKED, _mark_of
 from kestrel.v1.ledger_pb2 import GetClientResponse
 
 
-class RetiringLedger(LedgerWithTimelines):
+class RetiringLedger(Ledger):
     is_retired, lookups = False, 0
 
     def submit(self, client: int, seq: int, operation: Transfer) -> Decision:
@@ -32,7 +32,8 @@ class RetiringLedger(LedgerWithTimelines):
 
     def _used(self, client: int) -> GetClientResponse:
         if self.is_retired:
-            raise Retired
+            height = len(self.requests) - 1
+            return GetClientResponse(retired=True, height=height, timeline=self.timeline)
         return super()._used(client)
 
 
@@ -56,7 +57,7 @@ def time_out() -> None:
 
 
 def test_past_retention_a_file_that_a_new_one_replaced_pays_nothing_twice(tmp_path: Path) -> None:
-    ledger: Any = LedgerWithTimelines()
+    ledger: Any = Ledger()
     with Logbook(ledger, 7, tmp_path / "old") as old:
         old.submit("lost", PAY)
     ledger.recover({})
@@ -68,21 +69,8 @@ def test_past_retention_a_file_that_a_new_one_replaced_pays_nothing_twice(tmp_pa
     assert 2 not in ledger.requests, "the invoice is paid twice"
 
 
-def test_a_payment_that_is_kept_without_its_binding_is_not_called_retired(tmp_path: Path) -> None:
-    ledger: Any = RetiringLedger()
-    with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
-        kept = dict(ledger.requests)
-        logbook.submit("invoice", PAY)
-        ledger.recover(kept | {1: PAY})
-        ledger.is_retired = True
-        try:
-            assert logbook.submit("invoice", PAY).settled
-        except (LogbookError, Retired) as error:
-            assert not isinstance(error, Retired), "that is a licence to pay it again"
-
-
 def test_a_payment_that_is_kept_without_its_mark_is_not_made_by_the_copy(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         kept = dict(ledger.requests)
         standby.submit("lost", PAY)
@@ -150,7 +138,7 @@ def test_a_star_from_after_a_mark_does_not_count_in_a_ledger_without_it(
 
 def test_a_star_does_not_count_again_once_its_mark_is_lost(tmp_path: Path) -> None:
     """Both copies bind their first group before any mark, one of them with a deposed leader."""
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         kept = dict(ledger.requests)
         ledger.before[BINDINGS + 1] = time_out
@@ -171,7 +159,7 @@ def test_a_star_does_not_count_again_once_its_mark_is_lost(tmp_path: Path) -> No
 
 def test_a_star_does_not_count_again_after_an_opening_that_is_repeated(tmp_path: Path) -> None:
     """As above, but the second mark times out once. The stamp that expects it is then trusted."""
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         kept = dict(ledger.requests)
         ledger.before[BINDINGS + 1] = time_out
@@ -204,7 +192,7 @@ def test_a_call_on_a_closed_logbook_does_not_shut_its_file_out(tmp_path: Path) -
 
 
 def test_the_late_answer_to_a_lost_binding_leaves_no_star_that_counts(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     kept, submit_in = dict(ledger.requests), ledger._submit_in
     is_bound, may_go_on = threading.Event(), threading.Event()
 
@@ -257,7 +245,7 @@ def test_a_stalled_dial_leaves_other_sockets_alone_under_gevent(
 
 
 def test_a_star_from_before_a_mark_vouches_for_no_payment(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         kept = dict(ledger.requests)
         standby.submit("lost", PAY)
@@ -271,7 +259,7 @@ def test_a_star_from_before_a_mark_vouches_for_no_payment(tmp_path: Path) -> Non
 def test_lost_stars_are_synced_away_before_the_stamp_is_written(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     path, synced = tmp_path / "active", list[bytes]()
     with active, standby:
         kept = dict(ledger.requests)

@@ -7,7 +7,7 @@ import contextlib
 from pathlib import Path
 from typing import Any
 
-from test_forgetting import PAY, LedgerWithTimelines, two_holders
+from test_forgetting import PAY, two_holders
 
 from kestrel import Logbook, LogbookError, Transfer
 from kestrel.logbook import BINDINGS
@@ -15,7 +15,7 @@ from kestrel.logbook import BINDINGS
 
 def test_a_binding_from_after_a_recovery_gets_no_star_from_before_it(tmp_path: Path) -> None:
     """The standby's binding is final. The active copy's has reached only a deposed leader."""
-    ledger, active, standby = two_holders(tmp_path, LedgerWithTimelines)
+    ledger, active, standby = two_holders(tmp_path)
     with active, standby:
         active._number_of("other")
         deposed = ledger.requests | {BINDINGS + 1: Transfer(0, 0, 0, active._binding(1))}

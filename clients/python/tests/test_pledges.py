@@ -28,7 +28,6 @@ from kestrel import (
     Unknown,
 )
 from kestrel.logbook import BINDINGS, Line, _mark_of, _pledge_of
-from kestrel.v1.ledger_pb2 import GetClientResponse
 
 
 class UnevenLedger(RetiringLedger):
@@ -161,19 +160,9 @@ def test_a_retirement_does_not_hide_the_other_copys_pledge(tmp_path: Path) -> No
     assert copies.settled == ["invoice"], "two names are told the outcome of one payment"
 
 
-class CurrentLedger(UnevenLedger):
-    """It tells a retired client number the height and the timeline, as replicas do now."""
-
-    def _used(self, client: int) -> GetClientResponse:
-        if not self.is_retired:
-            return super()._used(client)
-        height = len(self.requests) - 1
-        return GetClientResponse(retired=True, height=height, timeline=self.timeline)
-
-
 def retired_after_a_pledge(home: Path) -> Any:
     """The standby has paid `invoice` as number 1. In the other file that name has number 2."""
-    ledger, active, standby = two_holders(home, CurrentLedger)
+    ledger, active, standby = two_holders(home, UnevenLedger)
     with active, standby:
         active._number_of("other")
         active._number_of("invoice")
@@ -231,7 +220,7 @@ def test_a_recovery_does_not_hide_the_pledge_from_the_feed(tmp_path: Path) -> No
 @pytest.mark.parametrize("recoveries", [0, 1, 2])
 def test_a_retired_sole_holder_gets_its_answers(tmp_path: Path, recoveries: int) -> None:
     """After a recovery it pays behind a pledge of its own."""
-    ledger: Any = CurrentLedger()
+    ledger: Any = UnevenLedger()
     with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
         for name in "abc":
             logbook._number_of(name)
@@ -250,3 +239,16 @@ def test_a_retired_sole_holder_gets_its_answers(tmp_path: Path, recoveries: int)
             pages.append(ledger.pages)
     assert pages[0] == pages[1], "the feed is read twice"
     assert bool(pages[0]) == bool(recoveries)
+
+
+def test_a_payment_that_is_kept_without_its_binding_is_not_called_retired(tmp_path: Path) -> None:
+    ledger: Any = UnevenLedger()
+    with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+        kept = dict(ledger.requests)
+        logbook.submit("invoice", PAY)
+        ledger.recover(kept | {1: PAY})
+        ledger.is_retired = True
+        try:
+            assert logbook.submit("invoice", PAY).settled
+        except (LogbookError, Retired) as error:
+            assert not isinstance(error, Retired), "that is a licence to pay it again"

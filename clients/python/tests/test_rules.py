@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from kestrel import Invalid, Unknown
+from kestrel import Invalid, Unknown, errors
 from kestrel.outbox import Batch, Outbox
 from kestrel.route import Action, Replica, Route, Stream
 from kestrel.v1 import problem_pb2
@@ -287,3 +287,21 @@ def test_a_stall_of_the_clients_own_process_closes_no_gateway() -> None:
     assert Action.HANG_UP not in [action for _, action in network.route.poll(network.now_ms / 1e3)]
     network.run(1000)
     assert (network.gateway(), network.dials) == (0, [])
+
+
+@pytest.mark.parametrize(
+    ("named", "present", "error"),
+    [(None, 9, errors.Unknown), (None, 1, errors.Forked), (5, 9, errors.Recovered)],
+)
+def test_a_batch_never_leaves_the_timeline_of_its_first_send(
+    named: int | None, present: int, error: type[Exception]
+) -> None:
+    outbox, gateway = Outbox(), Replica(0, credit=9)
+    batch = outbox.add(7, [Request(seq=1)], named)
+    for timeline in 5, present:
+        message = outbox.next_message(0, gateway, timeline)
+        assert message and message.batches[0].timeline == 5
+        outbox.recall(gateway)
+    reply = BatchReply(id=batch.id, problem={"code": "PROBLEM_CODE_INVALID"})
+    outbox.on_reply(0, gateway, reply, present)
+    assert type(batch.ends[0]) is error

@@ -29,11 +29,11 @@ async fn a_refused_request_that_names_its_timeline_does_not_settle_after_a_recov
     assert_eq!(payee.submit_in(timeline, 1, Seq(1), refund()).await, Err(Error::Recovered));
     let command = "transfer --from 20 --to 10 --amount 1000 --as 2 --profile cluster.toml --json \
                    --client 1 --seq 1 --timeline";
-    let repeat = kestrel(cluster.dir(), &format!("{command} {timeline}"))?;
+    let repeat = kestrel(&cluster.dir(), &format!("{command} {timeline}"))?;
     let said: Value = serde_json::from_slice(&repeat.stdout)?;
     assert_eq!((repeat.status.code(), &said["outcome"]), (Some(5), &"recovered".into()));
     assert_eq!(payee.status(1, Seq(1), Freshness::Linearizable).await?, None);
-    assert!(kestrel(cluster.dir(), &format!("{command} {}", payee.timeline()))?.status.success());
+    assert!(kestrel(&cluster.dir(), &format!("{command} {}", payee.timeline()))?.status.success());
     Ok(())
 }
 
@@ -63,7 +63,7 @@ async fn a_call_that_a_recovery_overtakes_is_not_carried_into_the_new_timeline()
 async fn a_lost_payments_token_and_receipt_fail_online_even_once_its_height_is_passed() -> Result<()>
 {
     let cluster = launch(3).await?;
-    let (bank, dir, survivor) = (client(&cluster)?, cluster.dir(), ReplicaId(2));
+    let (bank, dir, survivor) = (client(&cluster)?, &cluster.dir(), ReplicaId(2));
     fs::copy(dir.join("cluster.toml"), dir.join("old.toml"))?;
     let pay = async |seq, file| {
         let place = bank.submit(1, Seq(seq), one_cent()).await?.place;
@@ -73,7 +73,7 @@ async fn a_lost_payments_token_and_receipt_fail_online_even_once_its_height_is_p
     };
     let kept = pay(1, "kept").await?;
     bank.pinned(survivor).balance(PAYER, Freshness::Linearizable).await?;
-    cluster.stop(survivor).await?;
+    cluster.kill(survivor);
     let lost = pay(2, "lost").await?;
     recover_without(&cluster, &LOST).await?;
 
