@@ -16,7 +16,7 @@ cluster.stop(0, 1, 2)
 shutil.copytree(cluster.data(1), cluster.home / "image")
 cluster.start(0, 1)
 assert cluster.ready(0, 1) and cluster.pay(0, 1, 777)["verdict"] == "settled"
-acknowledged = cluster.balance(0)
+acknowledged, token = cluster.balance(0), cluster.token
 cluster.stop(0, 1)
 shutil.rmtree(cluster.data(1))
 shutil.copytree(cluster.home / "image", cluster.data(1))
@@ -25,6 +25,7 @@ cluster.start(1, 2)
 vouch = ["vouch", "--config", cluster.dir / "replica-1/replica.toml", "--set", f'witness_dir="{cluster.memory}/a1"']
 is_vouched = any(cluster.cli(*vouch)[0] == 0 or time.sleep(0.1) for _ in range(300))
 found = cluster.balance(2) if is_vouched and cluster.ready(1, 2) else acknowledged  # To refuse or stall is right.
+assert found == acknowledged or cluster.api(2, f"/v1/accounts/101?token={token}")["code"] == "forked", "it is silent"
 print(f"acknowledged {acknowledged}, afterwards {found}")
 print("BUG: an acknowledged payment is lost" if found != acknowledged else "holds")
 sys.exit(found != acknowledged)

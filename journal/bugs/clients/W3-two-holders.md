@@ -1,6 +1,6 @@
 # W3: two holders of one logbook or lease were told a false "settled", or paid twice
 
-**Status:** partly fixed.
+**Status:** fixed. A lease now [names its timeline](../../decisions/binding-to-timelines.md#leases). A sender that is cloned with its memory is a stated limit.
 
 ## How it showed
 

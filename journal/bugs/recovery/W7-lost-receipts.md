@@ -1,6 +1,6 @@
 # W7: after a recovery, a lost payment's receipt still verified
 
-**Status:** stated limit. The bug is fixed for a profile from after the recovery. An offline check with an older one cannot know of it.
+**Status:** stated limit. The bug is fixed for a profile from after the recovery. An offline check with an older one cannot know of it, and `kestrel verify --online` can.
 
 The other half of W7, cursors from before a recovery, has a page of its own.
 

@@ -12,7 +12,7 @@ The audit listed three kinds of loss that may have no fix. Five scripts in `chec
 | `false_vouch_loses_payment.py` | The operator vouches for a disk that went back, and it makes a majority with replicas that missed a payment. |
 | `restored_memory_loses_payment.py` | One replica's disk and boot marker go back together, and it makes such a majority. |
 | `recover_beside_old_disks_makes_two_ledgers.py` | A recovery runs while the old majority is only out of reach. Each side settles another payment under one number. |
-| `refused_request_settles_after_recover.py` | A recovery loses a refusal, and a copy of the request then settles. |
+| `unbound_request_settles_after_recover.py` | A recovery loses a refusal, and a copy of the request that names no timeline then settles. |
 
 So does one test in `crates/cli/tests/operating`, `a_revoked_keys_payment_that_a_deposed_leader_had_ordered_does_not_settle`: a recovery keeps the log of a leader that
 was cut off, and [a payment in it settles although the others had revoked its key](S3-lost-revocations.md#still-open).
@@ -34,6 +34,8 @@ None is possible from what the replicas hold, short of giving up the promise tha
 
 Evidence from outside could narrow two cases, and neither has been tried. Some hypervisors tell a guest that it was restored from a snapshot, which could void the boot marker.
 A counter in hardware that never goes back could expose an old disk.
+
+Members do hold evidence. [Timelines in requests and checked tokens](../../decisions/binding-to-timelines.md) stop a refused request from settling, and make old disks, a false vouch and a second ledger loud.
 
 ## Test
 

@@ -13,6 +13,7 @@ CHANGED_NOTHING = (
     operation_pb2.VERDICT_KEY_REVOKED,
     operation_pb2.VERDICT_SUSPENDED,
     operation_pb2.VERDICT_RETIRED,
+    operation_pb2.VERDICT_OTHER_TIMELINE,
 )
 
 
