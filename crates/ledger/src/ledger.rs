@@ -222,6 +222,7 @@ impl Ledger {
             globals: self.globals[self.globals.len() - 1],
             limits: self.limits,
             timeline: TimelineId::of(parent.cluster, block.id.term),
+            height: block.id.height,
             version: parent.next_rules,
             next_version: parent.next_rules,
             support: &body.support,

@@ -16,8 +16,8 @@ mod holds;
 mod payments;
 
 use kestrel_types::{
-    Admin, Currencies, Globals, MemberId, Opening, Operation, Refusal, RulesVersion, Support,
-    TimelineId, Timestamp,
+    Admin, Currencies, Globals, Height, MemberId, Opening, Operation, Refusal, RulesVersion,
+    Support, TimelineId, Timestamp,
 };
 
 use crate::{
@@ -40,6 +40,8 @@ pub(crate) struct Rules<'a> {
     pub(crate) limits: Limits,
     /// The timeline of this block.
     pub(crate) timeline: TimelineId,
+    /// The block's height.
+    pub(crate) height: Height,
     /// The rules of this block.
     pub(crate) version: RulesVersion,
     /// Those of the next, so far.

@@ -75,6 +75,17 @@ impl Caller {
     }
 }
 
+/// Turns an archiver key away from a call that an archive does not need.
+pub(super) fn refuse_archiver(key: &MemberKey) -> Result<(), Problem> {
+    if key.identity.is_archiver() { Err(beyond_an_archiver()) } else { Ok(()) }
+}
+
+pub(super) fn beyond_an_archiver() -> Problem {
+    forbidden(
+        "an archiver key may only read what an archive holds, and send `set_floor` with its id as the client number",
+    )
+}
+
 fn forbidden(detail: &str) -> Problem {
     Problem::new(ProblemCode::Forbidden, detail)
 }
@@ -142,6 +153,7 @@ impl Service {
         token: Option<u64>,
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
+        refuse_archiver(key)?;
         self.await_token(key, token.map(ReadToken)).await?;
         self.inspect(key, LOOK_WEIGHT, look).await
     }
@@ -153,11 +165,23 @@ impl Service {
         height: Option<u64>,
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
+        refuse_archiver(key)?;
+        self.view_for_archive(key, height, look).await
+    }
+
+    /// As [`Self::view_from`], for the few calls that an archiver key may make too.
+    pub(super) async fn view_for_archive<T: Send + 'static>(
+        &self,
+        key: &MemberKey,
+        height: Option<u64>,
+        look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
         if height.is_some_and(|height| ReadToken(height).is_checked()) {
             self.screen(key).await?;
             return Err(UNREACHED.into());
         }
-        self.view(key, height, look).await
+        self.await_token(key, height.map(ReadToken)).await?;
+        self.inspect(key, LOOK_WEIGHT, look).await
     }
 
     async fn await_token(&self, key: &MemberKey, token: Option<ReadToken>) -> Result<(), Problem> {

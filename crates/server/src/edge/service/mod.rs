@@ -23,6 +23,7 @@ mod backup;
 mod continuity;
 mod cursor;
 mod feed;
+mod floor;
 mod history;
 mod keys;
 mod state;

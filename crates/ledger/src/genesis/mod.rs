@@ -1,0 +1,145 @@
+//! The state that a cluster starts with.
+
+mod accounts;
+mod sheet;
+
+use kestrel_types::{
+    AccountId, Amount, ClusterId, Currency, Digest, Globals, Header, KeyId, MemberId, Refusal,
+    Timestamp, merkle::Node,
+};
+
+pub use self::sheet::SheetError;
+use crate::{
+    Ledger, Limits, Options,
+    digest::{Forest, GenesisParams},
+    parallelism::Pool,
+    rows::AccountRow,
+    state::{ROWS_MAX, State},
+    storage::{AnyTable, CHUNK_ROWS, Slot},
+};
+
+/// What a new cluster holds. The order of members and of accounts is part of its digest.
+#[derive(Clone, Default)]
+pub struct Genesis {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// Random, and known only to replicas. It blinds what a balance proof shows of other accounts.
+    pub secret: [u8; 32],
+    /// The first header's time.
+    pub time: Timestamp,
+    /// The bounds on what members create.
+    pub limits: Limits,
+    /// Every member, the operator among them.
+    pub members: Vec<GenesisMember>,
+    /// Every account.
+    pub accounts: Vec<GenesisAccount>,
+}
+
+/// A member that exists from the start.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GenesisMember {
+    /// Its id.
+    pub id: MemberId,
+    /// Its name.
+    pub name: Box<str>,
+    /// The id and [hash](kestrel_types::MemberKey::hash) of each of its keys.
+    pub keys: Vec<(KeyId, Digest)>,
+}
+
+/// An account that exists from the start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GenesisAccount {
+    /// Any number but zero.
+    pub id: AccountId,
+    /// Its member.
+    pub owner: MemberId,
+    /// Its currency.
+    pub currency: Currency,
+    /// The money that it starts with.
+    pub balance: Amount,
+}
+
+/// What is wrong with a genesis.
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    /// The file is not a table of accounts.
+    #[error(transparent)]
+    File(#[from] SheetError),
+    /// This line names no currency, in a file that is not all in euros.
+    #[error("line {0} has no currency, and other accounts hold {1}: name every account's currency")]
+    BlankCurrency(u64, Currency),
+    /// The limits that members start with are out of range.
+    #[error("a member's rates must be above zero, and its weight from 1 to 1000")]
+    Limits,
+    /// A member or one of its keys breaks a rule.
+    #[error("member {0}: {rule}", rule = .1.explanation())]
+    Member(MemberId, Refusal),
+    /// An account breaks a rule.
+    #[error("account {0}: {rule}", rule = .1.explanation())]
+    Account(AccountId, Refusal),
+}
+
+impl Ledger {
+    /// A ledger that is final at height 0.
+    pub fn genesis(genesis: Genesis, options: Options) -> Result<Self, GenesisError> {
+        let Genesis { cluster, secret, time, limits, members, accounts } = genesis;
+        if !limits.member.is_valid() {
+            return Err(GenesisError::Limits);
+        }
+        let (mut state, pool) = (State::default(), Pool::new(options.threads));
+        for GenesisMember { id, name, keys } in members {
+            let refused = |refusal| GenesisError::Member(id, refusal);
+            state.add_member(id, &name, limits.member).map_err(refused)?;
+            keys.into_iter()
+                .try_for_each(|(key, hash)| state.add_key(id, key, hash))
+                .map_err(refused)?;
+        }
+        state.accounts.unopened(accounts.len());
+        for account in accounts {
+            endow(&mut state, account).map_err(|rule| GenesisError::Account(account.id, rule))?;
+        }
+        pool.run(usize::MAX, |parallelism| state.tables_mut().map(|table| table.open(parallelism)));
+        let mut accounts = state.accounts.rows().iter().zip(0..);
+        if let Some((twin, _)) =
+            accounts.find(|(row, slot): &(_, Slot)| state.account(row.id) != Some(*slot))
+        {
+            return Err(GenesisError::Account(twin.id, Refusal::AccountExists));
+        }
+
+        let globals = Globals::default();
+        let lens = state.tables().map(AnyTable::final_len);
+        let (digest, forest) = pool.run(usize::MAX, |parallelism| {
+            let mut forest = Forest::blank(GenesisParams { secret, limits }, lens, parallelism);
+            let Forest { params, trees, .. } = &mut forest;
+            for (nth, (table, tree)) in state.tables_mut().into_iter().zip(trees).enumerate() {
+                let all = 0..lens[nth].div_ceil(CHUNK_ROWS);
+                let mut roots = vec![Node::default(); all.len()];
+                let chunks = table.chunks_mut(all.clone()).into_iter().zip(tree.subtrees(all));
+                parallelism.each(chunks.zip(&mut roots), |((rows, subtree), root)| {
+                    *root = params.hash_chunk(nth, &*rows, subtree).0;
+                });
+                tree.top().fill(roots);
+            }
+            (forest.complete(&state, &globals, parallelism), forest)
+        });
+        let header = Header { cluster, time, state: digest, ..Header::default() };
+        Ok(Self::new(header, globals, state, forest, pool))
+    }
+}
+
+/// Adds an account without indexing it: that is far quicker for all of them at once.
+fn endow(state: &mut State, account: GenesisAccount) -> Result<(), Refusal> {
+    let GenesisAccount { id, owner, currency, balance } = account;
+    if id.0 == 0 {
+        return Err(Refusal::AccountExists);
+    } else if state.accounts.rows().len() == ROWS_MAX {
+        return Err(Refusal::LedgerFull);
+    }
+    state.member(owner).ok_or(Refusal::UnknownMember)?;
+    let (supply, position) = (state.supply(currency), state.position(owner, currency));
+    let balance = state.supplies[supply].room_for(balance).ok_or(Refusal::SupplyExceeded)?;
+    state.supplies.edit(supply).money += balance;
+    let row = AccountRow { balance, ..AccountRow::empty(id, owner, currency, position) };
+    state.accounts.unopened(0).push(row);
+    Ok(())
+}
