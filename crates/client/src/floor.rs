@@ -48,7 +48,11 @@ impl Client {
         for _ in 0..ATTEMPTS_MAX {
             let request =
                 Request { seq: self.next_seq(client).await?, operation: operation.clone() };
-            let batch = pb::SubmitBatchRequest { client, requests: vec![(&request).into()] };
+            let batch = pb::SubmitBatchRequest {
+                client,
+                timeline: Some(self.timeline().0),
+                requests: vec![(&request).into()],
+            };
             let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
             let answer = sent.await?.answers.pop().ok_or(Error::Malformed("it has no answer"))?;
             match answer.try_into()? {

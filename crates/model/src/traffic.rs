@@ -144,7 +144,12 @@ impl Traffic {
         let number = u64::from(key.0) - u64::from(self.random.random_bool(0.2));
         let request =
             Request { seq: self.seq(member, 0), operation: Operation::Admin(admin.into()) };
-        Batch { client: ClientId { member, number }, key, requests: vec![request] }
+        Batch {
+            client: ClientId { member, number },
+            key,
+            timeline: TimelineId::FIRST,
+            requests: vec![request],
+        }
     }
 
     fn set_floor(&mut self) -> Admin {

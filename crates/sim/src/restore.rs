@@ -113,7 +113,7 @@ fn raise_floor(height: u64) -> Batch {
     let raise = Admin::SetFloor { height: Height(height), parent: Digest::default() };
     let request = Request { seq: Seq(0), operation: Operation::Admin(raise.into()) };
     let client = ClientId { member: MemberId::OPERATOR, number: u64::MAX };
-    Batch { client, key: LASTING_KEY, requests: vec![request] }
+    Batch { client, key: LASTING_KEY, timeline: TimelineId::FIRST, requests: vec![request] }
 }
 
 fn block(height: Height, time: Duration, batches: impl Iterator<Item = Batch>) -> Block {

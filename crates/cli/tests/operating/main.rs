@@ -51,7 +51,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use kestrel_client::{Client, Freshness, Options, Period, Profile};
+use kestrel_client::{Client, Freshness, Obstacle, Options, Period, Profile};
 use kestrel_lab::cluster::{Cluster, Spec, TIMEOUT, eventually};
 use kestrel_types::{AccountId, Amount, MemberId, Operation, Outcome, ReplicaId, Transfer};
 use serde_json::Value;
@@ -100,12 +100,22 @@ impl Load {
         let task = tokio::spawn(async move {
             let mut answers = Vec::new();
             while answers.len() < 100 || !stopped.load(Ordering::Relaxed) {
-                answers.push(sender.number(one_cent()).send());
+                let payment = sender.number(one_cent());
+                answers.push((payment.send(), payment));
                 sleep(Duration::from_millis(1)).await;
             }
             let paid = answers.len() as i64;
-            for answer in answers {
-                assert_eq!(answer.await?.outcome, Outcome::Settled);
+            for (answer, payment) in answers {
+                let decision = match answer.await {
+                    // Only the application may carry a payment into a new timeline.
+                    Err(kestrel_client::Error::Unknown(it))
+                        if it.obstacle == Obstacle::Recovered =>
+                    {
+                        payment.send().await
+                    }
+                    answer => answer,
+                };
+                assert_eq!(decision?.outcome, Outcome::Settled);
             }
             Ok(paid)
         });

@@ -1,6 +1,6 @@
 //! Requests that are bound to their timeline, and tokens that show a fork.
 
-use kestrel_client::{Error, Obstacle, Options};
+use kestrel_client::Error;
 use kestrel_types::{Amount, Seq, Transfer};
 
 use super::{
@@ -19,21 +19,21 @@ fn refund() -> Operation {
 async fn a_refused_request_that_names_its_timeline_does_not_settle_after_a_recovery() -> Result<()>
 {
     let cluster = with_a_survivor_behind().await?;
-    let payee = Client::new(cluster.profile(), cluster.key(MemberId(2))?, Options::default())?;
-    let timeline = payee.timeline();
-    assert_ne!(payee.submit_in(timeline, 1, Seq(1), refund()).await?.outcome, Outcome::Settled);
+    let bank = client(&cluster)?;
+    let timeline = bank.timeline();
+    assert_ne!(bank.submit_in(timeline, 1, Seq(1), refund()).await?.outcome, Outcome::Settled);
     recover_without(&cluster, &LOST).await?;
     let funds = Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(1000)));
-    assert_eq!(client(&cluster)?.submit(1, Seq(1), funds).await?.outcome, Outcome::Settled);
+    assert_eq!(bank.submit(2, Seq(1), funds).await?.outcome, Outcome::Settled);
 
-    assert_eq!(payee.submit_in(timeline, 1, Seq(1), refund()).await, Err(Error::Recovered));
-    let command = "transfer --from 20 --to 10 --amount 1000 --as 2 --profile cluster.toml --json \
+    assert_eq!(bank.submit_in(timeline, 1, Seq(1), refund()).await, Err(Error::Recovered));
+    let command = "transfer --from 20 --to 10 --amount 1000 --profile cluster.toml --json \
                    --client 1 --seq 1 --timeline";
     let repeat = kestrel(&cluster.dir(), &format!("{command} {timeline}"))?;
     let said: Value = serde_json::from_slice(&repeat.stdout)?;
     assert_eq!((repeat.status.code(), &said["outcome"]), (Some(5), &"recovered".into()));
-    assert_eq!(payee.status(1, Seq(1), Freshness::Linearizable).await?, None);
-    assert!(kestrel(&cluster.dir(), &format!("{command} {}", payee.timeline()))?.status.success());
+    assert_eq!(bank.status(1, Seq(1), Freshness::Linearizable).await?, None);
+    assert!(kestrel(&cluster.dir(), &format!("{command} {}", bank.timeline()))?.status.success());
     Ok(())
 }
 

@@ -154,8 +154,7 @@ impl Service {
         look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
         refuse_archiver(key)?;
-        self.await_token(key, token.map(ReadToken)).await?;
-        self.inspect(key, LOOK_WEIGHT, look).await
+        self.view_with_any_key(key, token, look).await
     }
 
     /// Likewise, for a height that the caller has named as such. A checked token is no height.
@@ -180,11 +179,17 @@ impl Service {
             self.screen(key).await?;
             return Err(UNREACHED.into());
         }
-        self.await_token(key, height.map(ReadToken)).await?;
-        self.inspect(key, LOOK_WEIGHT, look).await
+        self.view_with_any_key(key, height, look).await
     }
 
-    async fn await_token(&self, key: &MemberKey, token: Option<ReadToken>) -> Result<(), Problem> {
+    /// As [`Self::view`], and an archiver key may make the call too.
+    pub(super) async fn view_with_any_key<T: Send + 'static>(
+        &self,
+        key: &MemberKey,
+        token: Option<u64>,
+        look: impl FnOnce(View<'_>) -> Result<T, Problem> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let token = token.map(ReadToken);
         self.screen(key).await?;
         let may_answer_alone = self.gateway.current_at().is_some_and(is_recent);
         match token {
@@ -200,7 +205,8 @@ impl Service {
                 }
             }
         }
-        self.check_token(key.identity.member, token.unwrap_or_default()).await
+        self.check_token(key.identity.member, token.unwrap_or_default()).await?;
+        self.inspect(key, LOOK_WEIGHT, look).await
     }
 
     /// Waits until the final state and the history include all that was acknowledged before now, and

@@ -136,7 +136,7 @@ impl Service {
         if request.member.is_some() || request.client != key.identity.floor_client() {
             refuse_archiver(key)?;
         }
-        let found = self.view_for_archive(key, request.token, look).await?;
+        let found = self.view_with_any_key(key, request.token, look).await?;
         self.ensure_timeline(timeline)?;
         Ok(pb::GetClientResponse { timeline: Some(timeline.0), ..found })
     }
