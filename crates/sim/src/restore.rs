@@ -8,7 +8,7 @@ use kestrel_store::{History, HistoryOptions, HistoryOwner, Salt, SimDisk};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, Digest, Executed, FinalBlock,
     Header, Height, Incarnation, MemberId, Operation, Parcel, ReplicaId, Request, Seq, Term,
-    Ticket, Timestamp, Verifier, codec, quorum,
+    Ticket, TimelineId, Timestamp, Verifier, codec, quorum,
 };
 
 use crate::{
@@ -46,7 +46,12 @@ impl Past {
                     seq: Seq(seq as u64),
                     operation: workload::operation(client.member, false, rng),
                 }));
-                Batch { client, key: LASTING_KEY, requests: made[first..].to_vec() }
+                Batch {
+                    client,
+                    key: LASTING_KEY,
+                    timeline: TimelineId::FIRST,
+                    requests: made[first..].to_vec(),
+                }
             });
             let time = EPOCH - BLOCK_INTERVAL * (kept + lost - height) as u32;
             blocks.push(block(
@@ -108,7 +113,7 @@ fn raise_floor(height: u64) -> Batch {
     let raise = Admin::SetFloor { height: Height(height), parent: Digest::default() };
     let request = Request { seq: Seq(0), operation: Operation::Admin(raise.into()) };
     let client = ClientId { member: MemberId::OPERATOR, number: u64::MAX };
-    Batch { client, key: LASTING_KEY, requests: vec![request] }
+    Batch { client, key: LASTING_KEY, timeline: TimelineId::FIRST, requests: vec![request] }
 }
 
 fn block(height: Height, time: Duration, batches: impl Iterator<Item = Batch>) -> Block {
