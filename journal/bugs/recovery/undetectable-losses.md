@@ -14,7 +14,7 @@ The audit listed three kinds of loss that may have no fix. Five scripts in `chec
 | `recover_beside_old_disks_makes_two_ledgers.py` | A recovery runs while the old majority is only out of reach. Each side settles another payment under one number. |
 | `unbound_request_settles_after_recover.py` | A recovery loses a refusal, and a copy of the request that names no timeline then settles. |
 
-A fifth, a revoked key's payment in the log that a recovery keeps, is now [left to the operator](../../decisions/cutting-a-log.md).
+Another, a revoked key's payment in the log that a recovery keeps, is now [left to the operator](../../decisions/cutting-a-log.md).
 
 ## Cause
 
