@@ -98,6 +98,14 @@ def test_a_statement_adds_up_over_its_pages(cluster: Dev) -> None:
     assert (pages[0].opening_balance, pages[-1].closing_balance) == (FUNDS, FUNDS - 325)
 
 
+def test_every_page_of_a_period_that_has_not_ended_is_interim(cluster: Dev) -> None:
+    with cluster.client(1) as bank:
+        bank.submit_batch(7, [(seq, Transfer(101, 201, seq)) for seq in range(1, 26)])
+        for end, interim in ((None, False), (2**62, True)):
+            pages = bank.statement(101, to_time_us=end, limit=10)
+            assert [page.interim for page in pages] == [interim] * 3
+
+
 def test_holds_positions_the_log_and_all_balances_can_be_read(cluster: Dev) -> None:
     pay, reserve = Transfer(101, 201, 5), Transfer(101, 201, 30)
     with cluster.client(1) as bank, cluster.client(0) as operator:

@@ -17,7 +17,7 @@ mod text;
 pub use cursor::Cursor;
 pub use operation::{currency, requests};
 pub use problem::{Invalid, Problem, ProblemCode};
-pub use statement::StatementCsv;
+pub use statement::{StatementCsv, StatementEnd};
 pub use text::escape_controls;
 
 /// The generated messages, clients and servers.

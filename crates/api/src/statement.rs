@@ -6,7 +6,38 @@ use serde::Serialize;
 
 use crate::{pb, text::inert_cell};
 
-/// Writes an `opening` row, an `entry` row for each change, and a `closing` row.
+/// What the last balance of a statement, or of one of its pages, stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StatementEnd {
+    /// The period has ended, and this is its last balance.
+    Closing,
+    /// The period has not ended, and this is its balance so far.
+    Interim,
+    /// The next page opens with this balance.
+    CarriedForward,
+}
+
+impl StatementEnd {
+    /// The end of a page.
+    pub fn new(has_next_page: bool, is_interim: bool) -> Self {
+        match (has_next_page, is_interim) {
+            (true, _) => Self::CarriedForward,
+            (false, true) => Self::Interim,
+            (false, false) => Self::Closing,
+        }
+    }
+
+    /// The `kind` of its row.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Closing => "closing",
+            Self::Interim => "interim",
+            Self::CarriedForward => "carried_forward",
+        }
+    }
+}
+
+/// Writes an `opening` row, an `entry` row for each change, and a row for the [`StatementEnd`].
 pub struct StatementCsv<W: Write> {
     writer: csv::Writer<W>,
     currency: String,
@@ -34,6 +65,11 @@ impl<W: Write> StatementCsv<W> {
         Ok(statement)
     }
 
+    /// Goes on with a statement whose first rows were written elsewhere.
+    pub fn resume(out: W, currency: String) -> Self {
+        Self { writer: csv::WriterBuilder::new().has_headers(false).from_writer(out), currency }
+    }
+
     /// Writes one change.
     pub fn entry(&mut self, entry: &pb::StatementEntry) -> io::Result<()> {
         self.write(Row {
@@ -51,26 +87,23 @@ impl<W: Write> StatementCsv<W> {
     }
 
     /// Writes the closing balance, and flushes.
-    pub fn close(mut self, balance: i64) -> io::Result<W> {
-        self.write(Row { kind: "closing", balance, ..Row::default() })?;
+    pub fn close(self, balance: i64) -> io::Result<W> {
+        self.end(StatementEnd::Closing, balance)
+    }
+
+    /// Writes the last row, and flushes.
+    pub fn end(mut self, end: StatementEnd, balance: i64) -> io::Result<W> {
+        self.write(Row { kind: end.name(), balance, ..Row::default() })?;
+        self.into_inner()
+    }
+
+    /// Flushes the rows so far.
+    pub fn into_inner(self) -> io::Result<W> {
         self.writer.into_inner().map_err(csv::IntoInnerError::into_error)
     }
 
     fn write(&mut self, row: Row<'_>) -> io::Result<()> {
         Ok(self.writer.serialize(Row { currency: &self.currency, ..row })?)
-    }
-}
-
-impl StatementCsv<Vec<u8>> {
-    /// One page as a statement of its own.
-    pub fn of_page(page: &pb::GetStatementResponse) -> Vec<u8> {
-        let write = || {
-            let mut statement =
-                Self::open(Vec::new(), page.currency.clone(), page.opening_balance)?;
-            page.entries.iter().try_for_each(|entry| statement.entry(entry))?;
-            statement.close(page.closing_balance)
-        };
-        write().expect("writing to memory cannot fail")
     }
 }
 
@@ -93,18 +126,13 @@ mod tests {
             reference: "=1+1,\"x\"".into(),
             ..Default::default()
         };
-        let page = pb::GetStatementResponse {
-            currency: "EUR".into(),
-            opening_balance: 10,
-            entries: vec![entry],
-            closing_balance: 5,
-            ..Default::default()
-        };
+        let mut csv = StatementCsv::open(Vec::new(), "EUR".into(), 10).unwrap();
+        csv.entry(&entry).unwrap();
         let expected = r#"kind,height,index,leg,time,counterparty,change,balance,currency,reference
 opening,,,,,,,10,EUR,
 entry,7,0,0,1970-01-01T00:00:01.5Z,2,-5,5,EUR,"'=1+1,""x"""
 closing,,,,,,,5,EUR,
 "#;
-        assert_eq!(String::from_utf8(StatementCsv::of_page(&page)).unwrap(), expected);
+        assert_eq!(String::from_utf8(csv.close(5).unwrap()).unwrap(), expected);
     }
 }

@@ -32,6 +32,7 @@ mod client;
 mod driver;
 mod error;
 mod feed;
+mod find_hold;
 mod floor;
 mod keyless;
 mod lease;

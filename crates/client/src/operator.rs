@@ -39,7 +39,7 @@ pub struct BalancePage {
     pub balances: Vec<(AccountId, Balance)>,
     /// The cursor of the next page, or `None` on the last.
     pub next: Option<u64>,
-    /// The height that this page is true of. On a busy ledger later pages are of later heights.
+    /// The height that this page is true of. All pages of a listing have the same.
     pub height: Height,
 }
 
@@ -119,17 +119,23 @@ impl Client {
         Ok(call.await?.blocks)
     }
 
-    /// A page of all balances. The first page's cursor is zero.
+    /// A page of all balances. The first page's cursor is zero, and its `freshness` decides the height
+    /// of them all.
     pub async fn balances(&self, cursor: u64, freshness: Freshness) -> Result<BalancePage, Error> {
         let request = |token| pb::ListBalancesRequest { cursor, token };
         let (read, page) = self
             .read(freshness, request, |to, it| async { operator(to).list_balances(it).await })
             .await?;
+        // A later page is as old as the first, however fresh the read was.
+        let height = match cursor {
+            0 => self.finish_read(read, page.height),
+            _ => self.observe(page.height),
+        };
         let accounts = page.accounts.into_iter().map(AccountId);
         Ok(BalancePage {
             balances: accounts.zip(page.balances.into_iter().map(Balance)).collect(),
             next: page.next,
-            height: self.finish_read(read, page.height),
+            height,
         })
     }
 }

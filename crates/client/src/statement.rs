@@ -37,6 +37,9 @@ pub struct Statement {
     pub closing_balance: Balance,
     /// Where the next page starts, or `None` on the last.
     pub next: Option<Cursor>,
+    /// Whether the period had not ended, so that the same request may later give more entries.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub interim: bool,
 }
 
 /// One change to an account's balance.
@@ -106,6 +109,7 @@ impl Client {
             reference: Some(entry.reference).filter(|reference| !reference.is_empty()),
         };
         let value = Statement {
+            interim: page.interim(),
             currency: currency(&page.currency)?,
             opening_balance: Balance(page.opening_balance),
             entries: page.entries.into_iter().map(entry).collect(),

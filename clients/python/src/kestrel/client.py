@@ -250,17 +250,20 @@ class Client:
             limit=limit,
             token=self._token_for(freshness),
         )
+        interim = False
         while True:
             page = self._read_at(
                 freshness, "Ledger/GetStatement", request, ledger_pb2.GetStatementResponse
             )
             request.token = freshness = self._observe(page.height)
-            yield model.statement(page)
+            # Later pages stop at the first one's height, so they are interim if it was.
+            interim = interim or page.interim
+            yield model.statement(page, interim)
             if not page.HasField("next"):
                 return
             request.cursor.CopyFrom(page.next)
             # A busy account would otherwise never reach its last page.
-            if not request.HasField("to_height"):
+            if not request.HasField("to_height") or request.to_height > page.height:
                 request.to_height = page.height
 
     def feed(self, cursor: Place | None = None) -> "Feed":
@@ -283,7 +286,7 @@ class Client:
                 return
 
     def balances(self, freshness: Freshness = "session") -> Iterator[BalancePage]:
-        """For the operator: every balance. On a busy ledger later pages are of later heights."""
+        """For the operator: every balance. All pages are of one height."""
         request = ledger_pb2.ListBalancesRequest(token=self._token_for(freshness))
         while True:
             page = self._read_at(

@@ -174,13 +174,17 @@ class Entry:
 
 @dataclass(frozen=True)
 class Statement:
-    """One page. The opening balance and the changes add up to the closing balance."""
+    """One page. The opening balance and the changes add up to the closing balance.
+
+    `interim` says that the period had not ended, so that it may yet get more entries.
+    """
 
     currency: str
     opening_balance: int
     entries: list[Entry]
     closing_balance: int
     next: Place | None
+    interim: bool = False
 
 
 @dataclass(frozen=True)
@@ -308,14 +312,15 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
     return Member(wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height)
 
 
-def statement(page: ledger_pb2.GetStatementResponse) -> Statement:
+def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:
     def entry(e: ledger_pb2.StatementEntry) -> Entry:
         place, other = Place(e.height, e.index), e.counterparty or None
         return Entry(place, e.leg, e.time_us, other, e.change, e.balance, e.reference)
 
     following = Place(page.next.height, page.next.index) if page.HasField("next") else None
     entries = [entry(e) for e in page.entries]
-    return Statement(page.currency, page.opening_balance, entries, page.closing_balance, following)
+    opening, closing = page.opening_balance, page.closing_balance
+    return Statement(page.currency, opening, entries, closing, following, interim)
 
 
 def _recorded(place: Place, wire: ledger_pb2.LogEntry) -> Recorded:

@@ -3,14 +3,13 @@
 use std::{io, process::ExitCode};
 
 use anyhow::{Context, Result};
-use kestrel_api::StatementCsv;
-use kestrel_client::{Cursor, Decision, Entry, FeedEntry, Freshness, Period, Statement};
+use kestrel_api::{StatementCsv, StatementEnd};
+use kestrel_client::{Cursor, Entry, Freshness, Period, Statement};
 use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::{
-    number,
-    read::describe_request,
+    describe::{describe_entry, place_text, time},
     session::{Connection, FIRST_MEMBER},
 };
 
@@ -24,20 +23,8 @@ fn cursor(text: &str) -> Result<Cursor> {
     Ok(Cursor { height: height.parse()?, index: index.parse()? })
 }
 
-fn place_text(place: impl Into<Cursor>) -> String {
-    let Cursor { height, index } = place.into();
-    format!("{height}:{index}")
-}
-
 pub(super) fn parse_time(text: &str) -> Result<Timestamp> {
     Ok(Timestamp(text.parse::<jiff::Timestamp>()?.as_microsecond().try_into()?))
-}
-
-/// RFC 3339, or the bare microseconds of a time that it cannot express.
-pub(crate) fn time(time: Timestamp) -> String {
-    let known =
-        i64::try_from(time.0).ok().and_then(|us| jiff::Timestamp::from_microsecond(us).ok());
-    known.map_or_else(|| time.to_string(), |known| format!("{known:.3}"))
 }
 
 #[derive(clap::Args)]
@@ -88,13 +75,14 @@ pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCod
         return session.show(&json!(page), table(&page));
     }
     // A busy account would otherwise never reach its last page.
-    period.to_height.get_or_insert(page.height);
+    period.to_height = Some(period.to_height.map_or(page.height, |end| end.min(page.height)));
+    let was_interim = page.interim;
     let (currency, opening) = (page.currency.to_string(), page.opening_balance);
     let mut csv = StatementCsv::open(io::stdout(), currency, opening.0)?;
     loop {
         page.entries.iter().try_for_each(|entry| csv.entry(&entry.into()))?;
         if page.next.is_none() {
-            csv.close(page.closing_balance.0)?;
+            csv.end(StatementEnd::new(false, was_interim || page.interim), page.closing_balance.0)?;
             return Ok(ExitCode::SUCCESS);
         }
         page = read(Period { cursor: page.next, ..period }).await?;
@@ -125,7 +113,9 @@ fn table(page: &Statement) -> String {
         |name: &str, balance| format!("{:<68}{balance:>15}", format!("{name} ({})", page.currency));
     let mut lines = vec![line(COLUMNS.map(Into::into)), total("opening", page.opening_balance)];
     lines.extend(page.entries.iter().map(row).map(line));
-    lines.push(total("closing", page.closing_balance));
+    let end = StatementEnd::new(page.next.is_some(), page.interim);
+    lines.push(total(&end.name().replace('_', " "), page.closing_balance));
+    lines.extend(page.interim.then(|| "the period has not ended, and may get more entries".into()));
     lines.extend(page.next.map(|next| format!("more: --cursor {}", place_text(next))));
     lines.join("\n")
 }
@@ -180,25 +170,4 @@ pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
             return Ok(code);
         }
     }
-}
-
-fn describe_entry(entry: &FeedEntry) -> (Value, String) {
-    let FeedEntry { place, time: at, sent, received } = entry;
-    let mut json = json!({
-        "height": place.height, "index": place.index, "time_us": at, "received": received,
-    });
-    let mut lines = Vec::new();
-    if let Some(sent) = sent {
-        let (request, text) = describe_request(&sent.request);
-        json["sent"] = number::describe(Decision { outcome: sent.outcome, place: *place }).0;
-        (json["sent"]["client"], json["sent"]["request"]) = (json!(sent.client), request);
-        lines.push(format!("sent {text}: {}", sent.outcome));
-    }
-    lines.extend(received.iter().map(|credit| {
-        let from = credit.from.map_or("the issuer".into(), |account| account.to_string());
-        let reference = credit.reference.as_ref().map(|text| format!(" {text:?}"));
-        let reference = reference.unwrap_or_default();
-        format!("received {} from {from} in {}{reference}", credit.amount, credit.to)
-    }));
-    (json, format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; ")))
 }

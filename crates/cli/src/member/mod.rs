@@ -6,7 +6,7 @@
 //! written changes that.
 
 mod administer;
-mod fact;
+mod describe;
 mod floor;
 mod history;
 mod limits;
@@ -22,7 +22,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub(crate) use self::history::time;
+pub(crate) use self::describe::time;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

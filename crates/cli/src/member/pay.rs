@@ -4,16 +4,15 @@ use std::{iter, process::ExitCode};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use kestrel_client::{Cursor, Error, Freshness, OpenHold, Read, Recorded, Sent};
+use kestrel_client::{Error, Freshness, OpenHold, Read, Recorded};
 use kestrel_types::{
-    AccountId, Amount, Confirm, Height, Hold, HoldId, Operation, Outcome, Place, Transfer,
+    AccountId, Amount, Confirm, Hold, HoldId, Operation, Outcome, Place, Transfer,
 };
 use serde_json::json;
 
 use super::{
-    history::time,
+    describe::{describe_transfer, time},
     number::{Numbering, describe},
-    read::describe_transfer,
     session::{Connection, FIRST_MEMBER, Session},
 };
 
@@ -98,7 +97,7 @@ enum HoldCommand {
         /// How much to pay [default: all of it]
         #[arg(long)]
         amount: Option<Amount>,
-        /// Your own reference for the payment.
+        /// Your own reference for the payment, or "" for none [default: the hold's]
         #[arg(long, value_name = "TEXT")]
         reference: Option<Box<str>>,
     },
@@ -122,13 +121,15 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
         }
         HoldCommand::Confirm { id, amount, reference } => {
             let numbering = &args.numbering;
-            let (held, note) = match confirming(&session, numbering, id, amount.is_none()).await {
+            let defaults = Defaults { amount: amount.is_none(), reference: reference.is_none() };
+            let (held, note) = match confirming(&session, numbering, id, defaults).await {
                 Ok(Confirming::Hold(held, note)) => (held, note.map(|text| ("note", text))),
                 Ok(Confirming::Unsent(error, note)) => {
                     return numbering.report_unsent(&session, error, note);
                 }
                 Err(error) => return numbering.give_up(&session, error),
             };
+            let reference = reference.or(held.reference).filter(|text| !text.is_empty());
             let transfer = Transfer { amount: amount.unwrap_or(held.amount), reference, ..held };
             let confirm = Operation::Confirm(Box::new(Confirm { id, transfer }));
             return numbering.submit(&session, confirm).await?.report(&session, note.as_slice());
@@ -145,22 +146,29 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
     args.numbering.submit(&session, operation).await?.report(&session, &[])
 }
 
+/// What a run of `hold confirm` leaves out, and so takes from its hold.
+#[derive(Clone, Copy)]
+struct Defaults {
+    amount: bool,
+    reference: bool,
+}
+
 /// What a run of `hold confirm` asks for.
 enum Confirming {
-    /// The accounts, the amount for a command that names none, and a note on what the answer is about.
+    /// The accounts, the default amount and reference, and a note on what the answer is about.
     Hold(Transfer, Option<String>),
     /// Not what its number was used for, or nothing shows any more whether it is. The note says more.
     Unsent(Error, String),
 }
 
-/// Takes the accounts and amount from the open hold, or from the first run, which may itself have
+/// Takes the payment's details from the open hold, or from the first run, which may itself have
 /// ended that hold. The number is looked up last, because the first run's request may settle between
 /// the two reads.
 async fn confirming(
     session: &Session,
     numbering: &Numbering,
     id: HoldId,
-    is_whole: bool,
+    defaults: Defaults,
 ) -> Result<Confirming, Error> {
     let hold = session.client.hold(id, Freshness::Linearizable);
     let hold = match session.wait("the hold", hold).await {
@@ -169,7 +177,7 @@ async fn confirming(
     };
     let first = numbering.first_use(session).await?;
     let Some(Recorded { operation: Operation::Confirm(first), decision }) = first else {
-        return hold.map(|it| Confirming::Hold(Transfer::new(it.from, it.to, it.amount), None));
+        return open_hold(session, id, hold?, defaults).await;
     };
     if first.id != id || decision.outcome != Outcome::Settled {
         return Ok(Confirming::Hold(first.transfer, None));
@@ -185,10 +193,18 @@ async fn confirming(
              it, use a new number"
         );
     }
-    if is_whole {
-        // The request does not say whether it was for all of its hold, as a repeat's first run was.
-        match session.wait("the hold's amount", reserved(session, id, decision.place)).await? {
-            Some(amount) if amount == first.transfer.amount => {}
+    let checks_reference = defaults.reference && first.transfer.reference.is_some();
+    if defaults.amount || checks_reference {
+        // The request does not say which of its fields came from its hold, as a repeat's would.
+        let is_repeat = |held: &Transfer| {
+            (!defaults.amount || held.amount == first.transfer.amount)
+                && (!checks_reference || held.reference == first.transfer.reference)
+        };
+        match session
+            .wait("the hold's amount", session.client.find_hold(id, decision.place))
+            .await?
+        {
+            Some(made) if is_repeat(&made.transfer) => {}
             Some(_) => return Ok(Confirming::Unsent(Error::Conflict, note)),
             None => {
                 note += &format!(
@@ -196,6 +212,7 @@ async fn confirming(
                      request, give --amount {}",
                     first.transfer.amount
                 );
+                note.extend(first.transfer.reference.map(|text| format!(" --reference {text:?}")));
                 return Ok(Confirming::Unsent(Error::TooOld, note));
             }
         }
@@ -203,37 +220,26 @@ async fn confirming(
     Ok(Confirming::Hold(first.transfer, later.map(|_| note)))
 }
 
-/// The amount of the hold that the request at `end` confirmed. Only the history knows it, so this
-/// reads ever longer spans of the feed, backwards. `None` if the hold is past retention.
-async fn reserved(session: &Session, id: HoldId, mut end: Place) -> Result<Option<Amount>, Error> {
-    // A cursor's index names its timeline.
-    let index = session.client.feed_from_now().await?.cursor().index;
-    let mut blocks = 1;
-    while end > (Place { height: Height(1), index: 0 }) {
-        let height = Height(end.height.0.saturating_sub(blocks).max(1));
-        let (mut feed, mut amount) = (session.client.feed(Cursor { height, index }), None);
-        let span = async {
-            loop {
-                for entry in feed.next().await? {
-                    if entry.place >= end {
-                        return Ok(());
-                    }
-                    if let Some(Sent { request, outcome: Outcome::Settled, .. }) = entry.sent
-                        && let Operation::Hold(hold) = request.operation
-                        && hold.id == id
-                    {
-                        amount = Some(hold.transfer.amount);
-                    }
-                }
-            }
-        };
-        match span.await {
-            Ok(()) if amount.is_some() => return Ok(amount),
-            Ok(()) => (end, blocks) = (Place { height, index: 0 }, 2 * blocks),
-            Err(Error::TooOld) if blocks > 1 => blocks = blocks.div_ceil(4),
-            Err(Error::TooOld) => break,
-            Err(error) => return Err(error),
-        }
+/// Confirms an open hold. Only the history has its reference.
+async fn open_hold(
+    session: &Session,
+    id: HoldId,
+    hold: Read<OpenHold>,
+    defaults: Defaults,
+) -> Result<Confirming, Error> {
+    let transfer = Transfer::new(hold.from, hold.to, hold.amount);
+    if !defaults.reference {
+        return Ok(Confirming::Hold(transfer, None));
     }
-    Ok(None)
+    let search = session.client.find_hold(id, Place { height: hold.height.next(), index: 0 });
+    Ok(match session.wait("the hold's reference (or give --reference)", search).await? {
+        Some(made) => {
+            Confirming::Hold(Transfer { reference: made.transfer.reference, ..transfer }, None)
+        }
+        None => {
+            let note =
+                "the hold is older than the retained history, so the payment has no reference";
+            Confirming::Hold(transfer, Some(note.into()))
+        }
+    })
 }

@@ -14,9 +14,8 @@ use kestrel_types::{BalanceProof, ClusterKeys, Finality, Place, Receipt};
 use serde_json::{Value, json};
 
 use super::{
-    fact::describe_receipt,
-    history::{place, time},
-    read::describe_account,
+    describe::{describe_account, describe_receipt, time},
+    history::place,
     session::{Cluster, Connection, FIRST_MEMBER},
 };
 use crate::output::show;

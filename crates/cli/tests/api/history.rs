@@ -94,7 +94,7 @@ async fn a_statement_adds_up_page_by_page_in_json_and_csv() {
         let cells = reply.text.lines().skip(1).map(|line| line.split(',').collect::<Vec<_>>());
         cells.map(|cells| format!("{} {}", cells[0], cells[7])).collect::<Vec<_>>().join(", ")
     };
-    assert_eq!(rows(&first), "opening 1000, entry 900, entry 930, entry 937, closing 937");
+    assert_eq!(rows(&first), "opening 1000, entry 900, entry 930, entry 937, carried_forward 937");
     assert_eq!(rows(&last), "opening 937, entry 936, closing 936");
     assert!(!last.headers.contains_key("link"));
 }
@@ -206,6 +206,7 @@ async fn a_replica_that_lags_never_cuts_a_statement_or_the_balances_short() {
     let statement = format!("/v1/accounts/10/statement?token={token}");
     let whole = payer.get("/v1/accounts/10/statement").await.ok();
     let time = number(&whole["entries"][1]["time_us"]);
+    let next = number(&operator.get("/v1/operator/balances?cursor=0").await.ok()["next"]);
     let reads = [
         (&lagging, format!("{statement}&cursor.height={last}"), "entries", 1),
         (&lagging, format!("{statement}&from_height={last}"), "entries", 1),
@@ -214,7 +215,7 @@ async fn a_replica_that_lags_never_cuts_a_statement_or_the_balances_short() {
         (&lagging, format!("{statement}&to_time_us={}", time + 1), "entries", 2),
         (
             &lagging_operator,
-            format!("/v1/operator/balances?token={token}&cursor=16384"),
+            format!("/v1/operator/balances?token={token}&cursor={next}"),
             "accounts",
             1,
         ),

@@ -11,6 +11,7 @@ mod limits;
 mod schemathesis;
 mod stream;
 mod waiting;
+mod whole_answers;
 
 use kestrel_lab::cluster::{Cluster, Spec};
 

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, thread, time::Duration};
 
-use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_replica::Retry;
 use kestrel_store::history::{self, FeedEntry, Movement, Sent, Unavailable};
 use kestrel_types::{Effect, Height, MemberId, MemberKey, Place, Term};
@@ -40,6 +40,8 @@ pub(crate) struct Feed {
     confirmed_at: Option<std::time::Instant>,
     member: MemberId,
     next: Place,
+    /// The last block to read.
+    last: Height,
     /// The one that `next` is a place in.
     timeline: Term,
     /// A reader that gave no cursor is told at once where it stands.
@@ -50,6 +52,17 @@ pub(crate) struct Feed {
 
 impl Service {
     pub(crate) async fn feed(
+        self: &Arc<Self>,
+        key: &MemberKey,
+        request: pb::FeedRequest,
+    ) -> Result<Feed, Problem> {
+        if request.to_height.is_some() {
+            return Err(Invalid("a stream has no end: give `to_height` only to `ReadFeed`").into());
+        }
+        self.open_feed(key, request).await
+    }
+
+    async fn open_feed(
         self: &Arc<Self>,
         key: &MemberKey,
         request: pb::FeedRequest,
@@ -66,6 +79,7 @@ impl Service {
             confirmed_at: None,
             member,
             next: from.unwrap_or(Place { height: earliest.unwrap_or(now.next()), index: 0 }),
+            last: Height(request.to_height.unwrap_or(u64::MAX)),
             timeline,
             owes_cursor: from.is_none(),
             cleared: self.stream_watcher.cleared(),
@@ -78,7 +92,7 @@ impl Service {
         key: &MemberKey,
         request: pb::FeedRequest,
     ) -> Result<pb::FeedPage, Problem> {
-        self.feed(key, request).await?.page().await
+        self.open_feed(key, request).await?.page().await
     }
 }
 
@@ -89,7 +103,11 @@ impl Feed {
         let final_height = self.service.gateway.current_status().final_header.height;
         let mut entries = Vec::new();
         let at_once = std::mem::take(&mut self.owes_cursor);
-        while !at_once && entries.is_empty() && Instant::now() < deadline {
+        while !at_once
+            && entries.is_empty()
+            && self.next.height <= self.last
+            && Instant::now() < deadline
+        {
             let next = self.next.height;
             let cleared = timeout_at(deadline, self.cleared.wait_for(|it| *it >= next)).await;
             let cleared = cleared.ok().and_then(|cleared| cleared.ok().map(|height| *height));
@@ -98,7 +116,7 @@ impl Feed {
                 return Err(bad_key());
             }
             let Some(cleared) = cleared else { break };
-            entries = self.read(cleared).await?;
+            entries = self.read(cleared.min(self.last)).await?;
         }
         // A replica that survives a recovery keeps its streams. Resuming checks the cursor.
         if self.service.gateway.current_status().timeline.first_term != self.timeline {
@@ -110,7 +128,8 @@ impl Feed {
             return Err(retryable(ProblemCode::Stalled, detail));
         }
         // An empty page says that nothing has happened, which a history that stands still cannot know.
-        let is_behind = *self.cleared.borrow() < final_height && self.next.height <= final_height;
+        let is_behind = *self.cleared.borrow() < final_height
+            && self.next.height <= final_height.min(self.last);
         if entries.is_empty() && !at_once && is_behind {
             let detail = "this replica's history has fallen behind the ledger: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));

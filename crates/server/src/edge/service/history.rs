@@ -177,7 +177,7 @@ impl Service {
         if request.token.is_some() && seen.as_ref().is_ok_and(|(_, at)| goes_beyond(&request, at)) {
             seen = self.view(key, None, look).await;
         }
-        let (account, Header { height, .. }) = seen?;
+        let (account, header @ Header { height, .. }) = seen?;
         let timeline = self.check_cursor(key, request.cursor).await?;
         let limit = match request.limit {
             0 => STATEMENT_ENTRIES,
@@ -200,6 +200,7 @@ impl Service {
             closing_balance: page.closing.0,
             next: page.next.map(|next| self.cursor_at(next, timeline)),
             height: height.0,
+            interim: is_interim(&request, &header).then_some(true),
         })
     }
 
@@ -224,11 +225,23 @@ fn accounts_named(operation: &Operation) -> Vec<AccountId> {
     operation.transfers().iter().flat_map(|transfer| [transfer.from, transfer.to]).collect()
 }
 
-/// Whether a statement's cursor or any of its bounds refers to a block after `header`.
+/// Whether a statement's cursor or its period reaches past the block of `header`.
 fn goes_beyond(request: &pb::GetStatementRequest, header: &Header) -> bool {
-    let heights = [request.cursor.map(|it| it.height), request.from_height, request.to_height];
-    heights.into_iter().max().flatten() > Some(header.height.0)
-        || request.from_time_us.max(request.to_time_us) > Some(header.time.0)
+    request.cursor.map(|it| it.height).max(request.from_height) > Some(header.height.0)
+        || request.from_time_us > Some(header.time.0)
+        || is_interim(request, header)
+}
+
+/// Whether a block after `header` can still change a statement's entries or balances. A period that names
+/// no end runs up to `header`, so only a start in the future leaves it open.
+fn is_interim(request: &pb::GetStatementRequest, header: &Header) -> bool {
+    match (request.to_height, request.to_time_us) {
+        (None, None) => request.from_time_us > Some(header.time.0),
+        (height, time) => {
+            height.is_none_or(|end| end > header.height.0)
+                && time.is_none_or(|end| end > header.time.0)
+        }
+    }
 }
 
 /// The first place and the last height that satisfy all of a statement's bounds.

@@ -9,6 +9,7 @@
 //! keys      checks of keys that are not yet known to be good
 //! submit    batches in, answers out
 //! state     reads of the final state
+//! balances  all balances at one height
 //! history   reads of the final history
 //! feed      the history as it grows
 //! cursor    where a feed or a statement goes on, and in which timeline
@@ -19,6 +20,7 @@
 
 mod access;
 mod backup;
+mod balances;
 mod cursor;
 mod feed;
 mod floor;
@@ -38,6 +40,7 @@ use kestrel_types::MemberKey;
 
 pub(crate) use self::access::bearer;
 use self::{
+    balances::Rewinds,
     feed::LiveFeeds,
     keys::{Against, KeyChecker},
     stream_watcher::{KeysInUse, StreamWatcher},
@@ -61,6 +64,7 @@ pub(crate) struct Service {
     keys_in_use: KeysInUse,
     stream_watcher: Arc<StreamWatcher>,
     live_feeds: LiveFeeds,
+    rewinds: Arc<Rewinds>,
     local_checks: KeyChecker,
     current_checks: KeyChecker,
     budgets: Arc<Budgets>,
@@ -73,6 +77,7 @@ impl Service {
         Arc::new(Self {
             stream_watcher: StreamWatcher::start(&gateway, keys.clone()),
             live_feeds: LiveFeeds::start(gateway.history().clone()),
+            rewinds: Rewinds::start(),
             local_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Local),
             current_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Current),
             gateway,

@@ -1,6 +1,6 @@
 //! Reads of the final state.
 
-use kestrel_api::{Invalid, Problem, ProblemCode, pb};
+use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_types::{Account, AccountId, ClientId, HoldId, Identity, MemberKey};
 
 use super::{
@@ -10,9 +10,7 @@ use super::{
 };
 
 /// Copying this many keeps the execution worker from its blocks for well under a millisecond.
-const BALANCES_PER_PAGE: usize = 16_384;
-
-/// Likewise. A client that counts upwards has one.
+/// A client that counts upwards has one.
 const USED_RANGES_MAX: usize = 1024;
 
 impl View<'_> {
@@ -153,31 +151,5 @@ impl Service {
         }
         let detail = "the cluster has been recovered: send the same again";
         Err(super::retryable(ProblemCode::Stalled, detail))
-    }
-
-    pub(crate) async fn list_balances(
-        &self,
-        key: &MemberKey,
-        request: pb::ListBalancesRequest,
-    ) -> Result<pb::ListBalancesResponse, Problem> {
-        let look = move |view: View<'_>| {
-            view.caller.must_be_operator()?;
-            let (count, first) = (view.state.account_count(), request.cursor as usize);
-            if first >= count.max(1) {
-                return Ok(None);
-            }
-            let end = count.min(first + BALANCES_PER_PAGE);
-            let page =
-                view.state.accounts(first).take(end - first).map(|one| (one.id.0, one.balance.0));
-            let (accounts, balances) = page.unzip();
-            let next = (end < count).then_some(end as u64);
-            Ok(Some(pb::ListBalancesResponse { accounts, balances, next, height: view.height().0 }))
-        };
-        let mut page = self.view(key, request.token, look).await?;
-        // The cursor may come from a replica that has seen more accounts opened.
-        if page.is_none() && request.token.is_some() {
-            page = self.view(key, None, look).await?;
-        }
-        Ok(page.ok_or(Invalid("the cursor is beyond the last account"))?)
     }
 }

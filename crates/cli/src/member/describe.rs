@@ -1,0 +1,178 @@
+//! Receipts, accounts, requests and a feed's entries, as JSON for programs and as text for people.
+
+use kestrel_api::pb;
+use kestrel_client::{Cursor, Decision, FeedEntry};
+use kestrel_types::{
+    Account, AccountStatus, Content, Fact, Height, Leg, Numbers, Operation, Payment, Place,
+    Receipt, Request, Timestamp, Transfer,
+};
+use serde_json::{Value, json};
+
+use super::number;
+
+/// What a verified receipt proves. Only a whole payment is called "settled".
+pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String) {
+    let place @ Place { height, index } = receipt.place();
+    let (mut json, decision) = number::describe(Decision { outcome: receipt.outcome, place });
+    let at = format!("at {height}:{index}");
+    json["outcome"] = json!(fact.code());
+    let mut lines = Vec::new();
+    let mut paid: &[Payment] = &[];
+    match fact {
+        Fact::Settled(payments) => {
+            lines.push(decision);
+            paid = payments;
+        }
+        Fact::PartlyHidden { shown, hidden } => {
+            let all = shown.len() + hidden;
+            lines.push(format!("PARTLY HIDDEN {at}: {hidden} of {all} linked transfers not shown"));
+            lines.push(
+                "A hidden one may take back what was paid into the sender's own accounts.".into(),
+            );
+            json["hidden_transfers"] = json!(hidden);
+            paid = shown;
+        }
+        Fact::Held { id, at_most, lifetime_ms } => {
+            lines.push(format!("held {at}, NOTHING PAID"));
+            lines.push(format!("hold {id} reserved {} for {lifetime_ms} ms", in_words(at_most)));
+            lines.push("It may have expired or been released at any time since.".into());
+            json["hold"] =
+                json!({ "id": id, "at_most": as_json(at_most), "lifetime_ms": lifetime_ms });
+        }
+        Fact::Released(id) => {
+            lines.push(format!("released hold {id} {at}, NOTHING PAID"));
+            json["hold"] = json!({ "id": id });
+        }
+        Fact::Administered(admin, currency) => {
+            json["command"] = kestrel_api::json::encode(&pb::Admin::from(admin));
+            json["currency"] = json!(currency.map(|currency| currency.to_string()));
+            let unit = currency.map(|currency| format!(", in minor units of {currency}"));
+            lines.push(format!("administered {at}"));
+            lines.push(format!("{}{}", json["command"], unit.unwrap_or_default()));
+        }
+        Fact::Refused(_) => {
+            let asked = pb::Receipt::from(receipt).request.expect("a receipt has a request");
+            json["refused_request"] = kestrel_api::json::encode(&asked);
+            lines.push(decision);
+            lines.push(format!("NOTHING PAID. It had asked for {}", describe_content(receipt)));
+        }
+    }
+    lines.extend(paid.iter().map(in_words));
+    json["payments"] = paid.iter().map(as_json).collect();
+
+    json["member"] = json!(receipt.member);
+    let mut sender = format!("sent by member {}", receipt.member);
+    if let Numbers::Shown(client, seq, _) = receipt.numbers {
+        (json["client"], json["seq"]) = (json!(client), json!(seq));
+        sender += &format!(", client {client}, seq {seq}");
+    }
+    lines.push(sender);
+    (json, lines.join("\n  "))
+}
+
+fn describe_content(receipt: &Receipt) -> String {
+    match &receipt.content {
+        Content::Whole(operation, _) => describe_operation(operation),
+        Content::Link(legs) => {
+            let leg = |leg: &Leg| leg.shown().map_or("a hidden transfer".into(), describe_transfer);
+            format!("linked: {}", legs.iter().map(leg).collect::<Vec<_>>().join(", "))
+        }
+    }
+}
+
+fn in_words(Payment { transfer, currency }: &Payment) -> String {
+    format!("{} minor units of {currency} {}", transfer.amount, describe_route(transfer))
+}
+
+fn as_json(Payment { transfer, currency }: &Payment) -> Value {
+    let mut json = kestrel_api::json::encode(&pb::Transfer::from(transfer));
+    json["currency"] = json!(currency.to_string());
+    json
+}
+
+/// An account for programs and for people.
+pub(super) fn describe_account(account: &Account, height: Height) -> (Value, String) {
+    let Account { id, owner, currency, balance, held, overdraft, status } = *account;
+    let state = match status {
+        AccountStatus::Open => "open",
+        AccountStatus::Frozen => "frozen",
+        AccountStatus::Closed => "closed",
+    };
+    let available = account.available();
+    let json = json!({
+        "account": id, "owner": owner, "currency": currency.to_string(), "state": state,
+        "balance": balance, "held": held, "overdraft": overdraft, "available": available,
+        "height": height,
+    });
+    let text = format!(
+        "account {id} of member {owner}, {state}, in minor units of {currency} at height {height}\n  \
+         balance   {balance:>15}\n  held      {held:>15}\n  overdraft {overdraft:>15}\n  \
+         available {available:>15}"
+    );
+    (json, text)
+}
+
+/// A request for programs, as the HTTP API writes it, and for people.
+pub(super) fn describe_request(request: &Request) -> (Value, String) {
+    (kestrel_api::json::encode(&pb::Request::from(request)), describe_operation(&request.operation))
+}
+
+fn describe_operation(operation: &Operation) -> String {
+    match operation {
+        Operation::Transfer(transfer) => describe_transfer(transfer),
+        Operation::Linked(link) => {
+            format!("linked: {}", link.iter().map(describe_transfer).collect::<Vec<_>>().join(", "))
+        }
+        Operation::Hold(hold) => format!("hold {}: {}", hold.id, describe_transfer(&hold.transfer)),
+        Operation::Confirm(it) => {
+            format!("confirm hold {}: {}", it.id, describe_transfer(&it.transfer))
+        }
+        Operation::Release(id) => format!("release hold {id}"),
+        Operation::Admin(admin) => {
+            kestrel_api::json::encode(&pb::Admin::from(&**admin)).to_string()
+        }
+    }
+}
+
+pub(super) fn describe_transfer(transfer: &Transfer) -> String {
+    format!("{} {}", transfer.amount, describe_route(transfer))
+}
+
+/// The reference is its sender's own text, so it is quoted and escaped: it must not pass for ours.
+fn describe_route(Transfer { from, to, reference, .. }: &Transfer) -> String {
+    let reference = reference.as_ref().map(|text| format!(" {text:?}")).unwrap_or_default();
+    format!("from {from} to {to}{reference}")
+}
+
+pub(super) fn describe_entry(entry: &FeedEntry) -> (Value, String) {
+    let FeedEntry { place, time: at, sent, received } = entry;
+    let mut json = json!({
+        "height": place.height, "index": place.index, "time_us": at, "received": received,
+    });
+    let mut lines = Vec::new();
+    if let Some(sent) = sent {
+        let (request, text) = describe_request(&sent.request);
+        json["sent"] = number::describe(Decision { outcome: sent.outcome, place: *place }).0;
+        (json["sent"]["client"], json["sent"]["request"]) = (json!(sent.client), request);
+        lines.push(format!("sent {text}: {}", sent.outcome));
+    }
+    lines.extend(received.iter().map(|credit| {
+        let from = credit.from.map_or("the issuer".into(), |account| account.to_string());
+        let reference = credit.reference.as_ref().map(|text| format!(" {text:?}"));
+        let reference = reference.unwrap_or_default();
+        format!("received {} from {from} in {}{reference}", credit.amount, credit.to)
+    }));
+    (json, format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; ")))
+}
+
+pub(super) fn place_text(place: impl Into<Cursor>) -> String {
+    let Cursor { height, index } = place.into();
+    format!("{height}:{index}")
+}
+
+/// RFC 3339, or the bare microseconds of a time that it cannot express.
+pub(crate) fn time(time: Timestamp) -> String {
+    let known =
+        i64::try_from(time.0).ok().and_then(|us| jiff::Timestamp::from_microsecond(us).ok());
+    known.map_or_else(|| time.to_string(), |known| format!("{known:.3}"))
+}
