@@ -15,7 +15,7 @@ use kestrel_api::{Invalid, Problem, pb};
 use kestrel_store::history::Unavailable;
 use kestrel_types::{
     AccountId, Admin, Balance, Digest, Effect, Executed, Header, Height, MemberKey, Operation,
-    Outcome,
+    Outcome, TimelineId,
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -137,7 +137,7 @@ pub(super) struct Rewinds {
 
 struct Cached {
     /// The replica's timeline and the hash of the listing's header.
-    key: (u64, Digest),
+    key: (TimelineId, Digest),
     used_at: Instant,
     rewind: Arc<tokio::sync::Mutex<Rewind>>,
 }
@@ -157,7 +157,7 @@ impl Rewinds {
         rewinds
     }
 
-    fn get(&self, timeline: u64, page: &Page) -> Arc<tokio::sync::Mutex<Rewind>> {
+    fn get(&self, timeline: TimelineId, page: &Page) -> Arc<tokio::sync::Mutex<Rewind>> {
         let (key, mut cached) = ((timeline, page.listed_header), self.cached.lock());
         let found = cached.iter().position(|it| it.key == key).and_then(|at| cached.remove(at));
         let empty = || Rewind { through: page.listed_at, balances: HashMap::default() };
@@ -199,7 +199,7 @@ impl Service {
     async fn rewind(
         &self,
         key: &MemberKey,
-        timeline: u64,
+        timeline: TimelineId,
         page: &Page,
     ) -> Result<Vec<(AccountId, Balance)>, Problem> {
         let (_permit, to) = (self.rewinds.in_use.acquire().await, page.read_at);
