@@ -1,4 +1,4 @@
-"""A majority of the disks were full, and were freed by a retention. The replica that keeps all history is down for a
+"""A majority of the disks have lost their oldest blocks. The replica that keeps all history is down for a
 moment.
 
 Promised (docs/guarantees.md): `too old` is said "past retention", and (docs/runbooks.md) "if only some disks are full,
@@ -20,12 +20,11 @@ transfer = {"from": "102", "to": "202", "amount": "1", "reference": "x" * 64}
 for n in range(520):  # More than one segment of the history.
     requests = [{"seq": str(n * 1024 + k), "transfer": transfer} for k in range(1024)]
     assert "answers" in cluster.api(n % 3, "/v1/batches", {"client": "9", "requests": requests})
-for i in TRIMMED:
-    cluster.stop(i)
-    cluster.start(i, sets=["storage.retention_mib=4"])
-    assert cluster.ready(i)
 assert cluster.pay(KEEPER, 1, 777) == first
-cluster.stop(KEEPER)
+cluster.stop(KEEPER, *TRIMMED)
+for i in TRIMMED:
+    (cluster.data(i) / "history-0000000000.blocks").unlink()
+cluster.start(*TRIMMED, sets=["storage.retention_mib=4"])
 time.sleep(2)
 assert cluster.ready(*TRIMMED)
 retry = cluster.pay(0, 1, 777).get("code", "settled")

@@ -191,6 +191,12 @@ class Cluster:
             i, "/v1/transfers", {"client": "1", "seq": str(seq), "from": "101", "to": "205", "amount": str(amount)}
         )
 
+    def raise_floor(self, height=None):
+        """Has every replica give up the blocks below this height, or else all but the newest."""
+        height = height or json.loads(self.cli("floor", "show", "--json")[1])["newest"]
+        code, said = self.cli("floor", "raise", "--to", height, "--yes")
+        assert code == 0, said
+
     def balance(self, i):
         return int(self.api(i, "/v1/accounts/101")["account"]["balance"])
 

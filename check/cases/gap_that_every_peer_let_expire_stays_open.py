@@ -33,6 +33,7 @@ cluster.stop(2, how=signal.SIGTERM)
 # Enough for the peers to drop the first files of their logs too.
 assert all(pay(0, nth) == "settled" for nth in range(1, 220))
 assert not any((cluster.data(i) / f"log-{0:020}").exists() for i in (0, 1))
+cluster.raise_floor()
 cluster.start(2)
 assert cluster.ready(*ALL)
 

@@ -32,6 +32,7 @@ assert (reserve(1), reserve(2)) == (0, 0)
 for batch in range(260):
     requests = [{"seq": str(batch * 250 + n), "linked": LINK} for n in range(250)]
     cluster.api(0, "/v1/batches", {"client": "2", "requests": requests}, member=2)
+cluster.raise_floor()
 deadline = time.monotonic() + PATIENCE_S
 while reserve(2) != 5:
     assert time.monotonic() < deadline, "the holds are still within retention"

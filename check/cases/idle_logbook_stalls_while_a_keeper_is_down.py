@@ -2,7 +2,7 @@
 
 Promised (README.md): the ledger serves while a minority of its replicas is down.
 
-What happens: before each payment the logbook looks up its last binding in the history. That binding is past retention
+What happens: before each payment the logbook looks up its last binding in the history. That binding is lost
 at the replicas that are up, and is kept by the one that is down, so the answer is `history_missing`. The logbook asks
 until its deadline, and never moves on to the new binding that it has just made.
 """
@@ -21,13 +21,13 @@ assert logbook.submit("first", Transfer(101, 205, 1)).settled
 for batch in range(260):
     requests = [{"seq": str(batch * 250 + n), "linked": LINK} for n in range(250)]
     cluster.api(0, "/v1/batches", {"client": "2", "requests": requests})
+cluster.stop(0, 1, 2)
 for replica in 1, 2:
-    cluster.stop(replica)
-    cluster.start(replica, sets=["storage.retention_mib=1"])
-    assert cluster.ready(replica)
-cluster.stop(0)
+    (cluster.data(replica) / "history-0000000000.blocks").unlink()
+cluster.start(1, 2)
+assert cluster.ready(1, 2)
 time.sleep(5)
-print("kestrel feed:", cluster.cli("feed", member=1)[1].splitlines()[0])
+assert cluster.api(1, "/v1/clients/2/requests/0")["code"] == "history_missing"
 assert bank.submit(3, 1, Transfer(101, 205, 1)).settled
 try:
     print("OK:", logbook.submit("second", Transfer(101, 205, 1)))

@@ -3,11 +3,12 @@
 Promised (docs/backup.md): "By default all of it is kept", and a rebuilt replica "fetches what it lacks".
 (docs/guarantees.md): an outcome survives the loss of a minority of the disks.
 
-Replica 0 was given a retention, as the runbook for a full disk says. Replicas 1 and 2 have none. While replica 2 is
+Replica 0 has lost its oldest blocks, which replicas 1 and 2 hold. While replica 2 is
 rebuilt, reads of the history fail on replica 1, and nothing is damaged. It answers that it lacks the blocks. On that
 word replica 2 raises its floor over the whole gap, and never asks again. The loss of one disk then loses payments.
 """
 
+import contextlib
 import shutil
 import sys
 import time
@@ -37,28 +38,35 @@ def comes_true(condition):
     return True
 
 
+def serves(i):
+    """It is not ready yet, since it has history to copy."""
+    with contextlib.suppress(OSError):
+        return "account" in cluster.call(i, "/v1/accounts/101", None, 1)
+
+
 def rebuild(i):
     cluster.stop(i)
     shutil.rmtree(cluster.data(i))
     cluster.start(i)
-    assert cluster.ready(i)
+    assert comes_true(lambda: serves(i))
 
 
 cluster.stop(KEEPER)
 cluster.start(KEEPER, env={"LD_PRELOAD": cluster.library("fail_index_reads"), "FAIL": str(fail)})
 assert cluster.ready(*ALL)
 assert cluster.pay(0, 1, 777)["verdict"] == "settled"
-# More than one segment of the history, and a retention after it.
+# More than one segment of the history.
 link = {"transfers": [{"from": "102", "to": "103", "amount": "1", "reference": "r" * 64}] * 16}
 requests = [{"seq": str(seq), "linked": link} for seq in range(160)]
 for client in range(2, 260):
     assert "answers" in cluster.api(0, "/v1/batches", {"client": str(client), "requests": requests})
-cluster.stop(TRIMMED)
-cluster.start(TRIMMED, sets=["storage.retention_mib=1"])
-assert cluster.ready(*ALL)
-assert comes_true(lambda: floor(TRIMMED) > 0 and any(cluster.data(KEEPER).glob("history-*.index")))
+assert comes_true(lambda: any(cluster.data(KEEPER).glob("history-*.index")))
 
 fail.touch()
+cluster.stop(TRIMMED)
+(cluster.data(TRIMMED) / "history-0000000000.blocks").unlink()
+cluster.start(TRIMMED)
+assert comes_true(lambda: serves(TRIMMED))
 rebuild(REBUILT)
 time.sleep(3)
 print("while the reads fail, the rebuilt replica says", lookup(REBUILT))

@@ -3,7 +3,7 @@
 Promised: killing a replica "may cost time, never a right answer" (README.md, promise 6), and "a retry is told the first
 attempt's outcome and place" (docs/guarantees.md, promise 4). docs/backup.md warns of what follows.
 
-Four replicas have been given a retention, as the runbook for a full disk says, and three keep everything. While those
+Four replicas have lost their oldest blocks, and three keep everything. While those
 three are down, a retry is told `too_old`, which is final, and a whole backup exits with 0 without the oldest blocks.
 Once they are back, the same retry is told `settled`.
 """
@@ -20,12 +20,11 @@ print("the payment:", cluster.pay(0, 1, 5))
 for batch in range(260):
     requests = [{"seq": str(batch * 250 + n), "linked": LINK} for n in range(250)]
     cluster.api(0, "/v1/batches", {"client": "2", "requests": requests})
+cluster.stop(*range(7))
 for replica in range(3, 7):
-    cluster.stop(replica)
+    (cluster.data(replica) / "history-0000000000.blocks").unlink()
     cluster.start(replica, sets=["storage.retention_mib=1"])
-    assert cluster.ready(replica)
-
-cluster.stop(0, 1, 2)
+assert cluster.ready(*range(3, 7))
 time.sleep(5)
 retry = cluster.pay(3, 1, 5)
 print("its retry, with three killed:", retry)

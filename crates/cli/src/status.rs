@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
 use kestrel_server::{
-    Config, Diagnosis, Health, Report, Versions,
+    Config, Diagnosis, Health, Report, Versions, name_replicas,
     usage::{Party, Rate, Summary},
 };
 use serde_json::json;
@@ -44,12 +44,14 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (Overview { cluster, reports }, diagnosis) = examine(&args.ports()?)?;
-    let Diagnosis { health, summary, advice } = diagnosis;
+    let Diagnosis { health, summary, advice, replaceable, lost_blocks } = diagnosis;
     let status = json!({
         "cluster": cluster,
         "health": health,
         "summary": summary,
         "advice": advice,
+        "replaceable": replaceable,
+        "lost_blocks": lost_blocks,
         "replicas": reports,
     });
     let (word, exit) = match health {
@@ -60,6 +62,11 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let mut paragraphs =
         vec![format!("Cluster {cluster:.12} is {word}. {summary}"), table(&reports)];
     paragraphs.push(rules(&reports));
+    paragraphs.push(match replaceable.len() {
+        0 => "Replace no disk now: too few replicas hold the whole history.".into(),
+        all if all == reports.len() => "Any one disk may be replaced.".into(),
+        _ => format!("One disk may be replaced, of {}.", name_replicas(&replaceable)),
+    });
     paragraphs.extend(ranking("Heaviest", &reports, |usage| &usage.heaviest));
     paragraphs.extend(ranking("Most refused", &reports, |usage| &usage.most_refused));
     paragraphs.extend(advice);

@@ -160,7 +160,6 @@ async fn a_feed_that_is_far_behind_catches_up_and_goes_on_live() {
 #[tokio::test]
 async fn a_statement_that_ends_past_retention_or_before_it_begins_shows_no_balance() {
     let spec = Spec::with_accounts(1, &[(10, 1, 1000), (20, 2, 0), (30, 3, 1 << 40), (31, 3, 0)]);
-    let spec = spec.set("storage.retention_mib=1").set("storage.snapshot_interval_blocks=50");
     let cluster = Cluster::launch(Spec { is_unlimited: true, ..spec }).await.unwrap();
     let [payer, filler] = [1, 3].map(|member| Caller::new(&cluster, 0, member));
     let statement =
@@ -171,14 +170,8 @@ async fn a_statement_that_ends_past_retention_or_before_it_begins_shows_no_balan
     let inverted = statement(format!("from_height={}&to_height={first}", second + 1)).await;
     let unreached = statement(format!("from_height={}", second + 1_000_000)).await;
 
-    let leg = json!({ "from": "30", "to": "31", "amount": "1", "reference": "x".repeat(64) });
-    let link =
-        |seq: u64| json!({ "seq": seq.to_string(), "linked": { "transfers": vec![&leg; 16] } });
-    let mut batches = (0..2000).map(|nth| Value::from_iter((200 * nth..200 * nth + 200).map(link)));
-    while payer.get("/v1/clients/1/requests/2").await.status == 200 {
-        let requests = batches.next().expect("retention took nothing");
-        filler.post("/v1/batches", json!({ "client": "1", "requests": requests })).await.ok();
-    }
+    let later = number(&filler.pay(1, 30, 31, 1).await["height"]);
+    cluster.raise_floor(kestrel_types::Height(later as u64)).await.unwrap();
     let expired = statement(format!("to_height={first}")).await;
     for (reply, code) in [(expired, "too_old"), (inverted, "invalid"), (unreached, "invalid")] {
         assert_eq!(reply.json()["code"], code, "{reply:?}");

@@ -762,8 +762,8 @@ async fn a_cursor_outlasts_just_those_restores_that_keep_its_block() -> Result<(
 }
 
 /// The active copy's binding is left in the survivor's log, as in that of a deposed leader. The
-/// standby's star stands for a binding under the same number that was final, and is lost. All
-/// replicas then have the same retention, but one saves no snapshot, and so deletes nothing yet.
+/// standby's star stands for a binding under the same number that was final, and is lost. One
+/// replica then calls the binding too old while another still answers, as when a floor has reached only the first.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on() -> Result<()> {
     let spec = Spec { is_unlimited: true, ..spec(3) };
@@ -793,20 +793,28 @@ async fn a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
     let (near, far) = (bank.pinned(trimmed), bank.pinned(keeper));
     let reference = Some("x".repeat(kestrel_types::TEXT_BYTES_MAX).into());
     let filler = Transfer { reference, ..Transfer::new(PAYER, PAYEE, Amount(0)) };
-    let direct = cluster.direct(trimmed, &cluster.key(MemberId(1))?)?;
     let mut sender = bank.sender().await?;
-    for round in 0.. {
-        let found = direct.status(7, binding, None).await;
-        let problem = found.err().and_then(|it| kestrel_api::Problem::from_status(&it));
-        if problem.is_some_and(|it| it.code == kestrel_api::ProblemCode::TooOld) {
-            break;
-        }
-        ensure!(round < 2000, "the binding is never too old");
+    for _ in 0..100 {
         let send = |_| sender.number(Operation::Transfer(filler.clone())).send();
         for answer in Vec::from_iter((0..200).map(send)) {
             _ = answer.await?;
         }
     }
+    let bound = far.status(7, binding, Freshness::Linearizable).await?.expect("it was kept");
+    cluster.terminate(trimmed).await?;
+    let mut history = kestrel_store::History::open(
+        kestrel_store::RealDisk::new(cluster.data_dir(trimmed))?,
+        Default::default(),
+    )?;
+    history.raise_floor(history.reader().newest());
+    while history.reader().stored([bound.decision.place.height.0]).all(|it| it.is_ok()) {
+        ensure!(history.trim(history.reader().newest())?, "the binding is in the last segment");
+    }
+    cluster.start(trimmed)?;
+    assert_eq!(
+        near.status(7, binding, Freshness::Linearizable).await.err(),
+        Some(kestrel_client::Error::TooOld)
+    );
     assert!(far.status(7, binding, Freshness::Linearizable).await?.is_some());
 
     let mut standby = Logbook::open(&near, 7, path("standby")).await?;

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use kestrel_types::quorum;
 
-use super::{uneven_retention::fill_a_segment, *};
+use super::{floor::fill_a_segment, *};
 
 /// What `kestrel backup` allows each of its calls by default.
 const DEADLINE: Duration = Duration::from_secs(10);

@@ -9,8 +9,9 @@ use super::*;
 
 /// Room for the log, and for several of the history's segments of 32 MiB.
 const VOLUME: &str = "size=192m";
+/// This only makes the segments small.
 const RETENTION: &str = "storage.retention_mib=48";
-const NO_RETENTION: &str = "storage.retention_mib=1000000";
+const PAYMENTS: u64 = (500_000 / TEXT_BYTES_MAX) as u64;
 const IN_NAMESPACE: &str = "KESTREL_TEST_IN_NAMESPACE";
 
 /// Runs the calling test again in a mount namespace of its own, where it can make small volumes.
@@ -75,7 +76,7 @@ impl Site {
     fn pay(&mut self, client: &Client) -> JoinHandle<Result<()>> {
         let reference = Some("x".repeat(TEXT_BYTES_MAX).into());
         let transfer = Transfer { reference, ..Transfer::new(PAYER, PAYEE, Amount(1)) };
-        let numbers = self.paid + 1..=self.paid + (500_000 / TEXT_BYTES_MAX) as u64;
+        let numbers = self.paid + 1..=self.paid + PAYMENTS;
         self.paid = *numbers.end();
         let submit = |seq| client.submit(1, Seq(seq), Operation::Transfer(transfer.clone()));
         let answers: Vec<_> = numbers.map(submit).collect();
@@ -87,17 +88,21 @@ impl Site {
         })
     }
 
-    /// Pays until a replica has stopped, and then takes the last byte of every small volume.
+    /// Pays until a replica has stopped or members are refused, and then takes the last byte of every small volume.
     /// Returns the payments that were under way.
     async fn fill(&mut self) -> Result<JoinHandle<Result<()>>> {
         let client = client(&self.cluster)?;
         let mut paying = self.pay(&client);
-        while self.cluster.running().len() == 7 {
+        while self.cluster.running().len() == 7 && !self.refuses_members().await {
             if let Ok(paid) = tokio::time::timeout(Duration::from_millis(50), &mut paying).await {
                 paid??;
                 paying = self.pay(&client);
             }
         }
+        assert!(
+            self.cramped.len() < 4 || self.cluster.running().len() == 7,
+            "a replica stopped before members were refused"
+        );
         for &id in &self.cramped {
             if self.cluster.pid(id).is_none() {
                 self.assert_stops_for_space(id).await?;
@@ -108,9 +113,13 @@ impl Site {
         Ok(paying)
     }
 
+    async fn refuses_members(&self) -> bool {
+        self.cluster.status(ReplicaId(0)).await.is_some_and(|it| it.replica.storage.refuses_members)
+    }
+
     /// The file is never removed: the operator has nothing outside `data_dir` to free.
     fn take_last_byte(&self, id: ReplicaId) -> Result<()> {
-        let path = self.volume(id).join("ballast");
+        let path = self.volume(id).join("filler");
         let mut file = fs::File::options().create(true).append(true).open(path)?;
         while file.write_all(&[0; 4096]).is_ok() {}
         Ok(())
@@ -120,12 +129,12 @@ impl Site {
         assert_eq!(self.cluster.exited(id).await?.code(), Some(74));
         let log = self.cluster.log(id);
         let advice = log.rsplit_once("the replica stops").map(|(_, last)| last).unwrap_or_default();
-        assert!(advice.contains("No space left") && advice.contains("retention"), "{log}");
+        assert!(advice.contains("No space left") && advice.contains("floor"), "{log}");
         Ok(())
     }
 
-    /// "Set a retention and start it again", with each start but the last one killed.
-    async fn set_a_retention(&self) -> Result<()> {
+    /// Starts them again, with each start but the last one killed, and raises the floor.
+    async fn raise_the_floor(&self) -> Result<()> {
         for &id in &self.cramped {
             self.cluster.set(id, RETENTION);
             for life_ms in [2, 5, 10, 20] {
@@ -135,7 +144,18 @@ impl Site {
             }
             self.cluster.start(id)?;
         }
-        Ok(())
+        let is_stalled = self.cramped.len() >= 4;
+        status_says(&self.cluster, if is_stalled { "refuses members" } else { "nearly full" })
+            .await;
+        // The payments that are under way may be sent again, so their blocks stay.
+        let settled = Seq(self.paid - 2 * PAYMENTS);
+        let settled = client(&self.cluster)?.status(1, settled, Freshness::Linearizable).await?;
+        let height = settled.expect("it has settled").decision.place.height;
+        kestrel_json(
+            &self.cluster.dir(),
+            &format!("floor raise --to {height} --yes --profile cluster.toml"),
+        )
+        .map(drop)
     }
 
     /// "Copy `data_dir` to a larger disk", of which the first attempt is cut short.
@@ -166,7 +186,10 @@ impl Site {
 
     /// Whether this replica still has the record of the first payment.
     async fn remembers(&self, id: ReplicaId) -> Result<bool> {
-        uneven_retention::remembers(&self.cluster, id, 1).await
+        match client(&self.cluster)?.pinned(id).status(1, Seq(1), Freshness::Linearizable).await {
+            Err(kestrel_client::Error::TooOld) => Ok(false),
+            found => Ok(found?.is_some()),
+        }
     }
 }
 
@@ -176,13 +199,12 @@ impl Drop for Site {
     }
 }
 
-async fn free_space_by_retention(cramped: impl IntoIterator<Item = u8>) -> Result<Site> {
+async fn free_space_by_a_floor(cramped: impl IntoIterator<Item = u8>) -> Result<Site> {
     let mut site = Site::launch(cramped).await?;
     for _ in 0..2 {
         let paying = site.fill().await?;
-        site.set_a_retention().await?;
+        site.raise_the_floor().await?;
         site.assert_recovered(paying).await?;
-        site.cramped.iter().for_each(|id| site.cluster.set(*id, NO_RETENTION));
         restart_in_turn(&site.cluster, site.cramped.clone()).await?;
     }
     Ok(site)
@@ -209,17 +231,17 @@ async fn move_to_larger_disks(cramped: impl IntoIterator<Item = u8>) -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_retention_frees_one_full_disk_and_the_others_keep_the_history() -> Result<()> {
+async fn a_floor_frees_one_full_disk_while_the_others_go_on() -> Result<()> {
     if enter_namespace()? {
-        let site = free_space_by_retention([1]).await?;
-        assert!(!site.remembers(ReplicaId(1)).await? && site.remembers(ReplicaId(2)).await?);
+        let site = free_space_by_a_floor([1]).await?;
+        assert!(!site.remembers(ReplicaId(1)).await? && !site.remembers(ReplicaId(2)).await?);
     }
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_retention_frees_seven_full_disks() -> Result<()> {
-    if enter_namespace()? { free_space_by_retention(0..7).await.map(drop) } else { Ok(()) }
+async fn a_floor_frees_seven_full_disks() -> Result<()> {
+    if enter_namespace()? { free_space_by_a_floor(0..7).await.map(drop) } else { Ok(()) }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -239,7 +261,7 @@ fn mount(options: &str, path: &Path) -> Result<()> {
 }
 
 fn fill_up(volume: &Path) -> Result<()> {
-    let mut file = fs::File::create(volume.join("ballast"))?;
+    let mut file = fs::File::create(volume.join("filler"))?;
     while file.write_all(&[0; 4096]).is_ok() {}
     Ok(())
 }
@@ -273,7 +295,7 @@ async fn a_replica_starts_on_a_full_witness_dir_and_can_be_vouched_for_once_it_h
     cluster.set(id, &format!("witness_dir={}", memory.path().display()));
     let start_and_vouch = async {
         restart_in_turn(&cluster, [id]).await?;
-        fs::remove_file(memory.path().join("ballast"))?;
+        fs::remove_file(memory.path().join("filler"))?;
         let vouch = || async {
             cluster.command("vouch", id).ok()?.output().ok().filter(|it| it.status.success())
         };
@@ -287,12 +309,12 @@ async fn a_replica_starts_on_a_full_witness_dir_and_can_be_vouched_for_once_it_h
 
 /// A restored cluster has its whole history from the start, and no snapshot but its genesis.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_retention_frees_a_restored_disk_that_has_no_room_for_its_first_snapshot() -> Result<()> {
+async fn a_floor_frees_a_restored_disk_that_has_no_room_for_its_first_snapshot() -> Result<()> {
     if !enter_namespace()? {
         return Ok(());
     }
     let old = Cluster::launch(Spec { is_unlimited: true, ..spec(1) }).await?;
-    uneven_retention::fill_a_segment(&old, 1).await?;
+    floor::fill_a_segment(&old, 1).await?;
     kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml")?;
     let genesis = kestrel_lab::cluster::Genesis::Backup(vec![old.dir().join("backup")], old.dir());
     let (new, id) = (Cluster::init(Spec { genesis, ..spec(1) })?, ReplicaId(0));
@@ -302,14 +324,28 @@ async fn a_retention_frees_a_restored_disk_that_has_no_room_for_its_first_snapsh
     new.start(id)?;
     new.ready().await?;
     new.open().await?;
+    let restored = client(&new)?.header(None).await?.0.height;
     fill_up(volume.path())?;
     let bank = client(&new)?;
-    let _unanswered = Vec::from_iter((1..20_000).map(|seq| bank.submit(2, Seq(seq), one_cent())));
-    assert_eq!(new.exited(id).await?.code(), Some(74));
+    let unanswered = Vec::from_iter((1..20_000).map(|seq| bank.submit(2, Seq(seq), one_cent())));
+    let is_full = || async {
+        new.status(id)
+            .await
+            .map_or(new.pid(id).is_none(), |it| it.replica.storage.refuses_members)
+            .then_some(())
+    };
+    eventually(is_full).await.expect("it refuses members, or stops");
 
-    new.set(id, "storage.retention_mib=4");
+    new.kill(id);
     new.start(id)?;
-    let served = new.serving(id).await.map(drop);
+    let served = async {
+        new.raise_floor(restored).await?;
+        for answer in unanswered {
+            assert_eq!(answer.await?.outcome, Outcome::Settled);
+        }
+        Ok(())
+    };
+    let served = served.await;
     run("umount", &["--lazy"], &[volume.path()])?;
     served
 }

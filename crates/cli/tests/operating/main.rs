@@ -14,6 +14,7 @@ mod deploy;
 mod dev;
 mod disputes;
 mod draining;
+mod floor;
 #[cfg(target_os = "linux")]
 mod full_disk;
 mod left_out;
@@ -30,7 +31,6 @@ mod restore;
 mod restore_mishaps;
 mod rotate;
 mod runbooks;
-mod uneven_retention;
 mod upgrade;
 mod watch;
 #[cfg(target_os = "linux")]

@@ -53,7 +53,7 @@ async fn a_replica_that_is_killed_while_it_copies_the_best_log_starts_again() ->
     cluster.start_all()?;
     cluster.ready().await?;
     let paid = pay_singly(&cluster, 50, 1).await?;
-    uneven_retention::fill_a_segment(&cluster, 1).await?;
+    floor::fill_a_segment(&cluster, 1).await?;
     let paid = received(&cluster, SURVIVOR).await?.max(paid);
     cluster.ids().for_each(|id| cluster.kill(id));
     lose_disks(&cluster, &[FIRST, SECOND]).await?;

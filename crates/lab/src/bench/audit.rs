@@ -20,6 +20,7 @@ use super::{
     record::{self, LogFile},
     replay::{Replay, Wrongs},
     traffic::Traffic,
+    trim::Trimmer,
 };
 use crate::{model::Payment, readback};
 
@@ -83,9 +84,20 @@ impl Audit {
     }
 
     /// Keeps up with the log until `done`, for a cluster that will not retain all of it.
-    pub(super) async fn follow(&mut self, done: impl Fn() -> bool) -> Result<()> {
+    pub(super) async fn follow(
+        &mut self,
+        mut trimmer: Option<Trimmer>,
+        done: impl Fn() -> bool,
+    ) -> Result<()> {
         while !done() {
-            match self.catch_up().await {
+            let step = async {
+                self.catch_up().await?;
+                if let Some(trimmer) = &mut trimmer {
+                    trimmer.trim(&self.operator, self.header.height).await?;
+                }
+                anyhow::Ok(())
+            };
+            match step.await {
                 // A fault may keep the cluster from answering for as long as it likes.
                 Err(error) if matches!(error.downcast_ref(), Some(Error::Unknown(_))) => {}
                 other => other?,

@@ -27,6 +27,7 @@ mod replay;
 mod report;
 mod trace;
 mod traffic;
+mod trim;
 mod venue;
 mod waits;
 
@@ -85,10 +86,12 @@ async fn measure<T: Default>(
     // The replay takes a thread of its own if it must keep up with the load.
     let (running, finished) = tokio::sync::watch::channel(());
     let follows = args.remote.follow_log || args.cluster.retention_mib.is_some();
+    let trimmer =
+        args.cluster.retention_mib.filter(|_| venue.cluster.is_some()).map(trim::Trimmer::new);
     let runtime = tokio::runtime::Handle::current();
     let following = tokio::task::spawn_blocking(move || {
         let followed =
-            runtime.block_on(audit.follow(|| !follows || finished.has_changed().is_err()));
+            runtime.block_on(audit.follow(trimmer, || !follows || finished.has_changed().is_err()));
         (audit, followed)
     });
     let (mut observed, scripted) = observe(args, &venue, load, &progress, script).await?;

@@ -31,7 +31,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Client, Options, Profile};
-use kestrel_types::{MemberId, MemberKey, ReplicaId};
+use kestrel_types::{Height, MemberId, MemberKey, Outcome, ReplicaId};
 use kestrel_wan::Site;
 use parking_lot::Mutex;
 
@@ -42,7 +42,7 @@ pub use self::{
     power::{Lost, Machine},
     process::kestrel_binary,
     spec::{Genesis, Spec, WriteCsv},
-    status::{Counters, ReplicaView, Status, eventually},
+    status::{Counters, ReplicaView, Status, StorageView, eventually},
 };
 pub(crate) use self::{network::delays, process::raise_open_files_limit};
 use self::{process::Process, sandbox::Sandbox, spec::run_init, status::Admin};
@@ -184,6 +184,21 @@ impl Cluster {
     /// A client for a member at any site.
     pub fn client_at(&self, site: Site, member: MemberId, options: Options) -> Result<Client> {
         Ok(Client::new(&self.profile_at(site), self.key(member)?, options)?)
+    }
+
+    /// Raises the floor to this height, and waits until every running replica knows of it.
+    pub async fn raise_floor(&self, height: Height) -> Result<()> {
+        let operator = self.client(MemberId::OPERATOR)?;
+        let outcome =
+            operator.set_floor(height, operator.header(Some(height)).await?.0.parent).await?;
+        ensure!(outcome == Outcome::Settled, "raising the floor was {outcome}");
+        for id in self.running() {
+            let knows = || async {
+                operator.pinned(id).retention().await.ok().filter(|it| it.floor >= height)
+            };
+            eventually(knows).await.with_context(|| format!("replica {id} keeps its old floor"))?;
+        }
+        Ok(())
     }
 
     /// Adds a `KEY=VALUE` override for one replica, from its next start.

@@ -71,6 +71,8 @@ impl Status {
 /// Where a replica stands.
 #[derive(Clone, Debug, Deserialize)]
 pub struct ReplicaView {
+    /// What it makes of the room on the disks.
+    pub storage: StorageView,
     /// The replica.
     pub id: ReplicaId,
     /// `suspect`, `catching_up`, `active` or `draining`.
@@ -259,4 +261,11 @@ impl Cluster {
             }
         }
     }
+}
+
+/// What a replica makes of the room on the disks.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct StorageView {
+    /// Whether too few of them have any.
+    pub refuses_members: bool,
 }

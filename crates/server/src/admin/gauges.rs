@@ -11,6 +11,7 @@ use kestrel_replica::{Admission, Standing, Status};
 use kestrel_store::{HistoryReader, RealDisk};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
+use super::copies::{Copies, count};
 use super::has_certificate_ended;
 use crate::{
     Versions,
@@ -180,6 +181,16 @@ impl Gauges {
         page.gauge("history_bytes", "The size of the final history.", history.bytes as f64)?;
         let missing = history.missing_blocks as f64;
         page.gauge("history_missing_blocks", "Blocks still to be filled in from peers.", missing)?;
+        let reports = self.dispatcher.peers.reports();
+        let lost = count(&Copies(&reports).lost()) as f64;
+        page.gauge("history_lost_blocks", "Retained blocks that no replica holds.", lost)?;
+        page.gauge("history_floor", "The first retained height.", history.oldest.0 as f64)?;
+        let refuses = self.dispatcher.status.borrow().storage.refuses_members;
+        page.gauge(
+            "disks_full",
+            "1 while members are refused because too few disks have room.",
+            f64::from(u8::from(refuses)),
+        )?;
         let copy = self.history.copy_progress();
         page.counter("history_copied_bytes", "History filled in from peers.", copy.copied_bytes)?;
         let left = copy.seconds_left.map_or(if missing > 0.0 { -1.0 } else { 0.0 }, |it| it as f64);

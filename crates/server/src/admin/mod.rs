@@ -3,7 +3,8 @@
 //! | Path | Who | |
 //! |---|---|---|
 //! | `/healthz` | anyone | 200 while the protocol's thread is turning |
-//! | `/readyz` | anyone | 200 while members should be sent here |
+//! | `/readyz` | anyone | 200 while members should be sent here, and a rolling replacement may go on |
+//! | `/replaceable` | anyone | 200 while a majority holds the whole history without this replica's disk |
 //! | `/metrics` | anyone | for Prometheus |
 //! | `/status` | anyone | this replica in full, and a [`Report`] from each that it reaches |
 //! | `POST /vouch` | the process's owner | see [`token_path`] |
@@ -12,6 +13,7 @@
 //! What anyone may read here names the busiest members and their rates, but no account or amount.
 
 mod console;
+mod copies;
 pub(crate) mod diagnosis;
 mod gauges;
 mod hosts;
@@ -39,7 +41,7 @@ use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use self::{gauges::Gauges, hosts::Hosts};
+use self::{copies::Copies, gauges::Gauges, hosts::Hosts};
 use crate::{
     Config, Gateway, LinkDown, Report,
     edge::port,
@@ -49,6 +51,7 @@ use crate::{
     write_secret,
 };
 
+const GAPS_REPORTED_MAX: usize = 256;
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the protocol's thread may take to show that it has heard.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -120,6 +123,7 @@ impl Admin {
         let routes = console::routes(&self, api)
             .route("/healthz", get(health))
             .route("/readyz", get(readiness))
+            .route("/replaceable", get(replaceable))
             .route("/metrics", get(metrics))
             .route("/status", get(status))
             .route("/vouch", post(vouch))
@@ -171,6 +175,13 @@ impl Admin {
         let links_down = dispatcher.peers.links().filter_map(|link| {
             Some(LinkDown { peer: link.peer, address: link.address, why: link.trouble? })
         });
+        let mut history_gaps = self.gateway.history().gaps();
+        if let Some(rest) = history_gaps.get(GAPS_REPORTED_MAX..)
+            && let [first, .., last] = rest
+        {
+            let rest = *first.start()..=*last.end();
+            history_gaps.splice(GAPS_REPORTED_MAX.., [rest]);
+        }
         let first_to_end = self.tls.members.first_to_end();
         Report {
             id: status.id,
@@ -205,6 +216,10 @@ impl Admin {
             lag_ms: dispatcher.metrics.lag.caught_up_to().elapsed().as_millis() as u64,
             usage: dispatcher.metrics.usage_summary(),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
+            history_gaps,
+            history_floor: self.gateway.history().extent().oldest,
+            room: status.storage.room,
+            refuses_members: status.storage.refuses_members,
             history_copy: self.gateway.history().copy_progress(),
             waiting_for: status.waiting_for.clone(),
             links_down: links_down.collect(),
@@ -248,6 +263,12 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
                     "closed to members until `kestrel open`\n",
                 );
             }
+            if Copies(&admin.reports()).must_wait_for(status.id) {
+                return (
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    "still copying the history, of which too few replicas have all\n",
+                );
+            }
             return (StatusCode::OK, "serving\n");
         }
         _ if status.serving => "the protocol's thread is stuck\n",
@@ -263,6 +284,14 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
         Standing::Active => "out of touch with a majority\n",
     };
     (StatusCode::SERVICE_UNAVAILABLE, why_not)
+}
+
+async fn replaceable(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
+    if Copies(&admin.reports()).is_replaceable(admin.status().id) {
+        (StatusCode::OK, "a majority holds the whole history without this disk\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "too few other replicas hold the whole history\n")
+    }
 }
 
 async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {

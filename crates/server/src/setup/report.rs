@@ -4,9 +4,9 @@
 //! Nothing in the protocol reads them. The release before must be able to read them too, so a
 //! field is never removed, and a new one has a `#[serde(default)]`.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
-use kestrel_replica::{Standing, Status};
+use kestrel_replica::{Room, Standing, Status};
 use kestrel_store::history::CopyProgress;
 use kestrel_types::{
     DiskState, Height, KeyId, MemberId, ReplicaId, RulesSet, RulesVersion, Term, Timestamp,
@@ -96,7 +96,19 @@ pub struct Report {
     pub usage: Summary,
     /// The blocks that its history still has to fill in from peers.
     pub history_missing_blocks: u64,
-    /// How that is going.
+    /// Their heights, lowest first. If they lie in very many gaps, the last one spans all the rest.
+    #[serde(default)]
+    pub history_gaps: Vec<RangeInclusive<Height>>,
+    /// The first retained height.
+    #[serde(default)]
+    pub history_floor: Height,
+    /// The room on its disk.
+    #[serde(default)]
+    pub room: Room,
+    /// Whether it refuses members' batches, because too few disks have room.
+    #[serde(default)]
+    pub refuses_members: bool,
+    /// How the filling of the gaps is going.
     #[serde(default)]
     pub history_copy: CopyProgress,
     /// The replicas that its recovery round still needs, while it is suspect.

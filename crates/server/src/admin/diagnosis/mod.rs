@@ -1,11 +1,14 @@
 //! Turns the replicas' reports into plain words: is the cluster well, and what should be done?
 
+mod storage;
+
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_replica::Standing;
 use kestrel_types::{DiskState, ReplicaId, Term, Timestamp, quorum};
 use serde::Serialize;
 
+use super::copies::Copies;
 use crate::{
     Report,
     net::{tls::in_words, usage::Late},
@@ -49,6 +52,10 @@ pub struct Diagnosis {
     pub summary: String,
     /// One paragraph for each thing that is wrong.
     pub advice: Vec<String>,
+    /// The replicas of which any one may lose its disk, and leave the whole history on a majority.
+    pub replaceable: Vec<ReplicaId>,
+    /// How many retained blocks no replica holds.
+    pub lost_blocks: u64,
 }
 
 struct Cluster<'a>(&'a [Option<Report>]);
@@ -80,8 +87,11 @@ impl Diagnosis {
                 (Health::Stalled, why + cluster.assurance())
             }
         };
-        let mut diagnosis = Self { health, summary, advice };
+        let mut diagnosis =
+            Self { health, summary, advice, replaceable: Vec::new(), lost_blocks: 0 };
         diagnosis.note_closed(&cluster);
+        diagnosis.note_room(&cluster);
+        diagnosis.note_history(&Copies(reports));
         diagnosis
     }
 
@@ -168,7 +178,13 @@ impl Cluster<'_> {
                        directory that `init` or `restore` wrote. If this cluster has served before, \
                        do not: put its data directories back instead.";
         let advice = [way_out.into()].into_iter().chain(self.broken_links()).collect();
-        Diagnosis { health: Health::Stalled, summary, advice }
+        Diagnosis {
+            health: Health::Stalled,
+            summary,
+            advice,
+            replaceable: Vec::new(),
+            lost_blocks: 0,
+        }
     }
 
     /// The replicas that are not in the timeline that most are in.
@@ -443,12 +459,8 @@ impl Cluster<'_> {
             Standing::Active if durable_wait_ms > SLOW_MS => {
                 format!("takes {durable_wait_ms:.0} ms to sync a block. Is its disk failing?")
             }
-            Standing::Active if history_missing_blocks > 0 => format!(
-                "is still copying {history_missing_blocks} blocks of history: {}. Until it has \
-                 them, count it as failed.",
-                report.copy_outlook()
-            ),
-            Standing::Active if !report.serving => {
+            Standing::Active if history_missing_blocks > 0 => storage::describe_gaps(&Copies(self.0), report),
+Standing::Active if !report.serving => {
                 "votes, but serves no members: it is out of touch, behind or stuck.".into()
             }
             Standing::Active => return None,

@@ -49,6 +49,10 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             usage: Default::default(),
             history_missing_blocks: 0,
             history_copy: Default::default(),
+            history_gaps: Vec::new(),
+            history_floor: Height(1),
+            room: Default::default(),
+            refuses_members: false,
             waiting_for: Vec::new(),
             links_down: Vec::new(),
             counters: Default::default(),
@@ -164,4 +168,39 @@ fn a_certificate_is_told_of_before_it_ends_and_by_the_clocks_of_a_majority() {
     assert!(only_the_leaders.0 == Health::Degraded && only_the_leaders.1.contains("2 more"));
     let ahead = diagnose(&[0, 1, 2], |it| (it.at, it.certificate_ends) = (day(999), Some(day(99))));
     assert_eq!(ahead.0, Health::Healthy);
+}
+
+/// In each sketch, a digit stands for a follower that lacks the blocks from 1 to a hundred times as much.
+#[test]
+fn a_disk_may_be_replaced_only_while_a_majority_of_the_others_holds_all_that_there_is() {
+    for (sketch, replaceable, unready, lost_blocks) in [
+        ("LFFFFFF", "0123456", "", 0),
+        ("L5FFFFF", "0123456", "", 0),
+        ("L55FFFF", "0123456", "", 0),
+        ("L555FFF", "123", "123", 0),
+        ("L5--FFF", "123", "1", 0),
+        ("L555555", "", "123456", 0),
+        ("L5F", "1", "1", 0),
+        ("L", "", "", 0),
+        ("5555---", "", "", 0),
+        ("555555C", "012345", "", 0),
+        ("5555555", "0123456", "", 500),
+        ("3555555", "", "123456", 300),
+    ] {
+        let mut reports = cluster(sketch);
+        for (report, letter) in reports.iter_mut().zip(sketch.chars()) {
+            if let Some((report, digit)) = report.as_mut().zip(letter.to_digit(10)) {
+                (report.serving, report.history_missing_blocks) = (true, 100 * u64::from(digit));
+                report.history_gaps = vec![Height(1)..=Height(report.history_missing_blocks)];
+            }
+        }
+        let names = |ids: &[ReplicaId]| String::from_iter(ids.iter().map(ToString::to_string));
+        let waiting = Cluster(&reports).those(|it| Copies(&reports).must_wait_for(it.id));
+        let diagnosis = Diagnosis::of(&reports);
+        assert_eq!(
+            (&*names(&diagnosis.replaceable), &*names(&waiting), diagnosis.lost_blocks),
+            (replaceable, unready, lost_blocks),
+            "{sketch}"
+        );
+    }
 }

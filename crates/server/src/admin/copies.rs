@@ -1,0 +1,89 @@
+//! How many copies of the history the replicas hold, by their reports.
+//!
+//! A rebuilt replica votes and serves long before it has copied the history. These are the rules that
+//! keep an operator from replacing the disks that it copies from.
+
+use std::ops::RangeInclusive;
+
+use kestrel_replica::Standing;
+use kestrel_types::{Height, ReplicaId, quorum};
+
+use crate::Report;
+
+/// The reports by id, with `None` for a replica that was not reached.
+pub(super) struct Copies<'a>(pub(super) &'a [Option<Report>]);
+
+/// Only a replica that is trusted and has caught up knows all that it lacks.
+fn is_current(report: &Report) -> bool {
+    matches!(report.standing, Standing::Active | Standing::Draining)
+}
+
+fn holds(report: &Report, height: Height) -> bool {
+    (report.history_floor..=report.final_height).contains(&height)
+        && !report.history_gaps.iter().any(|gap| gap.contains(&height))
+}
+
+fn holds_any(report: &Report, heights: &RangeInclusive<Height>) -> bool {
+    let after_gaps = report.history_gaps.iter().map(|gap| gap.end().next());
+    let mut starts = after_gaps.chain([report.history_floor, *heights.start()]);
+    starts.any(|start| heights.contains(&start) && holds(report, start))
+}
+
+pub(super) fn count(ranges: &[RangeInclusive<Height>]) -> u64 {
+    ranges.iter().map(|it| it.end().next().above(*it.start())).sum()
+}
+
+impl Copies<'_> {
+    fn reached(&self) -> impl Iterator<Item = &Report> {
+        self.0.iter().flatten()
+    }
+
+    /// Whether it has a gap that a peer can fill. A gap is filled from its top.
+    pub(super) fn is_copying(&self, report: &Report) -> bool {
+        report.history_gaps.iter().any(|gap| self.reached().any(|peer| holds(peer, *gap.end())))
+    }
+
+    /// Those that durably hold all that they can get. Blocks that are unreadable or not yet synced count as
+    /// missing, and are in no gap.
+    fn complete(&self) -> impl Iterator<Item = &Report> {
+        self.reached().filter(|it| {
+            is_current(it)
+                && it.serving
+                && !self.is_copying(it)
+                && it.history_missing_blocks <= count(&it.history_gaps)
+        })
+    }
+
+    /// Whether a rolling replacement must wait for this replica: it is still copying, and one more disk
+    /// would leave the history on less than a majority.
+    pub(super) fn must_wait_for(&self, id: ReplicaId) -> bool {
+        self.0[id.index()].as_ref().is_some_and(|it| self.is_copying(it))
+            && self.complete().count() <= quorum(self.0.len())
+    }
+
+    /// Whether a majority would still hold the whole history without this replica's disk.
+    pub(super) fn is_replaceable(&self, id: ReplicaId) -> bool {
+        let own = self.0[id.index()].as_ref();
+        let has_all_of_its = |other: &&Report| {
+            other.id != id
+                && !other.history_gaps.iter().any(|gap| own.is_none_or(|it| holds_any(it, gap)))
+        };
+        self.complete().filter(has_all_of_its).count() >= quorum(self.0.len())
+    }
+
+    /// The blocks that every replica says it lacks. While one is silent or catching up, none counts as lost.
+    pub(super) fn lost(&self) -> Vec<RangeInclusive<Height>> {
+        let mut lost = vec![Height(1)..=Height(u64::MAX)];
+        for report in self.0 {
+            let Some(report) = report.as_ref().filter(|it| is_current(it)) else {
+                return Vec::new();
+            };
+            let pairs =
+                lost.iter().flat_map(|one| report.history_gaps.iter().map(move |gap| (one, gap)));
+            let common =
+                pairs.map(|(one, gap)| *one.start().max(gap.start())..=*one.end().min(gap.end()));
+            lost = common.filter(|it| !it.is_empty()).collect();
+        }
+        lost
+    }
+}

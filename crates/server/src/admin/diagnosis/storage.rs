@@ -1,0 +1,58 @@
+//! What the diagnosis says of the history and of the room on the disks.
+
+use kestrel_replica::Room;
+use kestrel_types::ReplicaId;
+
+use super::{Cluster, Diagnosis, Health, name_replicas};
+use crate::{
+    Report,
+    admin::copies::{Copies, count},
+};
+
+const MAKE_ROOM: &str = "Have `kestrel archive` raise the floor, or enlarge the disk. As a last resort, \
+                         `kestrel floor raise` deletes history that no archive holds.";
+
+impl Diagnosis {
+    pub(super) fn note_history(&mut self, copies: &Copies<'_>) {
+        let ids = (0..copies.0.len() as u8).map(ReplicaId);
+        self.replaceable = ids.filter(|id| copies.is_replaceable(*id)).collect();
+        let lost = copies.lost();
+        self.lost_blocks = count(&lost);
+        let Some(last) = lost.last() else { return };
+        let ranges =
+            Vec::from_iter(lost.iter().map(|it| format!("{} to {}", it.start(), it.end())));
+        self.summary += &format!(" {} blocks of history are lost.", self.lost_blocks);
+        self.advice.insert(0, format!("The blocks {} are lost: no replica holds them. Balances are right, but those receipts and \
+             statements cannot be read. Put back a disk that held them, or run `kestrel archive fill`. \
+             Failing that, `kestrel floor raise --to {}` gives them up, with all older blocks.", ranges.join(", "), last.end().next()));
+    }
+
+    pub(super) fn note_room(&mut self, cluster: &Cluster<'_>) {
+        let short = cluster.those(|report| report.room != Room::Ample);
+        if short.is_empty() {
+            return;
+        }
+        self.advice
+            .push(format!("The disk is nearly full at {}. {MAKE_ROOM}", name_replicas(&short)));
+        let mut serving = cluster.reached().filter(|report| report.serving);
+        if self.health != Health::Stalled && serving.all(|report| report.refuses_members) {
+            self.health = Health::Stalled;
+            self.summary += " It refuses members, because too few disks have room.";
+        } else if self.health == Health::Healthy {
+            self.health = Health::Degraded;
+        }
+    }
+}
+
+/// The end of a sentence about a replica whose history has gaps.
+pub(super) fn describe_gaps(copies: &Copies<'_>, report: &Report) -> String {
+    let missing = report.history_missing_blocks;
+    if report.history_gaps.is_empty() || copies.is_copying(report) {
+        format!(
+            "is still copying {missing} blocks of history: {}. Until it has them, count it as failed.",
+            report.copy_outlook()
+        )
+    } else {
+        format!("lacks {missing} blocks of history, and no replica in reach can supply them.")
+    }
+}
