@@ -17,6 +17,7 @@ mod draining;
 mod floor;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod genesis;
 mod left_out;
 mod lost_majority;
 mod lost_majority_mishaps;
