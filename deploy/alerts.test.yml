@@ -3,6 +3,24 @@ rule_files: [alerts.yml]
 evaluation_interval: 15s
 
 tests:
+  - name: the disks fill at 5m, and blocks are lost at 10m
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_disks_full{instance="a"}', values: 0x4 1x10 }
+      - { series: 'kestrel_history_lost_blocks{instance="a"}', values: 0x9 7x5 }
+    promql_expr_test:
+      - eval_time: 4m
+        expr: &storage 'count by (alertname) (ALERTS{alertstate="firing", alertname=~"Kestrel(DisksFull|HistoryLost)"})'
+      - eval_time: 8m
+        expr: *storage
+        exp_samples:
+          - { labels: '{alertname="KestrelDisksFull"}', value: 1 }
+      - eval_time: 13m
+        expr: *storage
+        exp_samples:
+          - { labels: '{alertname="KestrelDisksFull"}', value: 1 }
+          - { labels: '{alertname="KestrelHistoryLost"}', value: 1 }
+
   - name: a cluster of three loses one replica at 10m, and stalls at 20m
     interval: 1m
     input_series:

@@ -121,6 +121,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks history and is not filling it in."
 
+      - alert: KestrelHistoryLost
+        expr: max(kestrel_history_lost_blocks) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No replica holds some blocks that should be retained."
+
+      - alert: KestrelDisksFull
+        expr: max(kestrel_disks_full) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Members are refused, because too few disks have room."
+
       - alert: KestrelCertificateExpiring
         expr: kestrel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

@@ -1,6 +1,6 @@
 # Copying history from several peers
 
-**Status:** current.
+**Status:** partly replaced by [one-floor](one-floor.md).
 
 **Summary:** A sliding window of pieces from several peers, paced to half the link and checked from the top.
 

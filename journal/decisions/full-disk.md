@@ -1,6 +1,6 @@
 # Freeing a full disk
 
-**Status:** current.
+**Status:** partly replaced by [one-floor](one-floor.md).
 
 **Summary:** Retention runs before a start writes anything, and records its floor by a rename.
 

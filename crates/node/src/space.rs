@@ -17,7 +17,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The default holds back nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SpaceOptions {
-    /// The least and the most that the ballast takes. Between these it is about as large as the history.
+    /// The least and the most that the ballast takes. Between these it is about as large as the history
+    /// or the reserve, whichever is less.
     pub ballast_bytes: (u64, u64),
     /// Likewise for the reserve, which is an eighth of the history. The disk is nearly full once it has
     /// no room for the reserve and two more snapshots.
@@ -59,20 +60,18 @@ impl<D: Disk> Space<D> {
     pub(crate) fn review(&mut self, now: Duration, snapshot_bytes: u64) -> io::Result<Room> {
         let within = |bytes: u64, (least, most)| bytes.clamp(least, most);
         let history_bytes = self.history.extent().bytes;
-        let ballast = within(history_bytes.next_power_of_two() / 2, self.options.ballast_bytes);
-        let reserve = within(history_bytes / 8, self.options.reserve_bytes) + 2 * snapshot_bytes;
+        let reserve = within(history_bytes / 8, self.options.reserve_bytes);
+        let ballast = (history_bytes.min(reserve) + 1).next_power_of_two() / 2;
+        let ballast = within(ballast, self.options.ballast_bytes);
         // A file system that cannot say is taken to have room.
-        let free = self.disk.free_bytes().unwrap_or(u64::MAX);
-        // The ballast grows into half of what the reserve leaves at most, so it never makes the disk nearly full.
-        let wanted =
-            ballast.min((free.saturating_add(self.held_bytes)).saturating_sub(reserve) / 2);
-        let step = self.options.ballast_bytes.0.max(1);
-        if wanted >= self.held_bytes + step && now >= self.retry_at && !self.grow_to(wanted)? {
+        let free = self.disk.free_bytes().unwrap_or(u64::MAX).saturating_add(self.held_bytes);
+        let is_due = ballast > self.held_bytes && free >= 2 * ballast && now >= self.retry_at;
+        if is_due && !self.grow_to(ballast)? {
             self.retry_at = now + RETRY_INTERVAL;
         }
         Ok(match self.held_bytes {
             0 if ballast > 0 => Room::Exhausted,
-            _ if free < reserve && ballast > 0 => Room::Low,
+            _ if ballast > 0 && free - self.held_bytes < reserve + 2 * snapshot_bytes => Room::Low,
             _ => Room::Ample,
         })
     }

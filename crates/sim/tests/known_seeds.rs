@@ -36,26 +36,6 @@ fn a_client_returns_to_a_replica_that_lost_power_just_after_a_long_pause() {
     assert_eq!(run_hard_seed(Some(Hardship::LongPause), 35_000_398, false).failures, []);
 }
 
-/// A pause of 90 s sets one replica's retention clock back, so the others refer readers to it.
-#[test]
-fn readers_are_referred_to_a_replica_whose_retention_lags_after_a_long_pause() {
-    assert_eq!(run_hard_seed(Some(Hardship::LongPause), 35_000_831, false).failures, []);
-}
-
-/// In each of these a new leader's empty block made some replicas give up blocks that others rightly kept.
-#[test]
-fn replicas_with_the_same_retention_agree_on_what_is_too_old_after_an_election() {
-    for seed in [36_023_132, 36_053_781] {
-        assert_eq!(run_hard_seed(None, seed, false).failures, []);
-    }
-}
-
-/// Three replicas keep an old segment that ends in an empty block, below a gap that the others have given up.
-#[test]
-fn no_reader_is_referred_to_a_gap_that_every_replica_lacks() {
-    assert_eq!(run_hard_seed(None, 41_031_294, false).failures, []);
-}
-
 /// Two stale rejections arrive after a follower's acknowledgement, and only that follower is left.
 #[test]
 fn a_leader_goes_on_after_rejections_that_arrive_behind_a_later_acknowledgement() {

@@ -36,7 +36,7 @@ Retention reads one more block of each segment, and any empty ones before it. A 
 
 A replica offers an old segment until it has read it, which is usually within a tick. Its peers meanwhile answer `history missing` instead of `too old`, and the client asks that replica.
 
-The one segment that holds both old and young blocks is still left out whole, [as documented](../../../docs/backup.md#replicas-that-keep-different-amounts).
+The one segment that holds both old and young blocks is still left out whole, [as documented](../../../docs/backup.md).
 
 ## A second engineer's attack
 

@@ -1,6 +1,8 @@
 # I8: A start on a full disk writes an index before retention has freed anything
 
-**Status:** partly fixed.
+**Status:** fixed.
+
+[One floor as ledger state](../../decisions/one-floor.md) replaced the mechanism below, which closed what this page calls open.
 
 ## How it showed
 

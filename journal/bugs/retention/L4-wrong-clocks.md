@@ -52,6 +52,8 @@ minutes [can still expire early](#holds-after-a-correction).
 
 ## Retention under clocks that are ahead
 
+This part is closed: [no clock deletes history](../../decisions/one-floor.md) any more.
+
 The retention clock made up any lag behind the wall clock at twice the true rate, also one that a step had caused. With a retention of 10 s, a block went after 6 s once the ledger's time had followed the step.
 
 No time passes in a step, whether it sets the clocks right or wrong. So the retention clock now makes up only the lag that it would have without steps, and otherwise runs at the true rate.

@@ -1,6 +1,8 @@
 # Q6: One clock that is behind makes retention delete payments that are seconds old
 
-**Status:** partly fixed.
+**Status:** fixed.
+
+[One floor as ledger state](../../decisions/one-floor.md) replaced the mechanism below, which closed what this page calls open.
 
 ## How it showed
 

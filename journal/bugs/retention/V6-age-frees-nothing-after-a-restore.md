@@ -1,6 +1,8 @@
 # V6: `retention_days` frees nothing on a full disk soon after a restore
 
-**Status:** open.
+**Status:** fixed.
+
+[One floor as ledger state](../../decisions/one-floor.md) replaced the mechanism below, which closed what this page calls open.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # Y6: A gap that every peer had let expire stayed open
 
-**Status:** open.
+**Status:** fixed.
+
+[One floor as ledger state](../../decisions/one-floor.md) replaced the mechanism below, which closed what this page calls open.
 
 ## How it showed
 

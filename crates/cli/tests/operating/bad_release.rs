@@ -5,7 +5,6 @@
 
 use anyhow::Context;
 use kestrel_lab::cluster::{Status, kestrel_binary};
-use kestrel_store::{RealDisk, snapshot};
 
 use super::*;
 
@@ -105,22 +104,11 @@ async fn headers_that_a_bad_release_logged_for_an_uncertified_tail_are_overruled
 #[tokio::test]
 async fn what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes_on() -> Result<()>
 {
-    let cases = [(4, true, false), (7, true, false), (7, false, false), (7, false, true)];
-    for (count, is_loaded, ends_with_a_snapshot) in cases {
+    let cases = [(4, true), (7, true), (7, false)];
+    for (count, is_loaded) in cases {
         let (cluster, bad, program) = with_latent_fault(count).await?;
         let first = client(&cluster)?.sender().await?.number(one_cent()).send().await?.place.height;
-        let mut paid = 1 + if is_loaded { pay_a_while(&cluster).await? } else { 0 };
-        let mut last = first;
-        while ends_with_a_snapshot && !last.0.is_multiple_of(20) {
-            last = client(&cluster)?.sender().await?.number(one_cent()).send().await?.place.height;
-            paid += 1;
-        }
-        // That leaves nothing to replay, so only the blocks below the snapshot can be disputed.
-        for &id in bad.iter().filter(|_| ends_with_a_snapshot) {
-            let disk = RealDisk::new(cluster.data_dir(id))?;
-            let newest = || async { snapshot::heights(&disk).ok()?.pop().filter(|it| *it >= last) };
-            ensure!(eventually(newest).await.is_some(), "replica {id} saved no snapshot");
-        }
+        let paid = 1 + if is_loaded { pay_a_while(&cluster).await? } else { 0 };
         let certified = client(&cluster)?.header(Some(first)).await?.0;
         for id in cluster.ids().skip(count) {
             assert_eq!(cluster.exited(id).await?.code(), Some(65));

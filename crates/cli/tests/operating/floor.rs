@@ -200,9 +200,10 @@ async fn an_archiver_key_raises_the_floor_and_can_do_nothing_else() -> Result<()
             archiver.log(height, None).await.map(drop),
             archiver.next_seq(1).await.map(drop),
             archiver.feed(Place { height, index: 0 }).next().await.map(drop),
-            archiver.submit(archiver.identity().floor_client(), Seq(99), issue).await.map(drop),
         ];
         assert!(others.iter().all(|it| matches!(it, Err(Error::Forbidden(_)))), "{others:?}");
+        let issued = archiver.submit(archiver.identity().floor_client(), Seq(99), issue).await;
+        assert!(matches!(issued, Err(Error::Invalid(_))), "{issued:?}");
 
         assert_eq!(archiver.export_history(height, height).await?.len(), 1);
         archiver.export_snapshot(height, None).await?;

@@ -3,28 +3,11 @@
 //! The command names a header by its hash. An archive of another ledger, or of a timeline that a recovery
 //! has given up, therefore frees nothing here.
 
-use kestrel_api::{Invalid, Problem, pb};
+use kestrel_api::{Invalid, Problem};
 use kestrel_store::history::Unavailable;
 use kestrel_types::{Batch, Digest, Height, MemberId, MemberKey};
 
 use super::{History, Service, access::beyond_an_archiver};
-
-/// A stream cannot wait for the disk, so it does not take the command.
-pub(super) fn refuse_on_stream(
-    sender: MemberId,
-    message: &pb::SubmitRequest,
-) -> Result<(), Problem> {
-    let sets_floor = |request: &pb::Request| {
-        let Some(pb::request::Operation::Admin(admin)) = &request.operation else { return false };
-        matches!(admin.command, Some(pb::admin::Command::SetFloor(_)))
-    };
-    if sender == MemberId::OPERATOR
-        && message.batches.iter().flat_map(|batch| &batch.requests).any(sets_floor)
-    {
-        return Err(Invalid("send `set_floor` with `SubmitBatch`, and not on a stream").into());
-    }
-    Ok(())
-}
 
 /// Either of two blocks can show that, so the floor can be set just above blocks that are lost.
 fn is_parent(history: &History, height: Height, hash: Digest) -> Result<bool, Unavailable> {

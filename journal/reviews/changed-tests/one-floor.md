@@ -1,0 +1,19 @@
+# Tests changed for the one floor
+
+Replicas no longer delete by age or size, and [one floor](../../decisions/one-floor.md) is ledger state. These tests demanded the old behaviour.
+
+| Old test | New test | Why |
+|---|---|---|
+| `ages.rs`, `early_stamps.rs` and `random_ages.rs` in the node's tests, `a_ledger_whose_time_is_ahead_…`, the two `a_rebuilt_replica_…` tests of the clock, `clock_that_is_behind_erases_new_history.py`, `restore_by_a_slow_clock_erases_new_history.py` | `only_a_final_floor_deletes_blocks_whatever_the_clock_says`, `nothing_is_deleted_without_a_floor_or_above_the_snapshot`, `retention_takes_the_only_copy.py`. `wrong_clocks_erase_history.py` stays. | They read or drove the retention clock. Their promise, that no clock deletes a young block, is now that no clock deletes any. |
+| The store's eight tests of retention | `floor.rs` there | The bounds on the disk are the same. `too old` is now demanded at the exact height, for every kind of read. Keeping "at least so many bytes" is the archiver's choice. |
+| The five tests of I8, V6's, and `a_retention_frees_a_disk_with_no_byte_left_…` | `the_ballast_lets_a_full_disk_start_…`, `a_replica_starts_again_and_again_…`, `a_disk_with_no_byte_left_starts_and_is_freed_…` | A start frees the ballast, and deletes no history. |
+| `retention_passes_four_segments_…`, `retention_deletes_nothing_from_another_…` | `the_floor_passes_segments_that_cannot_be_read`, `nothing_is_deleted_from_another_replicas_directory` | The same, with a floor. |
+| `the_start_of_the_history_is_given_up_only_once_every_peer_has`, four tests of a retry from an expired gap, `a_peer_that_is_absent_keeps_what_it_last_said_…` | `the_start_of_the_history_is_given_up_for_the_floor_and_never_on_the_word_of_peers`, `a_gap_below_the_floor_is_too_old_and_does_not_count_as_missing` | No peer's word makes a block too old. For the same reason `a_peer_gives_up_nothing_for_a_hole_…` now gives up nothing in either case, and two other tests in `archive.rs` set a floor. |
+| `uneven_retention.rs` | `floor.rs` in the tests of operating | A replica comes to lack blocks by losing a file. The demands on answers and backups are the same. |
+| `a_retention_frees_…` in `full_disk.rs` | `a_floor_frees_…` | The volumes, the load and the killed starts are the same. Seven full disks must now refuse members before any stops. After one disk is freed, all replicas say `too old`. |
+| `a_binding_that_only_some_replicas_call_too_old_…` | the same | The test deletes one replica's blocks itself. |
+| `a_statement_that_ends_past_retention_…`, `hold_confirm_guesses_past_retention.py`, `gap_that_every_peer_let_expire_stays_open.py` | the same | They raise the floor. The last now holds. |
+| `backup_misses_kept_history.py`, `too_old_while_those_that_keep_it_are_down.py`, `idle_logbook_stalls_while_a_keeper_is_down.py`, `one_refusal_gives_up_history_for_good.py` | the same | A lost file takes the place of one replica's retention. The last waits for an answer, since `/readyz` now waits for the history. |
+| The simulator's oracle of retention, and the outside check's `is_aged` | the same | Both are exact now. No gap may stay, and `too old` needs a floor. The seeds are drawn anew, so three tests in `known_seeds.rs` no longer meet the cases that they were named for, and are deleted. |
+| The tests of the check at a first start, in `builds.rs`, `fetch.rs` and `bad_release.rs` | the archiver's tests of its alarms, and `upgrade_check_fails_the_health_check.py` | The check is deleted. `a_bad_copy_of_an_old_block_does_not_stop_an_upgrade` now passes. `what_a_majority_certified_on_a_bad_release_…` loses its case in which only blocks below the snapshot differ. |
+| Seven planted bugs in the retention | five in the floor and the ballast | Their code is gone. |
