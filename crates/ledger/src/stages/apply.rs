@@ -98,7 +98,10 @@ pub(crate) fn admit<'a>(
 #[inline]
 fn bar(rules: &Rules<'_>, batch @ &Batch { client, key, .. }: &Batch) -> Option<Effect> {
     let member = client.member;
-    if rules.state.key_in_force(Identity { member, key }).is_none() || !batch.suits_its_key() {
+    if batch.timeline != rules.timeline {
+        Some(Effect::OtherTimeline)
+    } else if rules.state.key_in_force(Identity { member, key }).is_none() || !batch.suits_its_key()
+    {
         Some(Effect::KeyRevoked)
     } else if rules.is_retired(client) {
         Some(Effect::Retired)
