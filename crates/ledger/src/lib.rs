@@ -13,7 +13,7 @@
 //! | `rows`, `state` | everything that execution reads, as eight tables |
 //! | `storage` | a table that can undo blocks, and the Merkle tree over it |
 //! | `digest` | from changed rows to a header's `state` |
-//! | `final_state`, `checkpoint`, `restore`, `genesis` | the ways out and in |
+//! | `final_state`, `checkpoint`, `restore`, `genesis`, `import` | the ways out and in |
 //! | [`rivals`] | where the executors in `experiments/` plug in; replicas never use it |
 
 mod checkpoint;
@@ -21,6 +21,7 @@ mod digest;
 mod final_state;
 mod genesis;
 mod groups;
+mod import;
 mod lanes;
 mod ledger;
 mod restore;
@@ -34,6 +35,7 @@ mod storage;
 pub use checkpoint::{Checkpoint, Delta, Manifest};
 pub use final_state::{FinalState, KeyState, Member, OpenHold, Position};
 pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisMember};
+pub use import::{Import, ImportedHold};
 pub use ledger::{Ledger, Options};
 pub use restore::{Restore, RestoreError};
 pub use stages::QueuedBlock;

@@ -85,7 +85,7 @@ pub fn split(bytes: &[u8], salt: u64) -> Option<(&[u8], &[u8])> {
 }
 
 /// The same for a tagged frame.
-pub(crate) fn split_tagged(bytes: &[u8], tag: u64) -> Option<(&[u8], &[u8])> {
+pub fn split_tagged(bytes: &[u8], tag: u64) -> Option<(&[u8], &[u8])> {
     let (sum, tagged, rest) = parts(bytes)?;
     let payload = tagged.strip_prefix(&tag.to_le_bytes())?;
     (sum == keyed_checksum(tag, tagged)).then_some((payload, rest))

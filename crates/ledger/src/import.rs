@@ -1,0 +1,118 @@
+//! A ledger made from the contents of another, which was stored in an older format.
+
+use std::ops::RangeInclusive;
+
+use kestrel_types::{
+    Account, AccountId, Amount, ClientId, Currency, Digest, Elapsed, Globals, Header, HoldId, KeyId,
+    MemberId, MemberLimits, Seq,
+};
+
+use crate::{
+    GenesisError, Ledger, Limits, Options, Position,
+    digest::Charter,
+    rows::{AccountRow, HoldRow, RangeRow, RetirementRow},
+    state::State,
+    storage::Slot,
+};
+
+/// Collects a ledger's contents. They must come from a state whose digest has been checked, since
+/// totals are taken as they are given. A member must be added before anything that it owns.
+pub struct Import {
+    params: Charter,
+    state: State,
+}
+
+/// A hold that has not been released.
+#[derive(Clone, Copy, Debug)]
+pub struct ImportedHold {
+    /// Its member.
+    pub member: MemberId,
+    /// The member's name for it.
+    pub id: HoldId,
+    /// The payer's position among the accounts, from 0.
+    pub payer_index: usize,
+    /// The payee.
+    pub to: AccountId,
+    /// Whether it counts against the member's cap.
+    pub is_external: bool,
+    /// What is reserved.
+    pub amount: Amount,
+    /// It ends once the ledger's elapsed time reaches this.
+    pub expires: Elapsed,
+}
+
+impl Import {
+    /// An empty ledger with the secret and the limits of the other's genesis.
+    pub fn new(secret: [u8; 32], limits: Limits) -> Self {
+        Self { params: Charter { secret, limits }, state: State::default() }
+    }
+
+    /// Adds a member.
+    pub fn member(&mut self, id: MemberId, name: &str, limits: MemberLimits) -> Result<(), GenesisError> {
+        self.state.add_member(id, name, limits).map_err(|refusal| GenesisError::Member(id, refusal))
+    }
+
+    /// Adds a member's key.
+    pub fn key(&mut self, member: MemberId, id: KeyId, hash: Digest, revoked: bool) -> Result<(), GenesisError> {
+        let state = &mut self.state;
+        state.add_key(member, id, hash).map_err(|refusal| GenesisError::Member(member, refusal))?;
+        if revoked {
+            state.keys.edit(state.keys.slots()[&(member, id)]).revoked = true;
+            state.edit_member(member).keys_in_force -= 1;
+        }
+        Ok(())
+    }
+
+    /// Sets a member's position in one currency.
+    pub fn position(&mut self, member: MemberId, position: Position) {
+        let slot = self.state.position(member, position.currency);
+        let row = self.state.positions.edit(slot);
+        (row.net_debit, row.held) = (position.net_debit.0, position.held.0 as i64);
+        row.cap = position.cap;
+    }
+
+    /// Sets the sums of a currency's balances and of its overdraft limits.
+    pub fn supply(&mut self, currency: Currency, money: Amount, credit: Amount) {
+        let slot = self.state.supply(currency);
+        let row = self.state.supplies.edit(slot);
+        (row.money, row.credit) = (money.0 as i64, credit.0 as i64);
+    }
+
+    /// Adds accounts in the order in which they were opened, each with the count of its changes.
+    pub fn accounts(&mut self, accounts: impl ExactSizeIterator<Item = (Account, u64)>) {
+        self.state.accounts.unopened(accounts.len());
+        for (Account { id, owner, currency, balance, held, overdraft, status }, revision) in accounts {
+            let empty = AccountRow::empty(id, owner, currency, self.state.position(owner, currency));
+            let (balance, held, overdraft) = (balance.0, held.0 as i64, overdraft.0 as i64);
+            let row = AccountRow { status, balance, held, overdraft, revision, ..empty };
+            self.state.accounts.unopened(0).push(row);
+        }
+    }
+
+    /// Adds a hold, which its payer and its member's position already count.
+    pub fn hold(&mut self, hold: ImportedHold) {
+        let ImportedHold { member, id, payer_index, to, is_external, amount, expires } = hold;
+        let (from, amount) = (payer_index as Slot, amount.0 as i64);
+        let expires = kestrel_types::Timestamp(expires.0);
+        self.state.holds.push(HoldRow { member, id, from, to, is_external, amount, expires });
+        self.state.edit_member(member).holds += 1;
+    }
+
+    /// Adds a span of retired clients, which touches no other of the member's.
+    pub fn retired_clients(&mut self, member: MemberId, numbers: RangeInclusive<u64>) {
+        let (first, last) = numbers.into_inner();
+        self.state.retirements.push(RetirementRow { member, first, last });
+    }
+
+    /// Adds a range of used numbers, which touches no other of the client's.
+    pub fn used_numbers(&mut self, client: ClientId, numbers: RangeInclusive<Seq>) {
+        let (Seq(first), Seq(last)) = numbers.into_inner();
+        self.state.ranges.push(RangeRow { client, first, last });
+        self.state.edit_member(client.member).ranges += 1;
+    }
+
+    /// The ledger, final at `header` with its `state` filled in.
+    pub fn finish(self, header: Header, globals: Globals, options: Options) -> Result<Ledger, GenesisError> {
+        Ledger::from_rows(header, self.params, globals, self.state, options)
+    }
+}
