@@ -1,4 +1,4 @@
-//! `kestrel`: founds a cluster, runs its replicas, and speaks to it for members and the operator.
+//! `kestrel`: creates a cluster, runs its replicas, and speaks to it for members and the operator.
 
 mod admin;
 mod backup;
@@ -10,6 +10,8 @@ mod layout;
 mod limits;
 mod logging;
 mod member;
+mod migrate;
+mod old_files;
 mod output;
 mod recover;
 mod salvage;
@@ -69,6 +71,8 @@ enum Command {
     Audit(backup::audit::Args),
     /// Verify a backup and found a new cluster on it, which the old replicas cannot join.
     Restore(backup::restore::Args),
+    /// Convert a stopped cluster of release 0.1.0 to the current format.
+    Migrate(migrate::Args),
 }
 
 fn main() -> ExitCode {
@@ -88,6 +92,7 @@ fn main() -> ExitCode {
         Command::Backup(args) => block_on(backup::take::run(args, json)),
         Command::Audit(args) => backup::audit::run(&args, json),
         Command::Restore(args) => backup::restore::run(&args, json),
+        Command::Migrate(args) => migrate::run(&args, json),
     };
     ended.unwrap_or_else(|error| {
         if json {

@@ -6,6 +6,8 @@ use anyhow::Result;
 use kestrel_server::{Config, ConfigError, Failure, LogFormat, Override};
 use rustix::process::{Signal, getpid, kill_process};
 
+use crate::old_files::refuse_old_files;
+
 /// Names one replica's settings.
 #[derive(clap::Args)]
 pub(crate) struct Settings {
@@ -44,7 +46,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             kill_process(getpid(), Signal::TERM)
         });
     }
-    let run = |config| kestrel_server::run(&config, || mimalloc::collect(true));
+    let run = |config| {
+ refuse_old_files(&config)?;
+ kestrel_server::run(&config, || mimalloc::collect(true)) };
     match config.map_err(Failure::from).and_then(run) {
         Ok(()) => {
             crate::logging::flush();

@@ -19,7 +19,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    digest::{Charter, Forest},
+    digest::{Forest, GenesisParams},
     state::{ROWS_MAX, State, TABLES},
     storage::{CHUNK_ROWS, Pin, SlotSet, Tree, chunk_slots},
 };
@@ -31,7 +31,7 @@ const INTERVALS_MAX: usize = 4;
 /// Says what each chunk of a checkpoint must hold.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    pub(crate) charter: Charter,
+    pub(crate) params: GenesisParams,
     pub(crate) globals: Globals,
     pub(crate) lens: [usize; TABLES],
     pub(crate) roots: [Vec<Digest>; TABLES],
@@ -71,7 +71,7 @@ impl Manifest {
         let fits =
             tables.all(|(len, all)| *len <= ROWS_MAX && len.div_ceil(CHUNK_ROWS) == all.len());
         let root = |roots: &Vec<Digest>| merkle::root(roots.iter().map(|root| root.0).collect());
-        let tables = self.charter.tables(self.lens, self.roots.each_ref().map(root));
+        let tables = self.params.tables(self.lens, self.roots.each_ref().map(root));
         fits && state_digest(self.groups_root, self.globals.rest(tables)) == header.state
     }
 }
@@ -165,7 +165,7 @@ impl Checkpoint {
         let roots = forest.trees.each_ref().map(Tree::final_chunk_roots);
         let groups_root = forest.groups.final_root();
         let manifest =
-            Arc::new(Manifest { charter: forest.charter, globals, lens, roots, groups_root });
+            Arc::new(Manifest { params: forest.params, globals, lens, roots, groups_root });
         Self { header, manifest, state: Arc::clone(state), pin, intervals: intervals.clone() }
     }
 

@@ -9,7 +9,7 @@ use kestrel_types::{
 
 use crate::{
     GenesisError, Ledger, Limits, Options, Position,
-    digest::Charter,
+    digest::GenesisParams,
     rows::{AccountRow, HoldRow, RangeRow, RetirementRow},
     state::State,
     storage::Slot,
@@ -18,7 +18,7 @@ use crate::{
 /// Collects a ledger's contents. They must come from a state whose digest has been checked, since
 /// totals are taken as they are given. A member must be added before anything that it owns.
 pub struct Import {
-    params: Charter,
+    params: GenesisParams,
     state: State,
 }
 
@@ -44,7 +44,7 @@ pub struct ImportedHold {
 impl Import {
     /// An empty ledger with the secret and the limits of the other's genesis.
     pub fn new(secret: [u8; 32], limits: Limits) -> Self {
-        Self { params: Charter { secret, limits }, state: State::default() }
+        Self { params: GenesisParams { secret, limits }, state: State::default() }
     }
 
     /// Adds a member.

@@ -191,6 +191,11 @@ impl OldLog {
         self.blocks.last().map(|(block, _)| block.id).or(self.base)
     }
 
+    /// The heights of its blocks.
+    pub fn heights(&self) -> impl Iterator<Item = Height> {
+        self.blocks.iter().map(|(block, _)| block.id.height)
+    }
+
     /// The last block whose certificate the log holds.
     pub fn last_certified(&self) -> Option<BlockId> {
         self.blocks.iter().rfind(|(_, certificate)| certificate.is_some()).map(|(it, _)| it.id)

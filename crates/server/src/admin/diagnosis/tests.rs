@@ -1,0 +1,167 @@
+use kestrel_types::Height;
+
+use super::*;
+
+/// A letter for each replica: Leader, Follower, Catching up, Rebooted, Wiped, Slow,
+/// Behind its members, Hung, New, Jammed after a reboot, in another Timeline, or `-`.
+fn cluster(sketch: &str) -> Vec<Option<Report>> {
+    let leader = sketch.find('L').map(|id| ReplicaId(id as u8));
+    let report = |(id, letter)| {
+        let (standing, disk_state) = match letter {
+            '-' => return None,
+            'C' => (Standing::CatchingUp, DiskState::Current),
+            'R' | 'J' | 'T' => (Standing::Recovering, DiskState::Unknown),
+            'W' | 'N' => (Standing::Recovering, DiskState::Stale),
+            _ => (Standing::Active, DiskState::Current),
+        };
+        let height = Height(if letter == 'C' { 400 } else { 1000 });
+        Some(Report {
+            id: ReplicaId(id),
+            at: Default::default(),
+            standing,
+            disk_state,
+            timeline: Term(u64::from(letter == 'T')),
+            awaits_bootstrap: letter == 'N',
+            is_closed: false,
+            only_key: None,
+            lacks_boot_marker: false,
+            requires_member_certificates: false,
+            certificate_ends: None,
+            member_certificate_ends: None,
+            disputed: None,
+            sync_wait_ms: if letter == 'J' { 9000 } else { 0 },
+            serving: standing == Standing::Active && leader.is_some(),
+            term: Default::default(),
+            leader,
+            ordered: if letter == 'H' { height.next() } else { height },
+            executed: if letter == 'H' { height.next() } else { height },
+            durable: height,
+            final_height: height,
+            final_digest: String::new(),
+            requests_total: 0,
+            versions: Default::default(),
+            execute_wait_ms: 1.0,
+            durable_wait_ms: if letter == 'S' { 900.0 } else { 2.0 },
+            stuck_ms: if sketch.contains('H') { 9000 } else { 0 },
+            wait_ms: None,
+            late: None,
+            lag_ms: if letter == 'B' { 3000 } else { 0 },
+            usage: Default::default(),
+            history_missing_blocks: 0,
+            history_copy: Default::default(),
+            waiting_for: Vec::new(),
+            links_down: Vec::new(),
+            counters: Default::default(),
+            happenings: Default::default(),
+        })
+    };
+    (0..).zip(sketch.chars()).map(report).collect()
+}
+
+#[test]
+fn a_replica_that_copies_history_shows_its_progress_and_the_time_left() {
+    for (seconds_left, says) in [
+        (Some(90), "25% is here, and at 48.0 MB/s the rest takes about 90 s"),
+        (Some(3000), "takes about 50 min"),
+        (Some(200_000), "takes about 55 h"),
+        (None, "25% is here, and none has come lately"),
+    ] {
+        let mut reports = cluster("FFFLFFF");
+        let report = reports[1].as_mut().unwrap();
+        report.history_missing_blocks = 750;
+        let copy = &mut report.history_copy;
+        (copy.percent, copy.bytes_per_second, copy.seconds_left) = (25, 48_000_000, seconds_left);
+        let diagnosis = Diagnosis::of(&reports);
+        assert_eq!(diagnosis.health, Health::Degraded);
+        assert!(format!("{diagnosis:?}").contains(says), "{diagnosis:#?}");
+    }
+}
+
+#[test]
+fn each_state_of_a_cluster_is_put_into_words() {
+    for (sketch, health, says) in [
+        ("FFFLFFF", Health::Healthy, "Replica 3 leads, 7 of 7 vote, and 3 more may fail"),
+        ("L", Health::Healthy, "0 more may fail"),
+        ("F-FLF-F", Health::Degraded, "Replica 5 cannot be reached"),
+        ("FFCLFFF", Health::Degraded, "Replica 2 is catching up: 600 blocks to go"),
+        ("FSFLFFF", Health::Degraded, "Replica 1 takes 900 ms to sync"),
+        ("FFFLFBF", Health::Degraded, "Replica 5 is 3000 ms behind its members"),
+        ("FF-L---", Health::Stalled, "Start replicas 2, 4, 5 and 6"),
+        ("FFFF---", Health::Stalled, "no leader has a majority yet"),
+        ("HHFLHHF", Health::Stalled, "mend the disks of replicas 0, 1, 4 and 5"),
+        ("RRRRRRR", Health::Stalled, "a roll call will settle that by itself"),
+        ("FFFRRW-", Health::Stalled, "on 1 of replicas 3 and 4"),
+        ("RRRRWW-", Health::Stalled, "an empty one on a new machine will do"),
+        ("RRRRRRJ", Health::Stalled, "it waits for replica 6"),
+        ("NNNNNN-", Health::Stalled, "run `kestrel bootstrap --dir DIR` once"),
+        ("WWWWWW-", Health::Stalled, "Run `kestrel recover --dir DIR`"),
+        ("TTRRRRR", Health::Stalled, "different timelines"),
+        ("FFFLFFT", Health::Degraded, "Replica 6 is in another timeline"),
+        ("FFFWWWW", Health::Stalled, "those of replicas 3, 4, 5 and 6"),
+    ] {
+        let diagnosis = Diagnosis::of(&cluster(sketch));
+        assert_eq!(diagnosis.health, health, "{sketch}");
+        assert!(format!("{diagnosis:?}").contains(says), "{sketch}: {diagnosis:#?}");
+    }
+}
+
+#[test]
+fn no_advice_leads_to_a_majority_of_empty_disks_or_makes_light_of_one() {
+    let says = |sketch| format!("{:?}", Diagnosis::of(&cluster(sketch)));
+    assert!(!says("RRRWW--").contains("empty one"));
+    assert!(!says("FFFWWWW").contains("bootstrap"));
+    assert!(!says("NNNNNNN").contains("lost"));
+    assert!(!says("RRRRRRJ").contains("by itself"));
+    assert!(!says("FFFWWWW").contains("Nothing acknowledged is lost"));
+}
+
+#[test]
+fn vouching_is_not_advised_where_it_could_not_end_the_stall() {
+    let diagnosis = Diagnosis::of(&cluster("FFRWWW-"));
+    assert!(!format!("{diagnosis:?}").contains("vouch"), "{diagnosis:#?}");
+}
+
+#[test]
+fn nothing_is_said_to_be_lost_or_safe_on_the_word_of_disks_that_were_not_seen() {
+    let assures = |sketch| Diagnosis::of(&cluster(sketch)).summary.contains("Nothing acknowledged");
+    for sketch in ["WWW-RRR", "FFF----", "FFFWWW-", "RRRRRRR", "TTTTTTT"] {
+        assert!(!assures(sketch), "{sketch}");
+    }
+    assert!(assures("FFFF---") && assures("HHFLHHF"));
+}
+
+fn diagnose(ids: &[usize], change: impl Fn(&mut Report)) -> (Health, String) {
+    let mut reports = cluster("FFFLFFF");
+    ids.iter().for_each(|id| change(reports[*id].as_mut().unwrap()));
+    let diagnosis = Diagnosis::of(&reports);
+    (diagnosis.health, format!("{diagnosis:?}"))
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_or_that_serves_nobody_is_not_counted_as_spare() {
+    let changes: [fn(&mut Report); 2] = [|it| it.sync_wait_ms = 9000, |it| it.serving = false];
+    for change in changes {
+        let (health, says) = diagnose(&[0, 1, 2], change);
+        assert!(health == Health::Degraded && says.contains("0 more may fail"), "{says}");
+    }
+}
+
+#[test]
+fn a_certificate_is_told_of_before_it_ends_and_by_the_clocks_of_a_majority() {
+    const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
+    let day = |nth: u64| Timestamp(nth * 86_400_000_000);
+    for (ends, health, words) in [
+        (131, Health::Healthy, "3 more may fail"),
+        (129, Health::Degraded, "Within 30 days"),
+        (99, Health::Stalled, "without waiting for any to be ready"),
+    ] {
+        let said = diagnose(ALL, |it| (it.at, it.certificate_ends) = (day(100), Some(day(ends))));
+        assert!(said.0 == health && said.1.contains(words), "{said:?}");
+    }
+    let only_the_leaders = diagnose(ALL, |it| {
+        (it.at, it.certificate_ends) = (day(100), Some(day(if it.id.0 == 3 { 99 } else { 999 })));
+    });
+    assert!(only_the_leaders.0 == Health::Degraded && only_the_leaders.1.contains("2 more"));
+    let ahead = diagnose(&[0, 1, 2], |it| (it.at, it.certificate_ends) = (day(999), Some(day(99))));
+    assert_eq!(ahead.0, Health::Healthy);
+}
