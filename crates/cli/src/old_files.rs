@@ -24,7 +24,8 @@ pub(crate) enum Stage {
 /// Creates nothing, not even a missing directory.
 pub(crate) fn stage(Config { data_dir, genesis, .. }: &Config) -> Result<Stage> {
     let open = |dir: &Path| dir.is_dir().then(|| RealDisk::new(dir)).transpose();
-    let has_old_data = open(data_dir)?.map(|it| old_files(&it)).transpose()?.is_some_and(|it| !it.is_empty());
+    let has_old_data =
+        open(data_dir)?.map(|it| old_files(&it)).transpose()?.is_some_and(|it| !it.is_empty());
     let (mut has_old_genesis, mut has_new_genesis) = (false, false);
     if let Some(home) = open(&genesis.with_file_name("."))? {
         let name = genesis.file_name().unwrap_or_default().to_string_lossy();
@@ -53,4 +54,3 @@ pub(crate) fn refuse_old_files(config: &Config) -> Result<(), Fatal> {
         Ok(Stage::Begun) => format!("this replica's migration is not finished. {advice}"),
     }))
 }
-

@@ -47,8 +47,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         });
     }
     let run = |config| {
- refuse_old_files(&config)?;
- kestrel_server::run(&config, || mimalloc::collect(true)) };
+        refuse_old_files(&config)?;
+        kestrel_server::run(&config, || mimalloc::collect(true))
+    };
     match config.map_err(Failure::from).and_then(run) {
         Ok(()) => {
             crate::logging::flush();

@@ -24,8 +24,8 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet,
-    Timeline, Verifier,
+    ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet, Timeline,
+    Verifier,
 };
 use rayon::prelude::*;
 
@@ -256,8 +256,7 @@ impl<D: Disk> Backup<D> {
         let options = Options { threads: rayon::current_num_threads().min(8) };
         let mut chain = Chain { next: *first, pinned: BTreeMap::new(), holes: part.holes.clone() };
         for &height in snapshots {
-            let (ledger, finality) =
-                AnyLedger::load(&part.disk, &snapshot::name(height), options)?;
+            let (ledger, finality) = AnyLedger::load(&part.disk, &snapshot::name(height), options)?;
             let is_in_reach = (first.previous()..=end.header.height).contains(&height);
             ensure!(is_in_reach, "its history does not join its snapshot at height {height}");
             if let Some(finality) = finality {
@@ -387,8 +386,11 @@ mod tests {
         let sound = genesis().execute(&[block]).remove(0);
         let header = Header { state: Digest([1; 32]), ..sound.header };
         let wrong = Executed { header, ..(*sound).clone() }.into();
-        let [sound, wrong] = [sound, wrong]
-            .map(|executed| AnyLedger::from(genesis()).replay(&[FinalBlock { executed, certificate: None }]).map(drop));
+        let [sound, wrong] = [sound, wrong].map(|executed| {
+            AnyLedger::from(genesis())
+                .replay(&[FinalBlock { executed, certificate: None }])
+                .map(drop)
+        });
         sound.unwrap();
         assert!(wrong.unwrap_err().to_string().contains("gives another result"));
     }

@@ -27,7 +27,11 @@ impl From<Ledger> for AnyLedger {
 impl AnyLedger {
     /// Reads a snapshot and checks its state against its header. The header's proof, which is
     /// `None` for a genesis, is the caller's to check.
-    pub fn load(disk: &impl Disk, name: &str, options: Options) -> Result<(Self, Option<Finality>)> {
+    pub fn load(
+        disk: &impl Disk,
+        name: &str,
+        options: Options,
+    ) -> Result<(Self, Option<Finality>)> {
         if !is_old(disk, name)? {
             let (ledger, finality) = kestrel_node::load_snapshot(disk, name, options)?;
             return Ok((ledger.into(), finality));
@@ -91,6 +95,9 @@ impl AnyLedger {
 
 fn require_same(ours: &Header, recorded: &Header) -> Result<()> {
     let height = recorded.height;
-    ensure!(ours == recorded, "executing block {height} gives another result than the one recorded");
+    ensure!(
+        ours == recorded,
+        "executing block {height} gives another result than the one recorded"
+    );
     Ok(())
 }

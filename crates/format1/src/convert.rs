@@ -48,7 +48,14 @@ impl OldLedger {
         let bytes = Block::pack(parent.time, &migration.salt(), &[]);
         let block = Block { id: BlockId { term, height }, bytes };
         let mut executed = Executed {
-            header: Header { rules, next_rules: rules, term, height, parent: parent.hash(), ..parent },
+            header: Header {
+                rules,
+                next_rules: rules,
+                term,
+                height,
+                parent: parent.hash(),
+                ..parent
+            },
             body: block.open(rules),
             block,
             effects: Vec::new(),
@@ -67,7 +74,8 @@ impl OldLedger {
     fn into_import(mut self) -> Result<Import> {
         let rows::Params { secret, member_limits, sweep_rows_max } = self.params;
         let sweep_rows_max = NonZero::new(sweep_rows_max).context("the limits are malformed")?;
-        let mut import = Import::new(secret, Limits { member: member_limits.into(), sweep_rows_max });
+        let mut import =
+            Import::new(secret, Limits { member: member_limits.into(), sweep_rows_max });
         // The accounts' trees and index are freed before the new rows take their memory.
         let accounts = std::mem::take(&mut self.accounts).rows;
         for member in &self.members.rows {
@@ -86,7 +94,15 @@ impl OldLedger {
         import.accounts(accounts.iter().map(|row| (row.into(), row.revision)));
         for &rows::Hold { member, id, from, to, is_external, amount, expires } in &self.holds.rows {
             let (amount, expires) = (Amount(amount as u64), Elapsed(expires.0));
-            import.hold(ImportedHold { member, id, payer_index: from, to, is_external, amount, expires });
+            import.hold(ImportedHold {
+                member,
+                id,
+                payer_index: from,
+                to,
+                is_external,
+                amount,
+                expires,
+            });
         }
         for span in &self.retirements.rows {
             import.retired_clients(span.member, span.first..=span.last);

@@ -171,11 +171,23 @@ impl Ledger {
             endow(&mut state, account).map_err(|rule| GenesisError::Account(account.id, rule))?;
         }
         let header = Header { cluster, time, ..Header::default() };
-        Self::from_rows(header, GenesisParams { secret, limits }, Globals::default(), state, options)
+        Self::from_rows(
+            header,
+            GenesisParams { secret, limits },
+            Globals::default(),
+            state,
+            options,
+        )
     }
 
     /// Indexes and hashes unopened tables. The ledger is final at `header` with its `state` filled in.
-    pub(crate) fn from_rows(header: Header, params: GenesisParams, globals: Globals, mut state: State, options: Options) -> Result<Self, GenesisError> {
+    pub(crate) fn from_rows(
+        header: Header,
+        params: GenesisParams,
+        globals: Globals,
+        mut state: State,
+        options: Options,
+    ) -> Result<Self, GenesisError> {
         let pool = Pool::new(options.threads);
         pool.run(usize::MAX, |parallelism| state.tables_mut().map(|table| table.open(parallelism)));
         let mut accounts = state.accounts.rows().iter().zip(0..);

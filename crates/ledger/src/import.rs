@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use kestrel_types::{
-    Account, AccountId, Amount, ClientId, Currency, Digest, Elapsed, Globals, Header, HoldId, KeyId,
-    MemberId, MemberLimits, Seq,
+    Account, AccountId, Amount, ClientId, Currency, Digest, Elapsed, Globals, Header, HoldId,
+    KeyId, MemberId, MemberLimits, Seq,
 };
 
 use crate::{
@@ -48,12 +48,23 @@ impl Import {
     }
 
     /// Adds a member.
-    pub fn member(&mut self, id: MemberId, name: &str, limits: MemberLimits) -> Result<(), GenesisError> {
+    pub fn member(
+        &mut self,
+        id: MemberId,
+        name: &str,
+        limits: MemberLimits,
+    ) -> Result<(), GenesisError> {
         self.state.add_member(id, name, limits).map_err(|refusal| GenesisError::Member(id, refusal))
     }
 
     /// Adds a member's key.
-    pub fn key(&mut self, member: MemberId, id: KeyId, hash: Digest, revoked: bool) -> Result<(), GenesisError> {
+    pub fn key(
+        &mut self,
+        member: MemberId,
+        id: KeyId,
+        hash: Digest,
+        revoked: bool,
+    ) -> Result<(), GenesisError> {
         let state = &mut self.state;
         state.add_key(member, id, hash).map_err(|refusal| GenesisError::Member(member, refusal))?;
         if revoked {
@@ -81,8 +92,11 @@ impl Import {
     /// Adds accounts in the order in which they were opened, each with the count of its changes.
     pub fn accounts(&mut self, accounts: impl ExactSizeIterator<Item = (Account, u64)>) {
         self.state.accounts.unopened(accounts.len());
-        for (Account { id, owner, currency, balance, held, overdraft, status }, revision) in accounts {
-            let empty = AccountRow::empty(id, owner, currency, self.state.position(owner, currency));
+        for (Account { id, owner, currency, balance, held, overdraft, status }, revision) in
+            accounts
+        {
+            let empty =
+                AccountRow::empty(id, owner, currency, self.state.position(owner, currency));
             let (balance, held, overdraft) = (balance.0, held.0 as i64, overdraft.0 as i64);
             let row = AccountRow { status, balance, held, overdraft, revision, ..empty };
             self.state.accounts.unopened(0).push(row);
@@ -112,7 +126,12 @@ impl Import {
     }
 
     /// The ledger, final at `header` with its `state` filled in.
-    pub fn finish(self, header: Header, globals: Globals, options: Options) -> Result<Ledger, GenesisError> {
+    pub fn finish(
+        self,
+        header: Header,
+        globals: Globals,
+        options: Options,
+    ) -> Result<Ledger, GenesisError> {
         Ledger::from_rows(header, self.params, globals, self.state, options)
     }
 }

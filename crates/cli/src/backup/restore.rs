@@ -21,9 +21,9 @@ use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
-    Admin, Batch, Block, BlockId, BlockTime, Certificate, Claim, ClientId, ClusterId, Effect, FinalBlock,
-    Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
-    Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
+    Admin, Batch, Block, BlockId, BlockTime, Certificate, Claim, ClientId, ClusterId, Effect,
+    FinalBlock, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel,
+    ReplicaId, Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -181,7 +181,8 @@ fn refound(
     })?;
     let (ledger, migration) = verified.ledger.into_current()?;
     if let Some(FinalBlock { executed, .. }) = migration {
-        let mut certificate = Certificate { claim: Claim::of(&executed.header), signatures: vec![] };
+        let mut certificate =
+            Certificate { claim: Claim::of(&executed.header), signatures: vec![] };
         endorse(&mut certificate, cluster, keys);
         history.append(&FinalBlock { executed, certificate: Some(certificate) })?;
     }

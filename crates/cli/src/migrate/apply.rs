@@ -14,14 +14,17 @@ use anyhow::{Context, Result, ensure};
 use kestrel_format1::files::{Freshness, is_old};
 use kestrel_server::{StoppedReplica, first_header_file};
 use kestrel_store::{
-    Disk, History, HistoryOptions, HistoryOwner, Life, Log, LogOptions, Nonce, Owner, RealDisk, Salt,
-    frame, snapshot::SnapshotFile,
+    Disk, History, HistoryOptions, HistoryOwner, Life, Log, LogOptions, Nonce, Owner, RealDisk,
+    Salt, frame, snapshot::SnapshotFile,
 };
 use kestrel_types::{BlockId, Digest, Generations, HardState, Record, Term};
 use serde::{Deserialize, Serialize};
 
 use super::{decide::is_stale, plan::Plan, survey::OldReplica};
-use crate::{old_files::{FENCE, Stage, stage}, output::note};
+use crate::{
+    old_files::{FENCE, Stage, stage},
+    output::note,
+};
 
 /// How the names begin of the files that do not carry over.
 const REPLACED: [&str; 9] = [
@@ -61,7 +64,11 @@ pub(super) struct Conversion<'a> {
 
 impl<'a> Conversion<'a> {
     /// Only reads. Returns `None` if the replica has been converted by this plan.
-    pub(super) fn check(replica: &'a StoppedReplica, plan: &'a Plan, vouch: bool) -> Result<Option<Self>> {
+    pub(super) fn check(
+        replica: &'a StoppedReplica,
+        plan: &'a Plan,
+        vouch: bool,
+    ) -> Result<Option<Self>> {
         let (header, decision) = (plan.header(), &plan.summary.decision);
         let cluster = header.cluster;
         ensure!(cluster == replica.config.cluster, "the plan is for cluster {:.12}", cluster.0);
@@ -84,7 +91,13 @@ impl<'a> Conversion<'a> {
         if let Some(fence) = fence {
             let read = || OldReplica::read(replica, vouch);
             let old = (!fence.are_old_files_renamed).then(read).transpose()?;
-            return Ok(Some(Self { replica, plan, is_current: vouch && !fence.is_stale, fence, old }));
+            return Ok(Some(Self {
+                replica,
+                plan,
+                is_current: vouch && !fence.is_stale,
+                fence,
+                old,
+            }));
         }
         let old = OldReplica::read(replica, vouch)?;
         require_covered(&old, plan)?;
@@ -145,9 +158,7 @@ impl<'a> Conversion<'a> {
             note(format!("Replica {id} will fetch blocks from its peers: {error:#}"));
         }
         for stored in &self.plan.blocks {
-            if history.lacks(stored.header.height) {
-                history.append(&stored.decode().context("the plan holds a malformed block")?)?;
-            }
+            history.append(&stored.decode().context("the plan holds a malformed block")?)?;
         }
         Ok(history.sync()?)
     }
@@ -160,9 +171,13 @@ impl<'a> Conversion<'a> {
             nonce: Nonce(rand::random()),
             snapshot: self.plan.header().height,
         };
-        let (mut log, _) = Log::open(data.clone(), boot_markers.clone(), life, LogOptions::default())?;
+        let (mut log, _) =
+            Log::open(data.clone(), boot_markers.clone(), life, LogOptions::default())?;
         log.append(Record::Timeline(self.plan.summary.decision.timeline.clone()));
-        log.append(Record::HardState(HardState { term: self.fence.term, voted_for: Some(config.id) }));
+        log.append(Record::HardState(HardState {
+            term: self.fence.term,
+            voted_for: Some(config.id),
+        }));
         log.append(Record::Generations(self.fence.generations));
         log.append(Record::Restart(self.plan.header().id()));
         // A new log counts as stale. The migration trusts no disk more than the old release did.
@@ -195,7 +210,8 @@ fn require_covered(OldReplica { survey, .. }: &OldReplica<'_>, plan: &Plan) -> R
     );
     // A log that was not counted may go further in an old term, with blocks that never became final.
     let is_counted = decision.counted.contains(&survey.replica);
-    let has_gone_on = |end: BlockId| if is_counted { end > last } else { end.term >= decision.term };
+    let has_gone_on =
+        |end: BlockId| if is_counted { end > last } else { end.term >= decision.term };
     ensure!(
         !survey.end.is_some_and(has_gone_on) && !survey.is_final_beyond(last),
         "the cluster has run since it was surveyed, so the plan may lack payments. {PLAN_AGAIN}"

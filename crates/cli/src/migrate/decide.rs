@@ -47,7 +47,8 @@ pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision>
              it with release 0.1.0. Then migrate again"
         );
     }
-    let generations = surveys.iter().fold(Generations::default(), |all, it| all.merged(&it.generations));
+    let generations =
+        surveys.iter().fold(Generations::default(), |all, it| all.merged(&it.generations));
     let sound = Vec::from_iter(surveys.iter().filter(|it| !is_stale(it, &generations)));
     let is_unused = |it: &Survey| it.awaits_bootstrap && it.end.is_none();
     if surveys.len() < replicas || !surveys.iter().all(is_unused) {
@@ -55,7 +56,10 @@ pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision>
     }
     let end = sound.iter().filter_map(|it| it.end).max();
     if let Some(ahead) = surveys.iter().find(|it| it.is_final_beyond(end.unwrap_or_default())) {
-        bail!("replica {} holds a final block that no sound log has. {LET_IT_SETTLE}", ahead.replica);
+        bail!(
+            "replica {} holds a final block that no sound log has. {LET_IT_SETTLE}",
+            ahead.replica
+        );
     }
     let terms = surveys.iter().flat_map(|it| [it.term, it.end.unwrap_or_default().term]);
     let terms = terms.filter(|term| term.timeline() == timeline.first_term);
@@ -74,7 +78,8 @@ pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision>
 
 /// Whether a disk has lost records, or its replica has since run on another.
 pub(super) fn is_stale(survey: &Survey, known: &Generations) -> bool {
-    survey.freshness == Freshness::Stale || survey.generations[survey.replica] < known[survey.replica]
+    survey.freshness == Freshness::Stale
+        || survey.generations[survey.replica] < known[survey.replica]
 }
 
 /// An old copy of a disk looks like a current one. So this asks for what a starting cluster does:
@@ -162,7 +167,11 @@ mod tests {
             ("u15 u16 u14 s00 s39", 6, 4),
         ] {
             let decision = decide_of_five(&surveys(disks)).unwrap();
-            assert_eq!((decision.end.unwrap().height.0, decision.term.0), (height, term), "{disks}");
+            assert_eq!(
+                (decision.end.unwrap().height.0, decision.term.0),
+                (height, term),
+                "{disks}"
+            );
         }
     }
 

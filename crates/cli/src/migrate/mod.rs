@@ -26,7 +26,12 @@ use plan::Plan;
 use serde_json::json;
 use survey::{OldReplica, Survey};
 
-use crate::{layout::Layout, old_files::{Stage, stage}, output::show, start::Settings};
+use crate::{
+    layout::Layout,
+    old_files::{Stage, stage},
+    output::show,
+    start::Settings,
+};
 
 /// The advice for whatever the stopped disks alone cannot decide.
 const LET_IT_SETTLE: &str = "Start the cluster with release 0.1.0, wait until its `kestrel status` \
@@ -94,12 +99,14 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             survey.write(out)?;
             let (id, height) = (survey.replica, survey.end.map(|end| end.height));
             let end = height.map_or("holds no block".into(), |it| format!("ends at height {it}"));
-            let text = format!("Replica {id} {end}. Give {} to `kestrel migrate plan`.", out.display());
+            let text =
+                format!("Replica {id} {end}. Give {} to `kestrel migrate plan`.", out.display());
             show(json, &json!({ "replica": id, "height": height, "survey": out }), text)
         }
         Some(Step::Plan { settings, out, surveys }) => {
             let replica = StoppedReplica::open(settings.load()?)?;
-            let surveys: Vec<_> = surveys.iter().map(|it| Survey::read(it)).collect::<Result<_>>()?;
+            let surveys: Vec<_> =
+                surveys.iter().map(|it| Survey::read(it)).collect::<Result<_>>()?;
             let planner = OldReplica::read_unconverted(&replica, args.vouch)?;
             let height = Plan::make(&[planner], &surveys, out)?.header().height;
             let text = format!(
@@ -143,13 +150,20 @@ fn migrate_directory(layout: &Layout, args: &Args, json: bool) -> Result<ExitCod
 }
 
 /// Changes no replica until the plan is known to suit all of them.
-fn apply_to_all(replicas: &[StoppedReplica], plan: &Plan, vouch: bool, json: bool) -> Result<ExitCode> {
+fn apply_to_all(
+    replicas: &[StoppedReplica],
+    plan: &Plan,
+    vouch: bool,
+    json: bool,
+) -> Result<ExitCode> {
     let check = |it| Conversion::check(it, plan, vouch).with_context(|| name(it));
     let conversions: Vec<_> = replicas.iter().map(check).collect::<Result<_>>()?;
     let mut converted = Vec::new();
     for (replica, conversion) in replicas.iter().zip(conversions) {
         if let Some(conversion) = conversion {
-            conversion.run().with_context(|| format!("{}: fix this, and migrate again", name(replica)))?;
+            conversion
+                .run()
+                .with_context(|| format!("{}: fix this, and migrate again", name(replica)))?;
             converted.push(replica.config.id);
         }
     }

@@ -78,7 +78,8 @@ impl Plan {
             let blocks = codec::decode(&fs::read(dir.join(BLOCKS))?)?;
             Ok(Self { dir: dir.into(), summary, blocks })
         };
-        read().with_context(|| format!("{} holds no whole plan: copy it there again", dir.display()))
+        read()
+            .with_context(|| format!("{} holds no whole plan: copy it there again", dir.display()))
     }
 
     /// The header of the migration block.
@@ -122,5 +123,7 @@ fn execute_best_log(
     let best = surveys.iter().filter(|it| it.end == decision.end).map(|it| it.replica.to_string());
     let best = Vec::from_iter(best).join(" or ");
     ensure!(!failures.is_empty(), "this replica's log is not the best: plan on replica {best}");
-    bail!("{failures}The best log is that of replica {best}. If no such replica can plan: {LET_IT_SETTLE}")
+    bail!(
+        "{failures}The best log is that of replica {best}. If no such replica can plan: {LET_IT_SETTLE}"
+    )
 }

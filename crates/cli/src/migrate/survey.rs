@@ -11,7 +11,8 @@ use kestrel_format1::{
 use kestrel_server::StoppedReplica;
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    BlockId, Claim, ClusterId, FinalBlock, Generations, Header, ReplicaId, Term, Timeline, Timestamp,
+    BlockId, Claim, ClusterId, FinalBlock, Generations, Header, ReplicaId, Term, Timeline,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -156,7 +157,9 @@ impl<'a> OldReplica<'a> {
             let leads_on = start == last || start < last && self.log.after(start).is_some();
             ensure!(leads_on, "the log does not follow {name}");
             if let Some(finality) = snapshot.finality() {
-                finality.verify(&config.keys()).with_context(|| format!("{name} is not certified"))?;
+                finality
+                    .verify(&config.keys())
+                    .with_context(|| format!("{name} is not certified"))?;
             }
             snapshot.load()
         };

@@ -43,7 +43,10 @@ impl HistoryExtent {
                 && FLOOR.read::<Owner>(disk, &name)?.is_some()
             {
                 expired_through = expired_through.max(Height(height));
-            } else if name.strip_suffix(".blocks").and_then(|it| number_in(it, "history-")).is_some()
+            } else if name
+                .strip_suffix(".blocks")
+                .and_then(|it| number_in(it, "history-"))
+                .is_some()
                 && let Some(header) = headers(disk, &name, 1)?.pop()
             {
                 segments.push((header.height, name));

@@ -125,8 +125,13 @@ impl OldLog {
             self.has_lost_records = true;
             return Ok(());
         };
-        let Head { owner: owner @ (cluster, replica), salt, carried } = LOG.decode(name, payload)?;
-        ensure!(owner == self.owner, "{name} belongs to replica {replica} of cluster {}", cluster.0);
+        let Head { owner: owner @ (cluster, replica), salt, carried } =
+            LOG.decode(name, payload)?;
+        ensure!(
+            owner == self.owner,
+            "{name} belongs to replica {replica} of cluster {}",
+            cluster.0
+        );
         if !is_first && carried != self.carried {
             (self.has_lost_records, self.base, self.blocks) = (true, None, Vec::new());
         }

@@ -123,7 +123,11 @@ impl<D: Disk> Layer<D> {
             let packed = u128::from_le_bytes(*entry);
             (packed as u64, Some((packed >> 96) as u32).filter(|below| *below != u32::MAX))
         });
-        Ok(Self { snapshot, parent_height: u64::from_le_bytes(*parent), entries: entries.collect() })
+        Ok(Self {
+            snapshot,
+            parent_height: u64::from_le_bytes(*parent),
+            entries: entries.collect(),
+        })
     }
 
     /// A parent keeps its first name if a crash came before it was renamed.
@@ -173,7 +177,8 @@ impl<D: Disk> Chunks<D> {
         let Layer { snapshot, entries, .. } = &self.layers[depth];
         let (offset, below) = *entries.get(index as usize).context("a chunk is missing")?;
         let part = frame::read(&snapshot.file, offset, u64::from(index) + 1)?;
-        let part = part.with_context(|| format!("a chunk of {} fails its checksum", snapshot.name))?;
+        let part =
+            part.with_context(|| format!("a chunk of {} fails its checksum", snapshot.name))?;
         let Some(below) = below else { return Ok(part) };
         let mut bytes = self.chunk(depth + 1, below)?;
         bytes.extend(part);

@@ -25,7 +25,9 @@ impl OldLedger {
             Admin::AddMember { member, ref name } => self.add_member(member, name)?,
             Admin::AddKey { member, key, hash } => self.add_key(member, key, hash)?,
             Admin::RevokeKey { member, key } => self.revoke_key(member, key)?,
-            Admin::OpenAccount { account, owner, currency } => self.open(account, owner, currency)?,
+            Admin::OpenAccount { account, owner, currency } => {
+                self.open(account, owner, currency)?
+            }
             Admin::SetFrozen { account, frozen } => {
                 let status = if frozen { AccountStatus::Frozen } else { AccountStatus::Open };
                 self.accounts.edit(self.unclosed(account)?).status = status;
@@ -39,7 +41,9 @@ impl OldLedger {
             }
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
             Admin::RetireClients { member, first, last } => self.retire(member, first, last)?,
-            Admin::ReleaseHolds { member, lasting_until } => self.release_all(member, lasting_until)?,
+            Admin::ReleaseHolds { member, lasting_until } => {
+                self.release_all(member, lasting_until)?
+            }
             Admin::ActivateRules { rules, ref without } => {
                 require(rules > self.header.next_rules, Refusal::RulesNotNewer)?;
                 require(self.block.support.allows(rules, without), Refusal::RulesUnsupported)?;
@@ -103,7 +107,16 @@ impl OldLedger {
         self.supplies.insert(Supply { currency, money: 0, credit: 0 });
         self.position(owner, currency);
         let status = AccountStatus::Open;
-        self.accounts.push(Account { id, owner, currency, status, balance: 0, held: 0, overdraft: 0, revision: 0 });
+        self.accounts.push(Account {
+            id,
+            owner,
+            currency,
+            status,
+            balance: 0,
+            held: 0,
+            overdraft: 0,
+            revision: 0,
+        });
         Ok(())
     }
 

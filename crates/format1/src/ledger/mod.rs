@@ -124,7 +124,8 @@ impl OldLedger {
     /// Why none of a batch's requests can be recorded now, if that is so.
     fn bar(&self, batch: &Batch) -> Option<Effect> {
         let member = batch.client.member;
-        let mut overdue = self.block.overdue.range((member, HoldId(0))..=(member, HoldId(u64::MAX)));
+        let mut overdue =
+            self.block.overdue.range((member, HoldId(0))..=(member, HoldId(u64::MAX)));
         if self.keys.get((member, batch.key)).is_none_or(|key| key.revoked) {
             Some(Effect::KeyRevoked)
         } else if self.retirement(member, batch.client.number).is_some() {
@@ -138,7 +139,9 @@ impl OldLedger {
 
     fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
         match operation {
-            Operation::Transfer(_) | Operation::Linked(_) => self.link(sender, operation.payments()),
+            Operation::Transfer(_) | Operation::Linked(_) => {
+                self.link(sender, operation.payments())
+            }
             Operation::Hold(hold) => self.hold(sender, hold),
             Operation::Confirm(confirm) => self.confirm(sender, confirm),
             Operation::Release(id) => self.release(sender, *id),

@@ -80,7 +80,10 @@ impl<R: Row> Table<R> {
     }
 
     /// The rows with these keys, in the order of their keys.
-    pub(super) fn range(&self, keys: RangeInclusive<R::Key>) -> impl DoubleEndedIterator<Item = &R> {
+    pub(super) fn range(
+        &self,
+        keys: RangeInclusive<R::Key>,
+    ) -> impl DoubleEndedIterator<Item = &R> {
         self.slots.range(keys).map(|(_, slot)| &self.rows[*slot])
     }
 

@@ -26,7 +26,7 @@ use crate::{cases::case, release::Files};
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([0x60; 32]));
 pub(crate) const REPLICA: ReplicaId = ReplicaId(1);
-const SNAPSHOT: Height = Height(100);
+pub(crate) const SNAPSHOT: Height = Height(100);
 /// The others are final through a descendant.
 const CERTIFIED_EVERY: u64 = 4;
 

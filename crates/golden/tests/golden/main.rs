@@ -5,6 +5,7 @@
 
 mod cases;
 mod files;
+mod format1;
 mod release;
 mod story;
 
@@ -13,10 +14,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use kestrel_api::{json, pb};
 use kestrel_cli::Backup;
+use kestrel_format1::AnyLedger;
 use kestrel_node::Fatal;
 use kestrel_replica::{Clock, Config, Envelope, Tuning};
 use kestrel_server::Report;
-use kestrel_store::{History, HistoryOptions, SimDisk};
+use kestrel_store::{History, HistoryOptions, SimDisk, snapshot};
 use kestrel_types::*;
 
 use crate::release::{for_each_live_release, for_each_release};
@@ -25,10 +27,16 @@ const UNKNOWN: RulesVersion = RulesVersion(RulesVersion::NEWEST.0 + 1);
 
 #[test]
 fn every_block_executes_as_it_did() -> Result<()> {
-    for_each_live_release(|release| {
-        let mut ledger = release.genesis()?;
+    for_each_release(|release| {
+        let (disk, genesis) = (release.disk("backup")?, snapshot::name(Height(0)));
+        let (mut ledger, _) = AnyLedger::load(&disk, &genesis, Default::default())?;
         for pinned in release.history()? {
-            let ours = ledger.execute(std::slice::from_ref(&pinned.block)).remove(0);
+            let ours = match &mut ledger {
+                AnyLedger::Old(ledger, _) => ledger.execute(pinned.block.clone())?.into(),
+                AnyLedger::Current(ledger) => {
+                    ledger.execute(std::slice::from_ref(&pinned.block)).remove(0)
+                }
+            };
             let height = pinned.header.height;
             let effects = ours.effects.iter().zip(&pinned.effects);
             for ((_, request), (ours, theirs)) in pinned.body.requests().zip(effects) {
@@ -76,7 +84,7 @@ fn the_same_blocks_are_written_as_the_same_files() -> Result<()> {
 
 #[test]
 fn every_backup_passes_an_audit_from_each_of_its_snapshots() -> Result<()> {
-    for_each_live_release(|release| {
+    for_each_release(|release| {
         let backup = Backup::on(release.disk("backup")?, files::CLUSTER, files::keys())?;
         let audit = |start: &Height| backup.verify(*start, |_| Ok(())).map(drop);
         backup.manifest.snapshots.iter().try_for_each(audit)

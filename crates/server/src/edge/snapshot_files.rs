@@ -3,8 +3,10 @@
 use std::{io, sync::Arc};
 
 use kestrel_node::SnapshotReader;
-use kestrel_store::{RealDisk, history::Unavailable, snapshot::SnapshotFile};
+use kestrel_store::{Disk, RealDisk, frame, history::Unavailable, snapshot::SnapshotFile};
 use kestrel_types::{Header, Height};
+
+use crate::setup::stopped::first_header_file;
 
 /// Where a replica's snapshots lie.
 #[derive(Clone)]
@@ -23,8 +25,13 @@ impl SnapshotFiles {
         Ok(SnapshotFile::open(&self.genesis.0, &self.genesis.1)?.map(Arc::new))
     }
 
+    /// The header with which the cluster began, even if a migration has replaced its genesis since.
     pub(crate) fn genesis_header(&self) -> Result<Header, Unavailable> {
-        let file = sound(SnapshotFile::open(&self.genesis.0, &self.genesis.1))?;
+        let (home, name) = &self.genesis;
+        if let Some(bytes) = sound(home.read(&first_header_file(name)).map(Some))? {
+            return sound(Ok(frame::decode(&bytes, 0).map(|(header, _)| header)));
+        }
+        let file = sound(SnapshotFile::open(home, name))?;
         Ok(*file.summary().anchor.header())
     }
 }

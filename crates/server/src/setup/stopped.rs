@@ -34,7 +34,9 @@ impl StoppedReplica {
         let owned = if config.data_dir.exists() { &config.data_dir } else { &config.signing_key };
         if fs::metadata(owned).is_ok_and(|it| it.uid() != rustix::process::geteuid().as_raw()) {
             let owned = owned.display();
-            let message = format!("run this as the owner of {owned}, or the replica could not read the result");
+            let message = format!(
+                "run this as the owner of {owned}, or the replica could not read the result"
+            );
             return Err(Fatal::Unusable(message).into());
         }
         let data = RealDisk::new(&config.data_dir)?;

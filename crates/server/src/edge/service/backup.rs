@@ -7,7 +7,6 @@ use kestrel_api::{Problem, pb};
 use kestrel_types::{Height, MemberKey, codec};
 
 use super::{Service, access::View, not_found};
-use crate::setup::stopped::first_header_file;
 use crate::edge::snapshot_files::sound;
 
 /// A page of blocks ends with the one that brings it to this size.

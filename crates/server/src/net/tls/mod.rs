@@ -112,30 +112,15 @@ impl Tls {
         let with = |own| Self::new(cluster, id, authorities, own, require_member_certificates);
         let for_peers = with(own)?;
         let sealed = sealed::find(&own.key).ok_or_else(|| {
-            let problem = "it has no sealed line. Either a tool that rewrites PEM files has dropped \
-                           that, or the file is of an older format, which alone can pose as this \
-                           replica to clients";
-            let remedy = format!(
-                "{REISSUE}. If an earlier build issued the file, go on to replace the authority, as \
-                 docs/runbooks.md describes"
-            );
-            ConfigError::new("tls.key", problem, remedy)
+            let problem = "it has no sealed line, which a tool that rewrites PEM files may drop";
+            ConfigError::new("tls.key", problem, REISSUE)
         })?;
         let opened = sealed::open(sealed, signing_key);
-        let usable = opened.as_ref().and_then(|it| Some((with(it).ok()?, &it.certificate)));
-        let (for_clients, certificate) = usable.ok_or_else(|| {
+        let usable = opened.as_ref().and_then(|it| with(it).ok());
+        let for_clients = usable.ok_or_else(|| {
             let problem = "its sealed line is damaged, or is not for this replica's signing key";
             ConfigError::new("tls.key", problem, REISSUE)
         })?;
-        let any = token_name("any", id).try_into().expect("it is a DNS name");
-        if !has_name(&certificates("tls.key", certificate)?[0], &any) {
-            let problem = format!(
-                "it is of an older format, whose certificate lacks the name {} that the Python \
-                 client expects",
-                token_name("*", id)
-            );
-            return Err(ConfigError::new("tls.key", problem, REISSUE));
-        }
         let Self { accept_certified, accept_anyone, .. } = for_clients;
         Ok(Self { accept_certified, accept_anyone, ..for_peers })
     }

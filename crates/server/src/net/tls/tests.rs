@@ -79,22 +79,3 @@ async fn a_member_shows_its_certificate_at_every_handshake() {
         near.read_u8().await.unwrap();
     }
 }
-
-/// With it the replica would seem healthy, and no Python client could reach it.
-#[test]
-fn a_sealed_certificate_without_the_names_for_tokens_is_refused_by_name() {
-    let (authority, key) =
-        (Authority::generate(CLUSTER).unwrap(), SigningKey::from_bytes(&[1; 32]));
-    let authorities = authority.credentials().unwrap().certificate;
-    let unseal_with = |name: &str| {
-        let for_clients = authority.issue(ID, vec![name.into()], 10).unwrap();
-        let mut own = authority.issue(ID, Vec::new(), 10).unwrap();
-        own.key += &sealed::seal(&for_clients, &key.verifying_key());
-        Tls::unseal(CLUSTER, ID, &authorities, &own, &key, false).map(drop)
-    };
-    assert!(unseal_with("*.replica-0.kestrel").is_ok());
-    let said = unseal_with("replica-0.kestrel").unwrap_err().to_string();
-    for words in ["tls.key", "older format", "certificate renew"] {
-        assert!(said.contains(words), "{said}");
-    }
-}

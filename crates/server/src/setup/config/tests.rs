@@ -123,14 +123,14 @@ fn sealed_credentials_open_only_with_the_replicas_signing_key() {
 }
 
 #[test]
-fn a_tls_key_of_the_older_format_is_refused_by_name() {
+fn a_tls_key_without_its_sealed_line_is_refused_by_name() {
     let (home, authority) = (home(), Authority::generate(CLUSTER).unwrap());
-    let older = authority.issue(ReplicaId(0), vec!["replica-0.kestrel".into()], 10).unwrap();
+    let unsealed = authority.issue(ReplicaId(0), vec!["replica-0.kestrel".into()], 10).unwrap();
     fs::write(home.path().join("ca.pem"), authority.credentials().unwrap().certificate).unwrap();
-    fs::write(home.path().join("tls-0.pem"), older.certificate).unwrap();
-    fs::write(home.path().join("tls-0.key"), older.key).unwrap();
+    fs::write(home.path().join("tls-0.pem"), unsealed.certificate).unwrap();
+    fs::write(home.path().join("tls-0.key"), unsealed.key).unwrap();
     let said = load(&home, "id=0").map(drop).unwrap_err().to_string();
-    for words in ["tls.key", "older format", "certificate renew", "replace the authority"] {
+    for words in ["tls.key", "no sealed line", "certificate renew"] {
         assert!(said.contains(words), "{said}");
     }
 }

@@ -1,0 +1,87 @@
+//! Holds the frozen rules of format 1, and their conversion, to the files of release 0.1.0.
+
+use anyhow::{Context, Result, ensure};
+use kestrel_format1::{
+    Migration, OldLedger,
+    files::{HistoryExtent, OldLog, OldSnapshot},
+};
+use kestrel_ledger::Options;
+use kestrel_store::{History, HistoryOptions, frame, snapshot};
+use kestrel_types::*;
+
+use crate::{
+    files,
+    release::{Release, for_each_release},
+};
+
+fn with_release(mut check: impl FnMut(&Release) -> Result<()>) -> Result<()> {
+    let mut is_found = false;
+    for_each_release(|release| {
+        is_found |= release.is_format_1();
+        if release.is_format_1() { check(release) } else { Ok(()) }
+    })?;
+    ensure!(is_found, "the files of 0.1.0 are gone");
+    Ok(())
+}
+
+fn saved_state(release: &Release) -> Result<OldLedger> {
+    let snapshot = OldSnapshot::open(&release.disk("replica")?, &snapshot::name(files::SNAPSHOT))?;
+    snapshot.context("the snapshot is pinned")?.load()
+}
+
+#[test]
+fn its_log_leads_from_its_snapshot_to_the_end_of_its_history() -> Result<()> {
+    with_release(|release| {
+        let (disk, mut ledger) = (release.disk("replica")?, saved_state(release)?);
+        let log = OldLog::read(&disk, files::CLUSTER, files::REPLICA)?;
+        for (block, _) in log.after(ledger.header().id()).context("the log is whole")? {
+            ledger.execute(block.clone())?;
+        }
+        let end = release.history()?.last().context("it has blocks")?.header;
+        ensure!(*ledger.header() == end);
+        let extent = HistoryExtent::read(&disk, files::CLUSTER)?;
+        ensure!((extent.first, extent.last) == (Some(Height(1)), Some(end.id())));
+        Ok(())
+    })
+}
+
+/// A migration leaves these files in place.
+#[test]
+fn its_history_is_read_as_it_is() -> Result<()> {
+    with_release(|release| {
+        let history = History::open(release.disk("replica")?, HistoryOptions::default())?;
+        for pinned in release.history()? {
+            let found = history.reader().block(pinned.header.height)?.executed;
+            ensure!(found == pinned && found.request_tree().root() == pinned.header.requests_root);
+        }
+        Ok(())
+    })
+}
+
+/// Rows are still encoded as in format 1, so each converted table must be the very same chunk. When
+/// an encoding changes, compare that table's fields instead.
+#[test]
+fn a_migration_carries_every_row_over() -> Result<()> {
+    with_release(|release| {
+        let old = saved_state(release)?;
+        let (last, floor, confirmed_date) = (*old.header(), Height(7), Timestamp(9));
+        let migration = Migration { term: Term(2), floor, confirmed_date };
+        let (mut ledger, block) = old.migrate(migration, Options::default())?;
+        ensure!(block.executed.header.parent == last.hash());
+        let globals = ledger.final_state().globals();
+        ensure!(
+            (globals.elapsed.0, globals.floor, globals.confirmed_date)
+                == (last.time.0, floor, confirmed_date)
+        );
+
+        let file = release.file(&format!("replica/{}", snapshot::name(files::SNAPSHOT)))?;
+        let (checkpoint, (_, mut rest)) =
+            (ledger.checkpoint(), frame::split(file, 0).context("it is sound")?);
+        for table in 0..8 {
+            let chunk;
+            (chunk, rest) = frame::split(rest, table as u64 + 1).context("each table has rows")?;
+            ensure!(checkpoint.chunk(table) == chunk, "table {table} differs");
+        }
+        Ok(())
+    })
+}
