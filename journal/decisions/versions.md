@@ -1,6 +1,6 @@
 # Versions of the rules
 
-**Status:** current.
+**Status:** partly replaced by [migration](migration.md).
 
 **Summary:** Named in each header, attested by the leader, activated through the log, and pinned by golden files.
 

@@ -9,8 +9,8 @@ use kestrel_server::Config;
 use kestrel_store::{RealDisk, snapshot::SnapshotFile};
 
 /// This file is in a data directory while that is being converted.
-/// Release 0.1.0 takes this for a segment of its log that it cannot read, and so refuses to start.
-pub(crate) const FENCE: &str = "log-18446744073709551615";
+/// Release 0.1.0 takes this for its newest snapshot, cannot read it, and so refuses to start.
+pub(crate) const FENCE: &str = "snapshot-18446744073709551615";
 
 /// How far a replica's migration is.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use kestrel_store::{
     history::StoredBlock,
     snapshot::{self, Draft, Summary},
 };
-use kestrel_types::{Height, MemberId, ReplicaId, RulesSet, Verifier, codec};
+use kestrel_types::{Height, MemberId, ReplicaId, RulesSet, RulesVersion, Verifier, codec};
 use serde_json::json;
 
 use super::name_missing;
@@ -110,7 +110,9 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
 
 async fn summary(client: &Client, height_max: Height) -> Result<Summary> {
     let bytes = client.export_snapshot(height_max, None).await?;
-    codec::decode(&bytes).context("the cluster runs another release: back it up with that one")
+    let summary = codec::decode::<Summary>(&bytes).ok();
+    let summary = summary.filter(|it| it.anchor.header().rules != RulesVersion::V1);
+    summary.context("the cluster runs another release: back it up with that one")
 }
 
 async fn copy_newest_snapshot(client: &Client, disk: &RealDisk) -> Result<Height> {

@@ -39,7 +39,7 @@ const REPLACED: [&str; 9] = [
     "history-wait",
 ];
 const PLAN_AGAIN: &str = "Nothing was changed here. Stop every replica, and make a new plan: \
-    docs/versions.md says how, under \"A plan that is out of date\"";
+    docs/migrating.md says how, under \"A plan that is out of date\"";
 
 /// What the fence holds: the plan that was begun, and all that the new log takes from the old one.
 #[derive(Serialize, Deserialize)]

@@ -43,7 +43,7 @@ const LET_IT_SETTLE: &str = "Start the cluster with release 0.1.0, wait until it
     subcommand_negates_reqs = true,
     after_help = "Stop every replica first, and run this as the user that they run as. If the \
     replicas are on separate machines, use the three commands in turn. Each can be interrupted \
-    and run again. docs/versions.md has the details."
+    and run again. docs/migrating.md has the details."
 )]
 pub(crate) struct Args {
     /// The directory that holds every `replica-N`.

@@ -104,7 +104,8 @@ impl Fixture {
 
     pub(crate) fn start(&mut self, ids: impl IntoIterator<Item = u8>) -> Result<()> {
         for id in ids {
-            let line = format!("{} --set {}", start(id), self.marker_setting(id));
+            let line =
+                format!("{} --until-stdin-closes --set {}", start(id), self.marker_setting(id));
             let log = fs::File::create(self.path(&format!("replica-{id}.log")))?;
             self.processes.push(self.command(&line)?.stdin(Stdio::piped()).stderr(log).spawn()?);
         }
@@ -123,8 +124,7 @@ impl Fixture {
         loop {
             let output = self.command("status --dir .")?.output()?;
             let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
-            let is_whole =
-                |it: &&Value| it["serving"] == true && it["history"]["missing_blocks"] == 0;
+            let is_whole = |it: &&Value| it["serving"] == true && it["history_missing_blocks"] == 0;
             let reports = status["replicas"].as_array().into_iter().flatten();
             if reports.filter(is_whole).count() == self.processes.len() {
                 return Ok(());
@@ -160,7 +160,7 @@ pub(crate) fn config(id: u8) -> String {
 }
 
 pub(crate) fn start(id: u8) -> String {
-    format!("start --until-stdin-closes {}", config(id))
+    format!("start {}", config(id))
 }
 
 /// Whether the two are equal, apart from fields that `new` has gained.

@@ -168,7 +168,7 @@ fn a_migration_that_is_interrupted_at_each_step_is_finished_by_the_next() -> Res
     let snapshot = names.max().context("the replica has files")?;
     for obstacle in [
         "migration/plan.json.draft",
-        "replica-1/data/log-18446744073709551615.draft",
+        "replica-1/data/snapshot-18446744073709551615.draft",
         "replica-1/data/format1-log-00000000000000000000",
         &format!("replica-1/data/format1-{}", snapshot.display()),
         "replica-1/format1-genesis.snapshot.draft",

@@ -100,8 +100,7 @@ impl OldLog {
     pub fn read(disk: &impl Disk, cluster: ClusterId, replica: ReplicaId) -> Result<Self> {
         let mut log = Self { owner: (cluster, replica), ..Self::default() };
         let mut is_empty = true;
-        // No log reaches the highest number, and `kestrel migrate` names its own file with it.
-        let is_segment = |name: &String| number_in(name, "log-").is_some_and(|it| it < u64::MAX);
+        let is_segment = |name: &String| number_in(name, "log-").is_some();
         for name in disk.list()?.into_iter().filter(is_segment) {
             log.read_segment(&name, &disk.read(&name)?.unwrap_or_default(), is_empty)?;
             is_empty = false;

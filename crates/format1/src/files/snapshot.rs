@@ -41,7 +41,8 @@ struct Summary {
 /// The names of the snapshots in a data directory, newest first.
 pub fn snapshot_names(disk: &impl Disk) -> Result<Vec<String>> {
     let names = disk.list()?.into_iter().rev();
-    Ok(names.filter(|name| number_in(name, "snapshot-").is_some()).collect())
+    // No ledger reaches the greatest height, and `kestrel migrate` names its own file with it.
+    Ok(names.filter(|name| number_in(name, "snapshot-").is_some_and(|it| it < u64::MAX)).collect())
 }
 
 /// One layer of a snapshot, of which only the summary has been read.
