@@ -38,7 +38,7 @@ fn a_stopped_cluster_gives_the_same_answers_and_goes_on() -> Result<()> {
     for name in ["1-1", "1-2", "2-3", "2-7", "balance"] {
         fixture.run(&format!("verify ../receipt-{name}.json"))?;
     }
-    fixture.fail("balance 40 --key keys/spare.key", "unauthenticated")?;
+    fixture.fail("balance 40 --key keys/spare.key", "revoked")?;
     fixture.fail(MIGRATE, "a running replica")?;
 
     // An audit executes the old blocks, the migration and the new blocks as one chain.
