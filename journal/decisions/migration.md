@@ -43,10 +43,13 @@ One run each on four cores of a machine whose load average was about 60, with 3 
 
 | | Time | Peak memory |
 |---|--:|--:|
-| Surveying all seven and making the plan, with 239 blocks after the snapshot | 6.8 s | 705 MiB |
+| Surveying all seven, making the plan and extending one history, with 239 blocks after the snapshot | 6.8 s | 705 MiB |
 | Applying it to all seven | 4.4 s | 128 MiB |
 | Auditing an old backup of 879,617 requests from its genesis, with the frozen rules (test profile) | 14.4 s | 1,271 MiB |
 | The same with 0.1.0 (release profile) | 5.7 s | 1,044 MiB |
+
+`migrate --dir` on three replicas was also killed, with `strace -e inject`, at each of its 251 renames, unlinks, links, positioned writes and syncs in turn.
+Each time a second run finished, and the cluster then gave the right balance and a verified backup from block 1.
 
 ## What failed
 

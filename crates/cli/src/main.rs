@@ -17,6 +17,7 @@ mod recover;
 mod salvage;
 mod start;
 mod status;
+mod totals;
 mod vouch;
 
 use std::process::ExitCode;

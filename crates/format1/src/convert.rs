@@ -82,7 +82,10 @@ impl OldLedger {
             import.member(member.id, &member.name, member.limits.into())?;
         }
         for key in &self.keys.rows {
-            import.key(key.member, key.id, key.hash, key.revoked)?;
+            import.key(key.member, key.id, key.hash)?;
+        }
+        for key in self.keys.rows.iter().filter(|key| key.revoked) {
+            import.revoke_key(key.member, key.id)?;
         }
         for &rows::Position { member, currency, net_debit, held, cap } in &self.positions.rows {
             let (net_debit, held) = (Balance(net_debit), Amount(held as u64));

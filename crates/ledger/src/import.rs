@@ -58,20 +58,13 @@ impl Import {
     }
 
     /// Adds a member's key.
-    pub fn key(
-        &mut self,
-        member: MemberId,
-        id: KeyId,
-        hash: Digest,
-        revoked: bool,
-    ) -> Result<(), GenesisError> {
-        let state = &mut self.state;
-        state.add_key(member, id, hash).map_err(|refusal| GenesisError::Member(member, refusal))?;
-        if revoked {
-            state.keys.edit(state.keys.slots()[&(member, id)]).revoked = true;
-            state.edit_member(member).keys_in_force -= 1;
-        }
-        Ok(())
+    pub fn key(&mut self, member: MemberId, id: KeyId, hash: Digest) -> Result<(), GenesisError> {
+        self.state.add_key(member, id, hash).map_err(|why| GenesisError::Member(member, why))
+    }
+
+    /// Revokes a key. All of the operator's keys must have been added first.
+    pub fn revoke_key(&mut self, member: MemberId, id: KeyId) -> Result<(), GenesisError> {
+        self.state.revoke_key(member, id).map_err(|why| GenesisError::Member(member, why))
     }
 
     /// Sets a member's position in one currency.

@@ -146,7 +146,7 @@ impl<'a> Conversion<'a> {
         let StoppedReplica { config, data, .. } = self.replica;
         let (cluster, replica) = (Some(config.cluster), Some(config.id));
         let owner = HistoryOwner { cluster, replica, salt: Salt(rand::random()) };
-        let mut history = History::open_at(data.clone(), HistoryOptions::default(), owner, None)?;
+        let mut history = History::open_at(data.clone(), HistoryOptions::default(), owner)?;
         // After a power cut the log may hold the last copy of blocks from before the plan's first.
         let first = self.plan.blocks[0].header.height;
         if let Some(last) = old.log.last_certified()

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kestrel_format1::{Migration, OldLedger};
 use kestrel_ledger::Options;
 use kestrel_store::{Disk, RealDisk, history::StoredBlock};
-use kestrel_types::{BlockId, Digest, Header, codec};
+use kestrel_types::{BlockId, Digest, Header, KeyId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -52,6 +52,12 @@ impl Plan {
     pub(super) fn make(at_hand: &[OldReplica<'_>], surveys: &[Survey], dir: &Path) -> Result<Self> {
         let decision = decide(surveys, &at_hand[0].files.config.keys())?;
         let (old, mut blocks) = execute_best_log(at_hand, surveys, &decision)?;
+        if let Some(key) = old.operator_keys().find(|key| KeyId::ARCHIVER.contains(key)) {
+            bail!(
+                "the operator's key {key} has an id that now marks an archiver's key. With release \
+                 0.1.0, add another key and revoke that one. Then migrate again"
+            );
+        }
         let last_old_block = old.header().id();
         let migration =
             Migration { term: decision.term, floor: decision.floor, confirmed_date: decision.date };
