@@ -7,7 +7,7 @@ use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
     Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
     MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq, Support,
-    Term, Ticket, Timestamp, Transfer, codec,
+    Term, Ticket, TimelineId, Timestamp, Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -133,7 +133,8 @@ impl Traffic {
             .map(|_| Request { seq: self.seq(member, number), operation: self.operation(member) });
         let requests = requests.collect();
         let key = KeyId(self.random.random_bool(0.05).into());
-        Batch { client: ClientId { member, number: number as u64 }, key, requests }
+        let timeline = TimelineId(self.random.random_bool(0.02).into());
+        Batch { client: ClientId { member, number: number as u64 }, key, timeline, requests }
     }
 
     /// Most are within what an archiver key may send.
@@ -143,7 +144,12 @@ impl Traffic {
         let number = u64::from(key.0) - u64::from(self.random.random_bool(0.2));
         let request =
             Request { seq: self.seq(member, 0), operation: Operation::Admin(admin.into()) };
-        Batch { client: ClientId { member, number }, key, requests: vec![request] }
+        Batch {
+            client: ClientId { member, number },
+            key,
+            timeline: TimelineId::FIRST,
+            requests: vec![request],
+        }
     }
 
     fn set_floor(&mut self) -> Admin {
