@@ -15,7 +15,8 @@
 use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_ledger::{Ledger, Options};
+use kestrel_format1::AnyLedger;
+use kestrel_ledger::Options;
 use kestrel_store::{
     Disk, RealDisk,
     backup::{Hole, Manifest},
@@ -23,8 +24,8 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    Block, ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet,
-    Timeline, Verifier,
+    ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet, Timeline,
+    Verifier,
 };
 use rayon::prelude::*;
 
@@ -55,7 +56,7 @@ struct Part<D> {
 /// What a sound backup comes to.
 pub struct Verified {
     /// The state at its last header.
-    pub ledger: Ledger,
+    pub ledger: AnyLedger,
     /// How many requests its history holds.
     pub requests: u64,
     /// How many certificates in it were checked.
@@ -229,7 +230,7 @@ impl<D: Disk> Backup<D> {
                 self.retain_proven(&part.holes, &mut batch)?;
                 // Backups may overlap.
                 batch.retain(|it| !done.iter().any(|run| run.contains(&it.executed.header.height)));
-                replay(&mut verified.ledger, &batch)?;
+                verified.ledger = verified.ledger.replay(&batch)?;
                 for block in &batch {
                     verified.requests += block.executed.effects.len() as u64;
                     verified.certificates += u64::from(block.certificate.is_some());
@@ -250,13 +251,12 @@ impl<D: Disk> Backup<D> {
 
     /// The headers that a part's chain must pass through. Those of its snapshots are checked
     /// against their contents, and the one at `start` is kept in `chosen`.
-    fn pin(&self, part: &Part<D>, start: Height, chosen: &mut Option<Ledger>) -> Result<Chain> {
+    fn pin(&self, part: &Part<D>, start: Height, chosen: &mut Option<AnyLedger>) -> Result<Chain> {
         let Manifest { snapshots, first, end } = &part.manifest;
         let options = Options { threads: rayon::current_num_threads().min(8) };
         let mut chain = Chain { next: *first, pinned: BTreeMap::new(), holes: part.holes.clone() };
         for &height in snapshots {
-            let (ledger, finality) =
-                kestrel_node::load_snapshot(&part.disk, &snapshot::name(height), options)?;
+            let (ledger, finality) = AnyLedger::load(&part.disk, &snapshot::name(height), options)?;
             let is_in_reach = (first.previous()..=end.header.height).contains(&height);
             ensure!(is_in_reach, "its history does not join its snapshot at height {height}");
             if let Some(finality) = finality {
@@ -358,27 +358,10 @@ fn take_batch(
     Ok(Some(batch).filter(|batch| !batch.is_empty()))
 }
 
-/// Executes those of the blocks that lie above the ledger, and demands the results they record.
-fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
-    let reached = ledger.final_header().height;
-    let recorded =
-        batch.iter().map(|block| &*block.executed).filter(|it| it.header.height > reached);
-    let blocks: Vec<Block> = recorded.clone().map(|executed| executed.block.clone()).collect();
-    for (ours, theirs) in ledger.try_execute(&blocks, RulesSet::KNOWN)?.iter().zip(recorded) {
-        ensure!(
-            ours.header == theirs.header,
-            "executing block {} gives another result than the one recorded",
-            theirs.header.height
-        );
-    }
-    ledger.finalize(ledger.tip().height);
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::{Genesis, GenesisMember};
-    use kestrel_types::{BlockId, Executed, KeyId, MemberId, Term, Timestamp};
+    use kestrel_ledger::{Genesis, GenesisMember, Ledger};
+    use kestrel_types::{Block, BlockId, Executed, KeyId, MemberId, Term, Timestamp};
 
     use super::*;
 
@@ -403,8 +386,11 @@ mod tests {
         let sound = genesis().execute(&[block]).remove(0);
         let header = Header { state: Digest([1; 32]), ..sound.header };
         let wrong = Executed { header, ..(*sound).clone() }.into();
-        let [sound, wrong] = [sound, wrong]
-            .map(|executed| replay(&mut genesis(), &[FinalBlock { executed, certificate: None }]));
+        let [sound, wrong] = [sound, wrong].map(|executed| {
+            AnyLedger::from(genesis())
+                .replay(&[FinalBlock { executed, certificate: None }])
+                .map(drop)
+        });
         sound.unwrap();
         assert!(wrong.unwrap_err().to_string().contains("gives another result"));
     }

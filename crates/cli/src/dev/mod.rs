@@ -64,6 +64,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let configs: Result<Vec<_>, _> =
         layout.configs().map(|path| Config::load(&path, &[])).collect();
     let configs = configs?;
+    configs.iter().try_for_each(crate::old_files::refuse_old_files)?;
     let mut network = Network::new(&configs, args.wan)?;
 
     let mut supervisor = Supervisor::default();

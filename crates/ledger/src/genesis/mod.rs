@@ -86,7 +86,7 @@ impl Ledger {
         if !limits.member.is_valid() {
             return Err(GenesisError::Limits);
         }
-        let (mut state, pool) = (State::default(), Pool::new(options.threads));
+        let mut state = State::default();
         for GenesisMember { id, name, keys } in members {
             let refused = |refusal| GenesisError::Member(id, refusal);
             state.add_member(id, &name, limits.member).map_err(refused)?;
@@ -98,6 +98,25 @@ impl Ledger {
         for account in accounts {
             endow(&mut state, account).map_err(|rule| GenesisError::Account(account.id, rule))?;
         }
+        let header = Header { cluster, time, ..Header::default() };
+        Self::from_rows(
+            header,
+            GenesisParams { secret, limits },
+            Globals::default(),
+            state,
+            options,
+        )
+    }
+
+    /// Indexes and hashes unopened tables. The ledger is final at `header` with its `state` filled in.
+    pub(crate) fn from_rows(
+        header: Header,
+        params: GenesisParams,
+        globals: Globals,
+        mut state: State,
+        options: Options,
+    ) -> Result<Self, GenesisError> {
+        let pool = Pool::new(options.threads);
         pool.run(usize::MAX, |parallelism| state.tables_mut().map(|table| table.open(parallelism)));
         let mut accounts = state.accounts.rows().iter().zip(0..);
         if let Some((twin, _)) =
@@ -106,10 +125,9 @@ impl Ledger {
             return Err(GenesisError::Account(twin.id, Refusal::AccountExists));
         }
 
-        let globals = Globals::default();
         let lens = state.tables().map(AnyTable::final_len);
         let (digest, forest) = pool.run(usize::MAX, |parallelism| {
-            let mut forest = Forest::blank(GenesisParams { secret, limits }, lens, parallelism);
+            let mut forest = Forest::blank(params, lens, parallelism);
             let Forest { params, trees, .. } = &mut forest;
             for (nth, (table, tree)) in state.tables_mut().into_iter().zip(trees).enumerate() {
                 let all = 0..lens[nth].div_ceil(CHUNK_ROWS);
@@ -122,8 +140,7 @@ impl Ledger {
             }
             (forest.complete(&state, &globals, parallelism), forest)
         });
-        let header = Header { cluster, time, state: digest, ..Header::default() };
-        Ok(Self::new(header, globals, state, forest, pool))
+        Ok(Self::new(Header { state: digest, ..header }, globals, state, forest, pool))
     }
 }
 
