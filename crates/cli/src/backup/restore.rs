@@ -21,10 +21,10 @@ use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
-    Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, Effect, FinalBlock,
-    Header, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel,
-    ReplicaId, Request, RulesSet, Seq, SigningKey, Term, Ticket, TimelineId, Timestamp, codec,
-    quorum,
+    Admin, Batch, Block, BlockId, BlockTime, Certificate, Claim, ClientId, ClusterId, Effect,
+    FinalBlock, Header, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome,
+    Parcel, ReplicaId, Request, RulesSet, Seq, SigningKey, Term, Ticket, TimelineId, Timestamp,
+    codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -184,7 +184,14 @@ fn refound(
         certificates.for_each(|certificate| endorse(certificate, cluster, keys));
         blocks.iter().try_for_each(|block| history.append(block))
     })?;
-    let mut ledger = verified.ledger.refound(cluster);
+    let (ledger, migration) = verified.ledger.into_current()?;
+    if let Some(FinalBlock { executed, .. }) = migration {
+        let mut certificate =
+            Certificate { claim: Claim::of(&executed.header), signatures: vec![] };
+        endorse(&mut certificate, cluster, keys);
+        history.append(&FinalBlock { executed, certificate: Some(certificate) })?;
+    }
+    let mut ledger = ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
     let (block, operator) = replace_operator_keys(&mut ledger, first, made_by)?;
     history.append(&block)?;

@@ -6,3 +6,4 @@ pub(crate) mod host;
 pub(crate) mod lockout;
 pub(crate) mod report;
 pub(crate) mod restored;
+pub(crate) mod stopped;
