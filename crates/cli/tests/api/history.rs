@@ -94,7 +94,7 @@ async fn a_statement_adds_up_page_by_page_in_json_and_csv() {
         let cells = reply.text.lines().skip(1).map(|line| line.split(',').collect::<Vec<_>>());
         cells.map(|cells| format!("{} {}", cells[0], cells[7])).collect::<Vec<_>>().join(", ")
     };
-    assert_eq!(rows(&first), "opening 1000, entry 900, entry 930, entry 937, closing 937");
+    assert_eq!(rows(&first), "opening 1000, entry 900, entry 930, entry 937, carried_forward 937");
     assert_eq!(rows(&last), "opening 937, entry 936, closing 936");
     assert!(!last.headers.contains_key("link"));
 }
@@ -160,7 +160,6 @@ async fn a_feed_that_is_far_behind_catches_up_and_goes_on_live() {
 #[tokio::test]
 async fn a_statement_that_ends_past_retention_or_before_it_begins_shows_no_balance() {
     let spec = Spec::with_accounts(1, &[(10, 1, 1000), (20, 2, 0), (30, 3, 1 << 40), (31, 3, 0)]);
-    let spec = spec.set("storage.retention_mib=1").set("storage.snapshot_interval_blocks=50");
     let cluster = Cluster::launch(Spec { is_unlimited: true, ..spec }).await.unwrap();
     let [payer, filler] = [1, 3].map(|member| Caller::new(&cluster, 0, member));
     let statement =
@@ -171,14 +170,8 @@ async fn a_statement_that_ends_past_retention_or_before_it_begins_shows_no_balan
     let inverted = statement(format!("from_height={}&to_height={first}", second + 1)).await;
     let unreached = statement(format!("from_height={}", second + 1_000_000)).await;
 
-    let leg = json!({ "from": "30", "to": "31", "amount": "1", "reference": "x".repeat(64) });
-    let link =
-        |seq: u64| json!({ "seq": seq.to_string(), "linked": { "transfers": vec![&leg; 16] } });
-    let mut batches = (0..2000).map(|nth| Value::from_iter((200 * nth..200 * nth + 200).map(link)));
-    while payer.get("/v1/clients/1/requests/2").await.status == 200 {
-        let requests = batches.next().expect("retention took nothing");
-        filler.post("/v1/batches", json!({ "client": "1", "requests": requests })).await.ok();
-    }
+    let later = number(&filler.pay(1, 30, 31, 1).await["height"]);
+    cluster.raise_floor(kestrel_types::Height(later as u64)).await.unwrap();
     let expired = statement(format!("to_height={first}")).await;
     for (reply, code) in [(expired, "too_old"), (inverted, "invalid"), (unreached, "invalid")] {
         assert_eq!(reply.json()["code"], code, "{reply:?}");
@@ -206,6 +199,7 @@ async fn a_replica_that_lags_never_cuts_a_statement_or_the_balances_short() {
     let statement = format!("/v1/accounts/10/statement?token={token}");
     let whole = payer.get("/v1/accounts/10/statement").await.ok();
     let time = number(&whole["entries"][1]["time_us"]);
+    let next = number(&operator.get("/v1/operator/balances?cursor=0").await.ok()["next"]);
     let reads = [
         (&lagging, format!("{statement}&cursor.height={last}"), "entries", 1),
         (&lagging, format!("{statement}&from_height={last}"), "entries", 1),
@@ -214,7 +208,7 @@ async fn a_replica_that_lags_never_cuts_a_statement_or_the_balances_short() {
         (&lagging, format!("{statement}&to_time_us={}", time + 1), "entries", 2),
         (
             &lagging_operator,
-            format!("/v1/operator/balances?token={token}&cursor=16384"),
+            format!("/v1/operator/balances?token={token}&cursor={next}"),
             "accounts",
             1,
         ),

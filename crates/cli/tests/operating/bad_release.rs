@@ -5,7 +5,6 @@
 
 use anyhow::Context;
 use kestrel_lab::cluster::{Status, kestrel_binary};
-use kestrel_store::{RealDisk, snapshot};
 
 use super::*;
 
@@ -105,22 +104,11 @@ async fn headers_that_a_bad_release_logged_for_an_uncertified_tail_are_overruled
 #[tokio::test]
 async fn what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes_on() -> Result<()>
 {
-    let cases = [(4, true, false), (7, true, false), (7, false, false), (7, false, true)];
-    for (count, is_loaded, ends_with_a_snapshot) in cases {
+    let cases = [(4, true), (7, true), (7, false)];
+    for (count, is_loaded) in cases {
         let (cluster, bad, program) = with_latent_fault(count).await?;
         let first = client(&cluster)?.sender().await?.number(one_cent()).send().await?.place.height;
-        let mut paid = 1 + if is_loaded { pay_a_while(&cluster).await? } else { 0 };
-        let mut last = first;
-        while ends_with_a_snapshot && !last.0.is_multiple_of(20) {
-            last = client(&cluster)?.sender().await?.number(one_cent()).send().await?.place.height;
-            paid += 1;
-        }
-        // That leaves nothing to replay, so only the blocks below the snapshot can be disputed.
-        for &id in bad.iter().filter(|_| ends_with_a_snapshot) {
-            let disk = RealDisk::new(cluster.data_dir(id))?;
-            let newest = || async { snapshot::heights(&disk).ok()?.pop().filter(|it| *it >= last) };
-            ensure!(eventually(newest).await.is_some(), "replica {id} saved no snapshot");
-        }
+        let paid = 1 + if is_loaded { pay_a_while(&cluster).await? } else { 0 };
         let certified = client(&cluster)?.header(Some(first)).await?.0;
         for id in cluster.ids().skip(count) {
             assert_eq!(cluster.exited(id).await?.code(), Some(65));
@@ -143,76 +131,4 @@ async fn what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes
         }
     }
     Ok(())
-}
-
-#[tokio::test]
-async fn a_build_that_is_new_to_a_disk_notices_a_wrong_result_far_below_its_snapshot() {
-    let cluster = with_a_wrong_result_far_below_the_snapshot().await;
-    assert!(
-        refuses(&cluster, ReplicaId(0), &[65]).await.unwrap().contains("put back what last ran")
-    );
-}
-
-#[tokio::test]
-async fn a_later_release_notices_a_wrong_result_far_below_its_snapshot() {
-    let (cluster, only) = (with_a_wrong_result_far_below_the_snapshot().await, ReplicaId(0));
-    // This makes the bad release an earlier one.
-    sh(&cluster.data_dir(only), "sed -i 's/^[^+]*/0.0.0/' builds").unwrap();
-    cluster.start(only).unwrap();
-    let serves = cluster.serving(only).await.is_ok();
-    assert!(!serves, "W11: it serves on a result that it cannot reproduce");
-}
-
-/// The upgrade guide has the operator look for these words before it spares the other replicas.
-#[tokio::test]
-async fn the_log_says_whether_a_new_build_has_only_hashed_some_blocks() -> Result<()> {
-    let words = "only hashed";
-    let guide = include_str!("../../../../docs/runbooks.md");
-    assert!(guide.contains(&format!("does not say `{words}`")), "V7: the guide trusts any check");
-    for has_every_state in [true, false] {
-        let only = ReplicaId(0);
-        let cluster = Cluster::init(spec(1).set("storage.snapshot_interval_blocks=20"))?;
-        start_on(&cluster, &[only], Some(&build(&cluster, "leg")?))?;
-        cluster.ready().await?;
-        let (bank, disk) = (client(&cluster)?, RealDisk::new(cluster.data_dir(only))?);
-        for seq in 1..=30 {
-            _ = bank.submit(1, kestrel_types::Seq(seq), one_cent()).await?;
-        }
-        let saved = || async { snapshot::heights(&disk).ok()?.pop().filter(|it| it.0 > 0) };
-        eventually(saved).await.context("it saves no snapshot")?;
-        cluster.terminate(only).await?;
-        if !has_every_state {
-            sh(&cluster.replica_dir(only), "rm genesis.snapshot; rm -f data/builds-snapshot*")?;
-        }
-        start_on(&cluster, &[only], None)?;
-        cluster.serving(only).await?;
-        logs(&cluster, only, &["checking what another build certified"]).await?;
-        if has_every_state {
-            assert!(!cluster.log(only).contains(words), "{}", cluster.log(only));
-        } else {
-            logs(&cluster, only, &[words]).await?;
-        }
-    }
-    Ok(())
-}
-
-/// A stopped replica that has run only a release that hashes linked transfers differently.
-async fn with_a_wrong_result_far_below_the_snapshot() -> Cluster {
-    let only = ReplicaId(0);
-    let cluster = Cluster::init(spec(1).set("storage.snapshot_interval_blocks=500")).unwrap();
-    start_on(&cluster, &[only], Some(&build(&cluster, "leg").unwrap())).unwrap();
-    cluster.ready().await.unwrap();
-    let mut sender = client(&cluster).unwrap().sender().await.unwrap();
-    let link = Operation::Linked(one_cent().payments().iter().cloned().collect());
-    let mut last = sender.number(link).send().await.unwrap().place.height;
-    while last.0 < 1500 {
-        last = sender.number(one_cent()).send().await.unwrap().place.height;
-    }
-    let disk = RealDisk::new(cluster.data_dir(only)).unwrap();
-    let saved = || async { snapshot::heights(&disk).ok()?.pop().filter(|it| it.0 >= 1500) };
-    eventually(saved).await.unwrap();
-
-    cluster.terminate(only).await.unwrap();
-    cluster.install(only, None);
-    cluster
 }

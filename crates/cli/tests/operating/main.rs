@@ -14,6 +14,7 @@ mod deploy;
 mod dev;
 mod disputes;
 mod draining;
+mod floor;
 #[cfg(target_os = "linux")]
 mod full_disk;
 mod genesis;
@@ -34,7 +35,6 @@ mod rotate;
 mod runbooks;
 mod stragglers;
 mod timelines;
-mod uneven_retention;
 mod upgrade;
 mod watch;
 #[cfg(target_os = "linux")]

@@ -97,7 +97,7 @@ impl State {
         Ok(())
     }
 
-    fn revoke_key(&mut self, member: MemberId, key: KeyId) -> Verdict {
+    pub(crate) fn revoke_key(&mut self, member: MemberId, key: KeyId) -> Verdict {
         let owner = self.member(member).ok_or(Refusal::UnknownMember)?;
         let slot = self.key_in_force(Identity { member, key }).ok_or(Refusal::UnknownKey)?;
         // Archiver keys are not counted, since the operator can do nothing else with them.

@@ -11,7 +11,7 @@ use std::{
 
 use kestrel_node::Fatal;
 use kestrel_store::{Disk, FOREIGN_DATA, RealDisk, snapshot::SnapshotFile};
-use kestrel_types::ClusterId;
+use kestrel_types::{ClusterId, Header};
 
 use crate::Config;
 
@@ -23,10 +23,12 @@ pub fn restored_history_dir(home: &Path, cluster: ClusterId) -> PathBuf {
     home.join(format!("restored-history-{:.12}", cluster.0))
 }
 
-/// Whether the cluster was created on a backup. Booting says what is wrong with a genesis that cannot be read.
+/// Whether the genesis is the one that `kestrel restore` wrote. One from `kestrel migrate` has a term.
+/// Booting says what is wrong with a genesis that cannot be read.
 pub(crate) fn is_restored(config: &Config) -> bool {
+    let follows_backup = |genesis: &Header| genesis.height.0 > 0 && genesis.term.0 == 0;
     config.genesis_file().is_ok_and(|(home, name)| {
-        matches!(SnapshotFile::open(&home, &name), Ok(Some(genesis)) if genesis.height().0 > 0)
+        matches!(SnapshotFile::open(&home, &name), Ok(Some(genesis)) if follows_backup(genesis.summary().anchor.header()))
     })
 }
 
