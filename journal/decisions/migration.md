@@ -55,5 +55,6 @@ Each time a second run finished, and the cluster then gave the right balance and
 
 - The file that keeps both releases from starting on a half-converted disk was first named like a segment of the log. The migration's own `Log::open` then refused it too.
   It is now named like a snapshot.
+- A replica at first kept its own floor. After uneven retention it would then have answered `too old` for blocks that its peers held. Its floor is now lowered to the ledger's.
 - Replacing the genesis broke two assumptions. A genesis above height 0 was taken to mean a restore, and the API read header 0 and a restore's boundary from that file.
   The first header is now kept in a small file beside it.

@@ -17,7 +17,7 @@ use kestrel_store::{
     Disk, History, HistoryOptions, HistoryOwner, Life, Log, LogOptions, Nonce, Owner, RealDisk,
     Salt, frame, snapshot::SnapshotFile,
 };
-use kestrel_types::{BlockId, Digest, Generations, HardState, Record, Term};
+use kestrel_types::{BlockId, Digest, Generations, HardState, Height, Record, Term};
 use serde::{Deserialize, Serialize};
 
 use super::{decide::is_stale, plan::Plan, survey::OldReplica};
@@ -121,11 +121,9 @@ impl<'a> Conversion<'a> {
                 self.replica.adopt_restored_history()?;
             }
             self.write_fence()?;
+            self.forget_own_floor(&old)?;
             self.extend_history(&old)?;
-            for name in replaced_files(data)? {
-                data.rename(&name, &format!("format1-{name}"))?;
-            }
-            data.sync()?;
+            set_aside(data, replaced_files(data)?)?;
             self.fence.are_old_files_renamed = true;
             self.write_fence()?;
         }
@@ -141,12 +139,30 @@ impl<'a> Conversion<'a> {
         self.replica.data.replace(FENCE, &framed(&self.fence))
     }
 
+    /// Each replica had a floor of its own. One above the ledger's would answer `too old` for blocks
+    /// that the cluster retains. Without those files the blocks count as a gap, which peers fill.
+    fn forget_own_floor(&self, old: &OldReplica<'_>) -> io::Result<()> {
+        let (id, last) = (old.survey.replica, old.survey.history.expired_through);
+        let first = self.plan.summary.decision.floor.max(Height(1));
+        if last < first {
+            return Ok(());
+        }
+        note(format!(
+            "Replica {id} had given up blocks {first} to {last}, and will fetch them from its peers. \
+             If its disk is too small for that, archive them and use `kestrel floor raise`."
+        ));
+        let mut names = self.replica.data.list()?;
+        names.retain(|name| name == "history-manifest" || name.starts_with("history-floor-"));
+        set_aside(&self.replica.data, names)
+    }
+
     /// Whatever the history still lacks afterwards, the running replica fetches from its peers.
     fn extend_history(&self, old: &OldReplica<'_>) -> Result<()> {
         let StoppedReplica { config, data, .. } = self.replica;
         let (cluster, replica) = (Some(config.cluster), Some(config.id));
         let owner = HistoryOwner { cluster, replica, salt: Salt(rand::random()) };
         let mut history = History::open_at(data.clone(), HistoryOptions::default(), owner)?;
+        history.give_up_through(self.plan.summary.decision.floor.previous())?;
         // After a power cut the log may hold the last copy of blocks from before the plan's first.
         let first = self.plan.blocks[0].header.height;
         if let Some(last) = old.log.last_certified()
@@ -229,6 +245,11 @@ fn replaced_files(data: &RealDisk) -> io::Result<Vec<String>> {
     let mut names = data.list()?;
     names.retain(|name| name != FENCE && REPLACED.iter().any(|prefix| name.starts_with(prefix)));
     Ok(names)
+}
+
+fn set_aside(data: &RealDisk, names: Vec<String>) -> io::Result<()> {
+    names.iter().try_for_each(|name| data.rename(name, &format!("format1-{name}")))?;
+    data.sync()
 }
 
 fn framed(value: &impl Serialize) -> Vec<u8> {

@@ -9,6 +9,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use fixture::{Fixture, config, start};
 use kestrel_lab::cluster::copy_dir;
+use kestrel_store::{History, HistoryOptions, RealDisk};
 use kestrel_types::ReplicaId;
 use serde_json::{Value, json};
 
@@ -218,6 +219,32 @@ fn a_restored_cluster_keeps_the_history_that_it_inherited() -> Result<()> {
     fixture.run(MIGRATE)?;
     fixture.start(0..3)?;
     check_ledger(&fixture)
+}
+
+#[test]
+fn history_that_had_expired_is_below_the_floor_and_all_the_rest_is_kept() -> Result<()> {
+    let mut fixture = Fixture::unpack("expired")?;
+    let paths = fixture.files()?.into_keys().map(|path| path.display().to_string());
+    let expired = paths.filter_map(|it| it.split_once("history-floor-")?.1.parse::<u64>().ok());
+    let expired = std::collections::BTreeSet::from_iter(expired);
+    assert!(expired.len() > 1 && !expired.contains(&0), "retention was even: {expired:?}");
+    fixture.run(MIGRATE)?;
+    fixture.start(0..3)?;
+    fixture.wait_until_healthy()?;
+    fixture.check_answers()?;
+    let backup = fixture.run("backup --out ../after --as 0")?;
+    assert_eq!(backup["first_height"].as_u64(), expired.first().map(|last| last + 1));
+    assert_eq!(backup["whole"], true);
+    fixture.kill_all();
+    for id in 0..3 {
+        let disk = RealDisk::new(fixture.path(&format!("replica-{id}/data")))?;
+        let extent = History::open(disk, HistoryOptions::default())?.reader().extent();
+        assert_eq!(
+            (json!(extent.oldest), extent.missing_blocks),
+            (backup["first_height"].clone(), 0)
+        );
+    }
+    Ok(())
 }
 
 fn bootstrap_and_open(fixture: &mut Fixture) -> Result<()> {

@@ -112,8 +112,12 @@ fn a_replica_boots_on_every_disk_and_loses_nothing() -> Result<()> {
         let history = release.history()?;
         let end = history.last().context("it has blocks")?.header;
         ensure!(*node.execution.final_state().header() == end, "its log was not replayed");
+        // The log raises the floor, so the blocks below that are read from the files as they were.
+        let floor = node.execution.final_state().globals().floor;
+        let unbooted = History::open(release.disk("replica")?, HistoryOptions::default())?.reader();
         for pinned in history {
-            let found = node.history.block(pinned.header.height)?;
+            let reader = if pinned.header.height < floor { &unbooted } else { &node.history };
+            let found = reader.block(pinned.header.height)?;
             ensure!(found.executed == pinned, "block {} differs", pinned.header.height);
         }
         Ok(())
