@@ -162,7 +162,6 @@ impl<'a> Conversion<'a> {
         let (cluster, replica) = (Some(config.cluster), Some(config.id));
         let owner = HistoryOwner { cluster, replica, salt: Salt(rand::random()) };
         let mut history = History::open_at(data.clone(), HistoryOptions::default(), owner)?;
-        history.give_up_through(self.plan.summary.decision.floor.previous())?;
         // After a power cut the log may hold the last copy of blocks from before the plan's first.
         let first = self.plan.blocks[0].header.height;
         if let Some(last) = old.log.last_certified()
