@@ -99,7 +99,7 @@ pub fn turned_away(retry: Retry) -> Problem {
 /// the present one, and answers with the code `ended`. Any other may have yet to enter the batch's.
 pub fn in_another_timeline(is_serving: bool, ended: ProblemCode) -> Problem {
     match is_serving {
-        true => Problem::new(ended, "the cluster has been recovered since the batch's timeline"),
-        false => retryable(ProblemCode::Stalled, "this replica is not in the batch's timeline"),
+        true => Problem::new(ended, "the cluster has been recovered since the request's timeline"),
+        false => retryable(ProblemCode::Stalled, "this replica is not in the request's timeline"),
     }
 }

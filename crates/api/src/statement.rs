@@ -60,8 +60,18 @@ struct Row<'a> {
 impl<W: Write> StatementCsv<W> {
     /// Writes the columns' names and the opening balance.
     pub fn open(out: W, currency: String, balance: i64) -> io::Result<Self> {
+        Self::open_at(out, currency, balance, None)
+    }
+
+    /// Likewise, and names the first `height` of a statement whose older history is past retention.
+    pub fn open_at(
+        out: W,
+        currency: String,
+        balance: i64,
+        height: Option<u64>,
+    ) -> io::Result<Self> {
         let mut statement = Self { writer: csv::Writer::from_writer(out), currency };
-        statement.write(Row { kind: "opening", balance, ..Row::default() })?;
+        statement.write(Row { kind: "opening", height, balance, ..Row::default() })?;
         Ok(statement)
     }
 

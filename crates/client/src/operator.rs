@@ -3,7 +3,7 @@
 use kestrel_api::pb;
 use kestrel_types::{
     AccountId, Balance, ClientId, Effect, Height, Request, RulesSet, RulesVersion, Support,
-    Timestamp,
+    TimelineId, Timestamp,
 };
 
 use crate::{Client, Error, Freshness, call::operator};
@@ -17,6 +17,8 @@ pub struct LogPage {
     pub next: Height,
     /// The last block of the whole read, as asked for or as found.
     pub through: Height,
+    /// The timeline whose log this is.
+    pub timeline: TimelineId,
 }
 
 /// A final block.
@@ -46,7 +48,22 @@ pub struct BalancePage {
 impl Client {
     /// The first page of the final log `from` one height `through` another, or through the newest.
     pub async fn log(&self, from: Height, through: Option<Height>) -> Result<LogPage, Error> {
-        let request = pb::ReadLogRequest { from_height: from.0, to_height: through.map(|h| h.0) };
+        let to_height = through.map(|height| height.0);
+        self.log_page(pb::ReadLogRequest { from_height: from.0, to_height, timeline: None }).await
+    }
+
+    /// The page after this one, or `None` if it was the last. It is [`Error::Recovered`] if a recovery or
+    /// a restore may have replaced the blocks that were read.
+    pub async fn log_after(&self, page: &LogPage) -> Result<Option<LogPage>, Error> {
+        if page.next > page.through {
+            return Ok(None);
+        }
+        let (to_height, timeline) = (Some(page.through.0), Some(page.timeline.0));
+        let request = pb::ReadLogRequest { from_height: page.next.0, to_height, timeline };
+        self.log_page(request).await.map(Some)
+    }
+
+    async fn log_page(&self, request: pb::ReadLogRequest) -> Result<LogPage, Error> {
         let page = self.call(request, |to, it| async { operator(to).read_log(it).await }).await?;
         let block = |block: pb::LogBlock| {
             let entries = block.entries.into_iter().map(TryInto::try_into);
@@ -55,6 +72,7 @@ impl Client {
             Ok(LogBlock { height, time, holds_from, entries: entries.collect::<Result<_, _>>()? })
         };
         Ok(LogPage {
+            timeline: TimelineId(page.timeline()),
             blocks: page.blocks.into_iter().map(block).collect::<Result<_, Error>>()?,
             next: Height(page.next_height),
             through: self.observe(page.to_height),

@@ -40,6 +40,10 @@ pub struct Statement {
     /// Whether the period had not ended, so that the same request may later give more entries.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub interim: bool,
+    /// The first retained height, if the period names no start and older history is past retention.
+    /// The statement lacks any entries before it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub truncated_before: Option<Height>,
 }
 
 /// One change to an account's balance.
@@ -110,6 +114,7 @@ impl Client {
         };
         let value = Statement {
             interim: page.interim(),
+            truncated_before: page.truncated_before.map(Height),
             currency: currency(&page.currency)?,
             opening_balance: Balance(page.opening_balance),
             entries: page.entries.into_iter().map(entry).collect(),

@@ -4,16 +4,13 @@ use kestrel_client::{Client, Error, Freshness, LogBlock};
 use kestrel_types::{AccountId, Balance, Height};
 
 /// The blocks from one height through another.
-pub async fn log(
-    operator: Client,
-    mut from: Height,
-    through: Height,
-) -> Result<Vec<LogBlock>, Error> {
+pub async fn log(operator: Client, from: Height, through: Height) -> Result<Vec<LogBlock>, Error> {
     let mut blocks = Vec::new();
-    while from <= through {
-        let page = operator.log(from, Some(through)).await?;
+    let mut next =
+        if from <= through { Some(operator.log(from, Some(through)).await?) } else { None };
+    while let Some(page) = next {
+        next = operator.log_after(&page).await?;
         blocks.extend(page.blocks);
-        from = page.next;
     }
     Ok(blocks)
 }

@@ -308,11 +308,15 @@ class Client:
         return Feed(self, cursor)
 
     def log(self, from_height: int = 1, to_height: int | None = None) -> Iterator[LogEntry]:
-        """For the operator: every request in these final blocks, by default up to the newest."""
+        """For the operator: every request in these final blocks, by default up to the newest.
+
+        It raises `Recovered` if a recovery or a restore may have replaced blocks that it gave.
+        """
         request = ledger_pb2.ReadLogRequest(from_height=whole(from_height), to_height=to_height)
         while True:
             page = self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
             request.from_height, request.to_height = page.next_height, self._observe(page.to_height)
+            request.timeline = page.timeline
             for block in page.blocks:
                 yield from model.log_entries(block)
             if page.next_height > page.to_height:

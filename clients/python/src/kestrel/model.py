@@ -178,6 +178,8 @@ class Statement:
     """One page. The opening balance and the changes add up to the closing balance.
 
     `interim` says that the period had not ended, so that it may yet get more entries.
+    `truncated_before` is the first retained height, on the first page of a period that names no
+    start, if older history is past retention. The statement lacks any entries before it.
     """
 
     currency: str
@@ -186,6 +188,7 @@ class Statement:
     closing_balance: int
     next: Place | None
     interim: bool = False
+    truncated_before: int | None = None
 
 
 @dataclass(frozen=True)
@@ -321,7 +324,8 @@ def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement
     following = Place(page.next.height, page.next.index) if page.HasField("next") else None
     entries = [entry(e) for e in page.entries]
     opening, closing = page.opening_balance, page.closing_balance
-    return Statement(page.currency, opening, entries, closing, following, interim)
+    first = page.truncated_before or None
+    return Statement(page.currency, opening, entries, closing, following, interim, first)
 
 
 def _recorded(place: Place, wire: ledger_pb2.LogEntry) -> Recorded:

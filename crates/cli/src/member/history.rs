@@ -12,6 +12,7 @@ use super::{
     describe::{describe_entry, place_text, time},
     session::{Connection, FIRST_MEMBER},
 };
+use crate::output::note;
 
 pub(super) fn place(text: &str) -> Result<Place> {
     let (height, index) = text.split_once(':').context("a place is HEIGHT:INDEX, such as 12:0")?;
@@ -78,7 +79,11 @@ pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCod
     period.to_height = Some(period.to_height.map_or(page.height, |end| end.min(page.height)));
     let was_interim = page.interim;
     let (currency, opening) = (page.currency.to_string(), page.opening_balance);
-    let mut csv = StatementCsv::open(io::stdout(), currency, opening.0)?;
+    if let Some(first) = page.truncated_before {
+        note(truncation(first));
+    }
+    let first = page.truncated_before.map(|height| height.0);
+    let mut csv = StatementCsv::open_at(io::stdout(), currency, opening.0, first)?;
     loop {
         page.entries.iter().try_for_each(|entry| csv.entry(&entry.into()))?;
         if page.next.is_none() {
@@ -87,6 +92,10 @@ pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCod
         }
         page = read(Period { cursor: page.next, ..period }).await?;
     }
+}
+
+fn truncation(first: Height) -> String {
+    format!("the history before height {first} is past retention, so earlier entries are not shown")
 }
 
 const COLUMNS: [&str; 6] = ["place", "time", "counterparty", "change", "balance", "reference"];
@@ -115,6 +124,7 @@ fn table(page: &Statement) -> String {
     lines.extend(page.entries.iter().map(row).map(line));
     let end = StatementEnd::new(page.next.is_some(), page.interim);
     lines.push(total(&end.name().replace('_', " "), page.closing_balance));
+    lines.extend(page.truncated_before.map(truncation));
     lines.extend(page.interim.then(|| "the period has not ended, and may get more entries".into()));
     lines.extend(page.next.map(|next| format!("more: --cursor {}", place_text(next))));
     lines.join("\n")

@@ -49,7 +49,8 @@ pub(super) async fn statement(
         request.limit = u32::MAX;
     }
     let page = service.get_statement(&key, request).await?;
-    let csv = StatementCsv::open(Vec::new(), page.currency.clone(), page.opening_balance);
+    let (currency, opening) = (page.currency.clone(), page.opening_balance);
+    let csv = StatementCsv::open_at(Vec::new(), currency, opening, page.truncated_before);
     let csv = csv.expect("writing to memory cannot fail");
     let content_type = [(CONTENT_TYPE, MEDIA_TYPE)];
     if is_paged || page.next.is_none() {

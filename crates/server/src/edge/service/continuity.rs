@@ -13,7 +13,7 @@ impl Service {
         self.gateway.current_status().timeline.id(self.gateway.keys().cluster)
     }
 
-    /// The timeline of a batch outside a stream. It fails if the caller has `named` another.
+    /// The timeline of a call outside a stream. It fails if the caller has `named` another.
     pub(super) fn timeline_for(&self, named: Option<u64>) -> Result<TimelineId, Problem> {
         let status = self.gateway.current_status();
         let own = status.timeline.id(self.gateway.keys().cluster);

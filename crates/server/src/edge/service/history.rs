@@ -189,10 +189,12 @@ impl Service {
             let query = StatementQuery { account: account.id, from, through, limit, known };
             // No one balance would be right for both ends of such a period.
             let is_inverted = from > Place { height: through.next(), index: 0 };
-            (!is_inverted).then(|| history.statement(&query)).transpose()
+            (!is_inverted).then(|| Ok((from.height, history.statement(&query)?))).transpose()
         };
         let inverted = Invalid("the period begins after its end, or after the newest block");
-        let page = self.look_up(key, height, read).await?.ok_or(inverted)?;
+        let (first, page) = self.look_up(key, height, read).await?.ok_or(inverted)?;
+        let has_start =
+            request.cursor.is_some() || request.from_height.or(request.from_time_us).is_some();
         Ok(pb::GetStatementResponse {
             currency: account.currency.to_string(),
             opening_balance: page.opening.0,
@@ -201,6 +203,7 @@ impl Service {
             next: page.next.map(|next| self.cursor_at(next, timeline)),
             height: height.0,
             interim: is_interim(&request, &header).then_some(true),
+            truncated_before: (!has_start && first > Height(1)).then_some(first.0),
         })
     }
 
@@ -209,11 +212,15 @@ impl Service {
         key: &MemberKey,
         request: pb::ReadLogRequest,
     ) -> Result<pb::ReadLogResponse, Problem> {
+        self.screen(key).await?;
+        let timeline = self.timeline_for(request.timeline)?;
         let look = |view: View<'_>| view.caller.must_be_operator().map(|()| view.height());
         let newest = self.view_from(key, request.to_height, look).await?;
         let to = request.to_height.map_or(newest, Height);
-        self.look_up(key, to, move |history| log_page(history, request.from_height.max(1), to))
-            .await
+        let read = move |history: &History| log_page(history, request.from_height.max(1), to);
+        let page = self.look_up(key, to, read).await?;
+        self.ensure_timeline(timeline)?;
+        Ok(pb::ReadLogResponse { timeline: Some(timeline.0), ..page })
     }
 }
 
@@ -290,7 +297,7 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
 /// Reads past the history's cache, which a sweep of the log would empty for the feeds.
 fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogResponse, Unavailable> {
     history.require_retained(Height(from))?;
-    let mut page = pb::ReadLogResponse { blocks: Vec::new(), next_height: from, to_height: to.0 };
+    let mut page = pb::ReadLogResponse { next_height: from, to_height: to.0, ..Default::default() };
     let (mut entries, mut bytes) = (0, 0);
     for stored in history.stored((from..=to.0).take(LOG_BLOCKS_MAX)) {
         let stored = stored?;

@@ -124,11 +124,14 @@ impl Service {
                               look each up, or send it again under the same number";
                 return Err(Problem::new(ProblemCode::Retired, detail));
             }
-            let used: Vec<_> = (view.state.used(client, USED_RANGES_MAX).iter())
+            let ranges = view.state.used(client, USED_RANGES_MAX + 1);
+            let is_truncated = ranges.len() > USED_RANGES_MAX;
+            let used: Vec<_> = (ranges.iter().skip(is_truncated.into()))
                 .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
                 .collect();
             let next_seq = used.last().map_or(1, |range| range.last.wrapping_add(1));
-            Ok(pb::GetClientResponse { next_seq, used, ..found })
+            let truncated = is_truncated.then_some(true);
+            Ok(pb::GetClientResponse { next_seq, used, truncated, ..found })
         };
         let timeline = self.timeline();
         if request.member.is_some() || request.client != key.identity.floor_client() {
