@@ -48,6 +48,24 @@ tests:
           - { labels: '{alertname="KestrelStalled"}', value: 1 }
           - { labels: '{alertname="KestrelReplicaNotServing"}', value: 2 }
 
+  - name: the date is in doubt until 10m, and afterwards the clock of b is a minute behind
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_leader{job="kestrel", instance="a"}', values: 1x30 }
+      - { series: 'kestrel_date_known{job="kestrel", instance="a"}', values: 0x9 1x20 }
+      - { series: 'kestrel_date_known{job="kestrel", instance="b"}', values: 0x9 1x20 }
+      - { series: 'kestrel_clock_offset_seconds{job="kestrel", instance="a"}', values: 200000x9 0.1x20 }
+      - { series: 'kestrel_clock_offset_seconds{job="kestrel", instance="b"}', values: 200000x9 -60x20 }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelDateInDoubt"}', value: 1 }
+      - eval_time: 20m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelClockOffset"}', value: 1 }
+
   - name: replica a has every ailment, and replica b none
     interval: 1m
     input_series:

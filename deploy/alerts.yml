@@ -36,6 +36,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but serves no members."
 
+      - alert: KestrelDateInDoubt
+        expr: max by (job) (kestrel_date_known and kestrel_leader == 1) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "Payments are refused until you confirm the date or correct the clocks."
+
+      - alert: KestrelClockOffset
+        expr: abs(kestrel_clock_offset_seconds) > 1 and kestrel_date_known == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the ledger's date."
+
       - alert: KestrelSlowAnswers
         expr: histogram_quantile(0.99, rate(kestrel_wait_seconds_bucket[2m])) > 0.25
         for: 5m

@@ -1,8 +1,7 @@
 """The machines boot together with their clocks a year ahead, as when a common time source errs. Then they are right.
 
-Promised (docs/guarantees.md): a hold expires soon after its lifetime. The page excepts a majority of wrong clocks.
-The replicas cannot tell this from a year's outage, so the ledger's time jumps. If it then stood still for a year,
-no new hold would expire.
+Promised (docs/guarantees.md): a hold expires soon after its lifetime, whatever the wall clocks do. The operator
+confirms the wrong date, so the ledger's date jumps. If holds went by that date, they would then be late or never end.
 """
 
 import sys
@@ -16,6 +15,10 @@ for seq, skew_s in enumerate((365 * DAY, 0), 1):
     cluster.stop(*ALL)
     cluster.reboot(*ALL)
     cluster.start(*ALL, skew_s=skew_s)
+    if skew_s:
+        cluster.await_leader()
+        code, said = cluster.cli("date", "confirm", time.strftime("%F", time.gmtime(time.time() + skew_s)))
+        assert code == 0, said
     assert cluster.ready(*ALL) and cluster.pay(0, seq, 1)["verdict"] == "settled"
 transfer = {"from": "102", "to": "202", "amount": "1"}
 hold = {"seq": "1", "hold": {"id": "7", "lifetime_ms": "3000", "transfer": transfer}}

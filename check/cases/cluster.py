@@ -131,6 +131,13 @@ class Cluster:
                     time.sleep(0.1)
         return True
 
+    def await_leader(self) -> None:
+        """For a cluster that may not become ready without the operator."""
+        deadline = time.time() + PATIENCE_S
+        while f" leads, {len(self.running)} of" not in (summary := self.status().get("summary", "")):
+            assert time.time() < deadline, summary
+            time.sleep(0.1)
+
     def client_port(self, i):
         return self.port + 3 * i + 1
 

@@ -1,6 +1,6 @@
 # Ledger time
 
-**Status:** current.
+**Status:** replaced by [elapsed time](elapsed-time.md).
 
 **Summary:** Bounds on the true time, held over on the monotonic clock.
 

@@ -63,10 +63,25 @@ class Storm(Faults):
             self.lose_majority(start)
         elif len(sound := others(self.rebooted)) >= 4:
             self.mend(four := random.sample(sound, 4))
+            self.correct_clocks_if_all_doubt_the_date(four)
             self.must_settle(f"the faults of all but {four}")
         self.recover()
-        if "step_clock" in kinds:
-            self.note("wrong clocks", "", start)
+
+    def correct_clocks_if_all_doubt_the_date(self, replicas: list[int]) -> None:
+        """After all have restarted, payments rightly wait until four clocks agree. The operator then corrects them."""
+        cluster, start = self.cluster, monotonic()
+
+        def all_doubt() -> bool:
+            return all(cluster.metric(replica, "date_known") == 0 for replica in replicas)
+
+        if any(cluster.knobs[replica].clock_ns for replica in replicas):
+            self.wait(
+                "a transfer settles or all doubt the date", lambda: self.signals.settled.value > start or all_doubt()
+            )
+            if all_doubt():
+                self.note("step", f"correct the clocks of {replicas}")
+                for replica in replicas:
+                    cluster.knobs[replica].clock_ns = 0
 
     def all_hold_the_past(self) -> float:
         """Returns a moment before which all that was final is on every disk."""

@@ -211,6 +211,7 @@ def test_python_and_rust_agree_on_the_receipt_of_every_kind_of_request(cluster: 
         wire.Admin(set_limits=wire.SetLimits(member=9, holds_max=0, weight=2, suspended=True)),
         wire.Admin(retire_clients=wire.RetireClients(member=9, first=1, last=2)),
         wire.Admin(release_holds=wire.ReleaseHolds(member=9, lasting_until_us=3)),
+        wire.Admin(confirm_date=wire.ConfirmDate(date_us=4)),
     ]
     with cluster.client(1) as bank, cluster.client(2) as payee:
         proofs, places = [bank.balance_proof(101).to_json()], list[Place]()

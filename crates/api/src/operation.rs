@@ -156,6 +156,9 @@ impl From<&Admin> for pb::Admin {
             Admin::SetFloor { height, parent } => {
                 Command::SetFloor(pb::SetFloor { height: height.0, parent: parent.0.into() })
             }
+            Admin::ConfirmDate { date } => {
+                Command::ConfirmDate(pb::ConfirmDate { date_us: date.0 })
+            }
             Admin::ActivateRules { rules, ref without } => {
                 let without = without.iter().map(|replica| replica.0.into()).collect();
                 Command::ActivateRules(pb::ActivateRules { rules: rules.0, without })
@@ -212,6 +215,7 @@ impl TryFrom<pb::Admin> for Admin {
             Command::SetFloor(pb::SetFloor { height, parent }) => {
                 Self::SetFloor { height: Height(height), parent: digest(&parent)? }
             }
+            Command::ConfirmDate(it) => Self::ConfirmDate { date: Timestamp(it.date_us) },
             Command::ActivateRules(pb::ActivateRules { rules, without }) => {
                 Self::ActivateRules { rules: RulesVersion(rules), without: replicas(&without)? }
             }
@@ -265,6 +269,7 @@ mod tests {
             Admin::SetLimits { member, change },
             Admin::RetireClients { member, first: 6, last: 7 },
             Admin::ReleaseHolds { member, lasting_until: Timestamp(8) },
+            Admin::ConfirmDate { date: Timestamp(9) },
         ];
         let payments = [
             Operation::Transfer(Transfer::new(account, AccountId(u64::MAX), amount)),

@@ -177,6 +177,7 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         admin("new limits", Admin::SetLimits { member, change }),
         admin("retired clients", Admin::RetireClients { member, first: 10, last: 99 }),
         admin("no holds to release", Admin::ReleaseHolds { member, lasting_until: Timestamp(7) }),
+        admin("a confirmed date", Admin::ConfirmDate { date: Timestamp(1_800_000_000_000_000) }),
     ]
 }
 

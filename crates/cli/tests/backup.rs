@@ -442,20 +442,6 @@ async fn a_recent_backup_keeps_balances_and_used_numbers() -> Result<()> {
     Ok(())
 }
 
-/// Its time is the backup's, which may be far too early. Retention must not age the blocks below it by that.
-#[tokio::test(flavor = "multi_thread")]
-async fn the_block_that_a_restore_adds_says_when_it_was_made() -> Result<()> {
-    let (old, _) = used_cluster().await?;
-    let backup = back_up(&old, &[]).await?;
-    let end = Manifest::read(&RealDisk::new(&backup)?)?.end.header;
-    let before_us = std::time::UNIX_EPOCH.elapsed()?.as_micros() as u64;
-    let new = restore(&old, backup).await?;
-    let log = new.client(MemberId::OPERATOR)?.log(end.height.next(), None).await?;
-    assert_eq!(log.blocks[0].time, end.time);
-    assert!(log.blocks[0].holds_from.0 >= before_us);
-    Ok(())
-}
-
 /// Pays under these numbers as [`used_cluster`] does, and takes an increment to `earlier`.
 async fn increment(cluster: &Cluster, earlier: &Path, seqs: Range<u64>) -> Result<PathBuf> {
     let (bank, out) = (cluster.client(BANK)?, cluster.dir().join(format!("{seqs:?}")));

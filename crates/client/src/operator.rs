@@ -1,9 +1,9 @@
 //! What only the operator can read: the whole log, every balance, and what a backup holds.
 
-use kestrel_api::pb;
+use kestrel_api::{Invalid, pb};
 use kestrel_types::{
-    AccountId, Balance, ClientId, Effect, Height, Request, RulesSet, RulesVersion, Support,
-    Timestamp,
+    AccountId, Balance, ClientId, DateStatus, Effect, Height, Request, RulesSet, RulesVersion,
+    Support, Timestamp,
 };
 
 use crate::{Client, Error, Freshness, call::operator};
@@ -13,6 +13,9 @@ use crate::{Client, Error, Freshness, call::operator};
 pub struct LogPage {
     /// Its blocks, but for those that hold no request.
     pub blocks: Vec<LogBlock>,
+    /// By how much each block ages the open holds, with or without requests. The last is that of the
+    /// block below `next`.
+    pub elapsed_us: Vec<u64>,
     /// Where the next page starts. The read is complete once this is above `through`.
     pub next: Height,
     /// The last block of the whole read, as asked for or as found.
@@ -26,7 +29,7 @@ pub struct LogBlock {
     pub height: Height,
     /// Its time.
     pub time: Timestamp,
-    /// The time from which its holds count their lifetimes.
+    /// The time from which its holds count their lifetimes. It equals `time`.
     pub holds_from: Timestamp,
     /// Every request by its index, repeats too, with its sender and what execution did with it.
     pub entries: Vec<(ClientId, Request, Effect)>,
@@ -56,6 +59,7 @@ impl Client {
         };
         Ok(LogPage {
             blocks: page.blocks.into_iter().map(block).collect::<Result<_, Error>>()?,
+            elapsed_us: page.elapsed_us,
             next: Height(page.next_height),
             through: self.observe(page.to_height),
         })
@@ -63,9 +67,7 @@ impl Client {
 
     /// Which rules the replicas can run, as far as the one that answers knows.
     pub async fn support(&self) -> Result<Support, Error> {
-        let request = pb::GetStatusRequest {};
-        let status =
-            self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
+        let status = self.replica_status().await?;
         let set = |newest: Option<u32>, has_trial| {
             Some(RulesSet { newest: RulesVersion(newest?), has_trial })
         };
@@ -74,6 +76,18 @@ impl Client {
         all.push((status.replica, set(Some(status.rules_max), status.trial_rules)));
         all.sort_unstable_by_key(|(replica, _)| *replica);
         Ok(Support(all.into_iter().map(|(_, set)| set).collect()))
+    }
+
+    /// The ledger's date and the replicas' clocks, as far as the replica that answers knows.
+    pub async fn date(&self) -> Result<DateStatus, Error> {
+        let date = self.replica_status().await?.date.ok_or(Invalid("the status has no date"))?;
+        let (ledger, clocks) = (Timestamp(date.ledger_us), date.clocks_us.map(Timestamp));
+        Ok(DateStatus { ledger, clocks, is_known: date.is_known })
+    }
+
+    async fn replica_status(&self) -> Result<pb::ReplicaStatus, Error> {
+        let request = pb::GetStatusRequest {};
+        self.call(request, |to, it| async { operator(to).get_status(it).await }).await
     }
 
     /// For `kestrel backup`: a chunk of the snapshot at this height, or else the summary of the

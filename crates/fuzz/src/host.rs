@@ -92,7 +92,7 @@ impl Host {
 
     /// Does this work and all that follows from it at once. Returns what the node sends.
     pub(crate) fn step(&mut self, now: Duration, work: Vec<Work>) -> Result<Vec<Envelope>, Fatal> {
-        let clock = Clock { monotonic: now, wall: Timestamp(now.as_micros() as u64) };
+        let clock = Clock::at(now);
         let (node, mut queue, mut sent) = (&mut self.node, VecDeque::from(work), Vec::new());
         loop {
             if queue.is_empty() {

@@ -54,6 +54,7 @@ fn report(id: u8) -> Report {
         requires_member_certificates: false,
         certificate_ends: None,
         member_certificate_ends: None,
+        date: None,
         disputed: None,
         serving: id == 0,
         term: Term(2),

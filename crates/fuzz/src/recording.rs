@@ -57,6 +57,7 @@ pub(crate) fn batches() -> Vec<Batch> {
         Admin::SetLimits { member, change: LimitsChange { weight: Some(2), ..Default::default() } },
         Admin::RetireClients { member: MemberId(1), first: 5, last: 9 },
         Admin::ReleaseHolds { member: MemberId(1), lasting_until: Timestamp(u64::MAX) },
+        Admin::ConfirmDate { date: Timestamp(u64::MAX) },
     ];
     let administration = administration.map(|it| (MemberId::OPERATOR, Operation::Admin(it.into())));
     let all = payments.map(|it| (MemberId(1), it)).into_iter().chain(administration);
@@ -112,7 +113,7 @@ fn record() -> Recording {
         cluster.flying.extend(sent.expect("nothing fails"));
     }
     let is_well = |host: &Host, monotonic| {
-        let clock = kestrel_replica::Clock { monotonic, wall: Timestamp(0) };
+        let clock = kestrel_replica::Clock { monotonic, raw: monotonic, wall: Timestamp(0) };
         let status = host.node.replica.status(clock);
         status.serving && !status.holds_batches && host.node.history.gaps().is_empty()
     };

@@ -1,21 +1,26 @@
 //! The operator's paged reads, read to their ends.
 
-use kestrel_client::{Client, Error, Freshness, LogBlock};
+use kestrel_client::{Client, Error, Freshness, LogBlock, LogPage};
 use kestrel_types::{AccountId, Balance, Height};
 
 /// The blocks from one height through another.
-pub async fn log(
-    operator: Client,
+pub async fn log(operator: Client, from: Height, through: Height) -> Result<Vec<LogBlock>, Error> {
+    Ok(log_pages(&operator, from, through).await?.into_iter().flat_map(|it| it.blocks).collect())
+}
+
+/// The same, as the pages that they came in.
+pub(crate) async fn log_pages(
+    operator: &Client,
     mut from: Height,
     through: Height,
-) -> Result<Vec<LogBlock>, Error> {
-    let mut blocks = Vec::new();
+) -> Result<Vec<LogPage>, Error> {
+    let mut pages = Vec::new();
     while from <= through {
         let page = operator.log(from, Some(through)).await?;
-        blocks.extend(page.blocks);
         from = page.next;
+        pages.push(page);
     }
-    Ok(blocks)
+    Ok(pages)
 }
 
 /// Every balance, from a replica that is final at least this far.

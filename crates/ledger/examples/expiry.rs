@@ -53,9 +53,10 @@ fn main() {
     }
 
     let timed_block = || {
-        let (before, start) = (ledger.tip().state, Instant::now());
+        let holds = ledger.final_state().member(MEMBER)?.holds;
+        let start = Instant::now();
         settle(&mut ledger, 1000, &[]);
-        (ledger.tip().state != before).then(|| start.elapsed())
+        (holds > 0).then(|| start.elapsed())
     };
     let mut times: Vec<_> = std::iter::from_fn(timed_block).collect();
     times.sort();
@@ -63,8 +64,8 @@ fn main() {
     println!("{} holds, {blocks} blocks: median {median:?}, longest {longest:?}", holds.len());
 }
 
-fn settle(ledger: &mut Ledger, time_us: u64, batches: &[Batch]) {
+fn settle(ledger: &mut Ledger, elapsed_us: u64, batches: &[Batch]) {
     let height = ledger.tip().height.next();
-    ledger.execute(&[block(height, Timestamp(time_us), batches)]);
+    ledger.execute(&[block(height, BlockTime { time: Timestamp(0), elapsed_us }, batches)]);
     ledger.finalize(height);
 }

@@ -67,7 +67,7 @@ pub struct OpenHold {
     pub to: AccountId,
     /// What is reserved.
     pub amount: Amount,
-    /// It ends with the first block whose time reaches this.
+    /// The date at which it is expected to end: the block's, plus what is left of its lifetime.
     pub expires: Timestamp,
 }
 
@@ -171,11 +171,11 @@ impl<'a> FinalState<'a> {
         let newest = holds.slots().by_id.get(&(member, id)).copied();
         let hold =
             holds.final_rows(newest, |hold| (hold.member, hold.id) == (member, id)).next()?;
-        if hold.expires <= self.header.time {
-            return None;
-        }
+        let left_us =
+            hold.expires.0.checked_sub(self.globals.elapsed.0).filter(|left| *left > 0)?;
+        let expires = Timestamp(self.header.time.0.saturating_add(left_us));
         let (from, to) = (accounts[hold.from].id, hold.to);
-        Some(OpenHold { id, from, to, amount: Amount(hold.amount as u64), expires: hold.expires })
+        Some(OpenHold { id, from, to, amount: Amount(hold.amount as u64), expires })
     }
 
     /// Whether a client is retired. If so, only the history knows which numbers it has used.

@@ -7,7 +7,7 @@ use std::{
 
 use kestrel_types::{
     Block, ClusterId, Currencies, Digest, Effect, Executed, Globals, Header, Height, RulesSet,
-    Term, TimelineId, UpgradeNeeded,
+    Term, TimeState, TimelineId, UpgradeNeeded,
 };
 use parking_lot::RwLock;
 
@@ -109,7 +109,7 @@ impl Ledger {
         block: QueuedBlock,
         upcoming: impl Iterator<Item = &'a mut QueuedBlock>,
         supported_rules: RulesSet,
-        report: impl FnOnce(Arc<Executed>) + Send + 'static,
+        report: impl FnOnce(Arc<Executed>, TimeState) + Send + 'static,
     ) -> Result<(), UpgradeNeeded> {
         self.applied.require_rules(supported_rules)?;
         self.stream(block, upcoming, None, execute, report);
@@ -171,7 +171,7 @@ impl Ledger {
         while let Some(block) = queue.pop_front() {
             self.applied.require_rules(supported_rules)?;
             let sender = sender.clone();
-            let report = move |executed| _ = sender.send(executed);
+            let report = move |executed, _| _ = sender.send(executed);
             self.stream(block, queue.iter_mut(), trusted.next(), &executor, report);
         }
         self.tip().require_rules(supported_rules).map(|()| results.try_iter().collect())
@@ -184,7 +184,7 @@ impl Ledger {
         upcoming: impl Iterator<Item = &'a mut QueuedBlock>,
         trusted: Option<Digest>,
         executor: impl Executor,
-        report: impl FnOnce(Arc<Executed>) + Send + 'static,
+        report: impl FnOnce(Arc<Executed>, TimeState) + Send + 'static,
     ) {
         assert_eq!(block.height(), self.applied.height.next(), "a block follows the last");
         let (rules, mut bytes) = (self.applied.next_rules, 0);
@@ -199,7 +199,8 @@ impl Ledger {
         }
 
         let (block, prepared) = block.prepare(rules, &index);
-        let (executed, globals) = self.decide(block, prepared, executor);
+        let (executed, globals, time_state) = self.decide(block, prepared, executor);
+        let report = move |executed| report(executed, time_state);
         self.globals.push_back(globals);
         let state = trusted.map(StateChange::Trusted).unwrap_or_else(|| {
             let committed = self.state.write().tables_mut().map(|table| table.commit());
@@ -214,7 +215,7 @@ impl Ledger {
         block: Block,
         prepared: Prepared,
         executor: impl Executor,
-    ) -> (Executed, Globals) {
+    ) -> (Executed, Globals, TimeState) {
         let (parent, body) = (self.applied, &prepared.body);
         let time = parent.time.max(body.time);
         let mut rules = Rules {
@@ -227,10 +228,10 @@ impl Ledger {
             next_version: parent.next_rules,
             support: &body.support,
             now: time,
-            holds_from: time.max(body.holds_from),
             openings: &mut self.openings,
             currencies: Currencies::default(),
         };
+        rules.globals.elapsed.0 = rules.globals.elapsed.0.saturating_add(body.elapsed_us);
         rules.expire_holds();
         let effects = executor(&mut rules, &prepared);
         self.applied = Header {
@@ -242,9 +243,12 @@ impl Ledger {
             requests_total: parent.requests_total + effects.len() as u64,
             ..parent
         };
+        let time_state = rules.time_state();
         let (currencies, openings) = (rules.currencies, rules.openings.take());
         let (header, globals) = (self.applied, rules.globals);
-        (Executed { block, body: prepared.body, header, effects, currencies, openings }, globals)
+        let executed =
+            Executed { block, body: prepared.body, header, effects, currencies, openings };
+        (executed, globals, time_state)
     }
 
     /// Undoes every block above `height`.

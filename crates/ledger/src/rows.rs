@@ -7,8 +7,8 @@ use std::{
 
 use hashbrown::HashMap;
 use kestrel_types::{
-    Account, AccountId, AccountStatus, Amount, Balance, ClientId, Currency, Digest, HoldId, KeyId,
-    MemberId, MemberLimits, Timestamp, codec,
+    Account, AccountId, AccountStatus, Amount, Balance, ClientId, Currency, Digest, Elapsed,
+    HoldId, KeyId, MemberId, MemberLimits, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -227,12 +227,12 @@ pub(crate) struct HoldRow {
     /// Whether the hold counts against the member's cap, because the payee was not its own.
     pub(crate) is_external: bool,
     pub(crate) amount: i64,
-    /// From the first block whose time reaches this, it is due for release.
-    pub(crate) expires: Timestamp,
+    /// From the first block at which the elapsed time reaches this, it is due for release.
+    pub(crate) expires: Elapsed,
 }
 
 impl Row for HoldRow {
-    type Key = (Timestamp, MemberId, HoldId);
+    type Key = (Elapsed, MemberId, HoldId);
     type Index = HoldIndex;
 
     fn blank() -> Self {
@@ -252,14 +252,18 @@ impl Row for HoldRow {
 #[derive(Default)]
 pub(crate) struct HoldIndex {
     pub(crate) by_id: Hashed<(MemberId, HoldId)>,
-    by_member: BTreeSet<(MemberId, Timestamp, HoldId)>,
+    by_member: BTreeSet<(MemberId, Elapsed, HoldId)>,
     /// Each member's first expiry, so that finding those with holds due passes over no other hold.
-    firsts: BTreeSet<(Timestamp, MemberId)>,
+    firsts: BTreeSet<(Elapsed, MemberId)>,
 }
 
 impl HoldIndex {
+    pub(crate) fn first_expiry(&self) -> Option<Elapsed> {
+        self.firsts.first().map(|(first, _)| *first)
+    }
+
     /// The members that have a hold whose time has come.
-    pub(crate) fn members_due(&self, now: Timestamp) -> impl Iterator<Item = MemberId> {
+    pub(crate) fn members_due(&self, now: Elapsed) -> impl Iterator<Item = MemberId> {
         self.firsts.iter().take_while(move |(first, _)| *first <= now).map(|(_, member)| *member)
     }
 
@@ -267,9 +271,9 @@ impl HoldIndex {
     pub(crate) fn due(
         &self,
         member: MemberId,
-        now: Timestamp,
-    ) -> impl Iterator<Item = (Timestamp, MemberId, HoldId)> {
-        let due = (member, Timestamp(0), HoldId(0))..=(member, now, HoldId(u64::MAX));
+        now: Elapsed,
+    ) -> impl Iterator<Item = (Elapsed, MemberId, HoldId)> {
+        let due = (member, Elapsed(0), HoldId(0))..=(member, now, HoldId(u64::MAX));
         self.by_member.range(due).map(|&(member, expires, id)| (expires, member, id))
     }
 
@@ -277,14 +281,14 @@ impl HoldIndex {
     pub(crate) fn lasting_until(
         &self,
         member: MemberId,
-        time: Timestamp,
+        time: Elapsed,
     ) -> impl Iterator<Item = HoldId> {
-        let lasting = (member, time, HoldId(0))..=(member, Timestamp(u64::MAX), HoldId(u64::MAX));
+        let lasting = (member, time, HoldId(0))..=(member, Elapsed(u64::MAX), HoldId(u64::MAX));
         self.by_member.range(lasting).rev().map(|(.., id)| *id)
     }
 
-    fn first(&self, member: MemberId) -> Option<(Timestamp, MemberId)> {
-        self.due(member, Timestamp(u64::MAX)).next().map(|(expires, ..)| (expires, member))
+    fn first(&self, member: MemberId) -> Option<(Elapsed, MemberId)> {
+        self.due(member, Elapsed(u64::MAX)).next().map(|(expires, ..)| (expires, member))
     }
 
     /// Makes a change to one member's holds, and keeps `firsts` true.
@@ -295,13 +299,13 @@ impl HoldIndex {
     }
 }
 
-impl Index<(Timestamp, MemberId, HoldId)> for HoldIndex {
-    fn insert(&mut self, (expires, member, id): (Timestamp, MemberId, HoldId), slot: Slot) {
+impl Index<(Elapsed, MemberId, HoldId)> for HoldIndex {
+    fn insert(&mut self, (expires, member, id): (Elapsed, MemberId, HoldId), slot: Slot) {
         self.by_id.insert((member, id), slot);
         self.change(member, |it| it.by_member.insert((member, expires, id)));
     }
 
-    fn remove(&mut self, (expires, member, id): (Timestamp, MemberId, HoldId), _: Slot) {
+    fn remove(&mut self, (expires, member, id): (Elapsed, MemberId, HoldId), _: Slot) {
         self.by_id.remove(&(member, id));
         self.change(member, |it| it.by_member.remove(&(member, expires, id)));
     }

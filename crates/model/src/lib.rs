@@ -14,7 +14,7 @@ use kestrel_ledger::{Genesis, Limits};
 use kestrel_types::{
     Account, AccountId, AccountStatus, Admin, Amount, Balance, Batch, Block, ClientId, Currencies,
     Currency, Digest, Effect, Executed, Globals, Header, HoldId, KeyId, MemberId, MemberLimits,
-    Opening, Operation, Outcome, Request, RequestTree, RulesSet, TimelineId, Timestamp,
+    Opening, Operation, Outcome, Request, RequestTree, RulesSet, TimelineId,
 };
 pub use traffic::{Shape, Traffic, attested_block, block, key};
 
@@ -41,8 +41,6 @@ pub struct Model {
     pub members: Vec<(MemberId, Box<str>, MemberLimits)>,
     /// Each account's revision, unless it is zero.
     revisions: BTreeMap<AccountId, u64>,
-    /// Where the lifetimes of the present block's holds begin.
-    holds_from: Timestamp,
     /// What genesis and the operator have created. Balances must always add up to it.
     money: Vec<(Currency, i128)>,
     /// What the last block attests.
@@ -83,7 +81,6 @@ impl Model {
         let mut model = Self {
             header: Header { cluster: genesis.cluster, time: genesis.time, ..Header::default() },
             globals: Globals::default(),
-            holds_from: genesis.time,
             accounts: Vec::new(),
             holds: Vec::new(),
             ranges: Vec::new(),
@@ -116,7 +113,7 @@ impl Model {
         let before: BTreeMap<_, _> =
             self.accounts.iter().map(|one| (one.id, one.balance)).collect();
         self.header.time = parent.time.max(body.time);
-        self.holds_from = self.header.time.max(body.holds_from);
+        self.globals.elapsed.0 = self.globals.elapsed.0.saturating_add(body.elapsed_us);
         self.expire_holds();
 
         let (mut effects, mut openings) = (Vec::new(), BTreeMap::new());
@@ -227,7 +224,7 @@ impl Model {
         }
         let limits = self.limits(client.member).expect("it has a key");
         let mut own = self.holds.iter().filter(|hold| hold.member == client.member);
-        let is_overdue = own.any(|hold| hold.expires <= self.header.time.0);
+        let is_overdue = own.any(|hold| hold.expires <= self.globals.elapsed.0);
         let seq = request.seq.0;
         let find = |number: Option<u64>| {
             let number = number?;

@@ -54,7 +54,7 @@ impl Model {
 
     pub(crate) fn expire_holds(&mut self) {
         let mut holds = self.holds.clone();
-        holds.retain(|hold| hold.expires <= self.header.time.0);
+        holds.retain(|hold| hold.expires <= self.globals.elapsed.0);
         holds.sort_by_key(|hold| (hold.expires, hold.member, hold.id));
         for (nth, hold) in holds.iter().enumerate() {
             let before = holds[..nth].iter().filter(|other| other.member == hold.member).count();
@@ -120,7 +120,7 @@ impl Model {
         let own = self.holds.iter().filter(|hold| hold.member == member).count();
         refuse_if([(own >= self.member(member)?.holds_max as usize, TooManyHolds)])?;
         let Transfer { from, to, amount, .. } = *transfer;
-        let expires = self.holds_from.0.saturating_add(lifetime_ms * 1000);
+        let expires = self.globals.elapsed.0.saturating_add(lifetime_ms * 1000);
         let is_external = self.own(member, to).is_none();
         self.holds.push(Hold { member, id, from, to, is_external, amount, expires });
         self.edit(from).held.0 += amount.0;
@@ -224,6 +224,7 @@ impl Model {
                 ])?;
                 self.header.next_rules = rules;
             }
+            Admin::ConfirmDate { date } => self.globals.confirmed_date = date,
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
             Admin::RetireClients { member, first, last } => self.retire(member, first, last)?,
             Admin::ReleaseHolds { member, lasting_until } => {
@@ -269,7 +270,9 @@ impl Model {
     fn release_all(&mut self, member: MemberId, lasting_until: Timestamp) -> Verdict {
         self.member(member)?;
         let mut holds = self.holds.clone();
-        holds.retain(|hold| hold.member == member && hold.expires >= lasting_until.0);
+        let to_date = i128::from(self.header.time.0) - i128::from(self.globals.elapsed.0);
+        holds.retain(|hold| hold.member == member);
+        holds.retain(|hold| i128::from(hold.expires) + to_date >= lasting_until.0.into());
         holds.sort_by_key(|hold| (hold.expires, hold.id));
         refuse_if([(holds.is_empty(), UnknownHold)])?;
         for hold in holds.iter().rev().take(self.sweep_rows_max()) {

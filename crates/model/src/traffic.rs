@@ -102,9 +102,12 @@ impl Traffic {
         };
         let batches = self.random.random_range(0..=self.shape.batches_max);
         let batches: Vec<_> = (0..batches).map(|_| self.batch()).collect();
-        let holds_from = Timestamp(self.now + self.random.random_range(0..3) * 1000);
+        let elapsed_us = match self.random.random_range(0..2000) {
+            0 => 1 << 50,
+            draw => draw % 3 * 1000,
+        };
         let Block { id, bytes } =
-            block(height, BlockTime { time: Timestamp(time), holds_from }, &batches);
+            block(height, BlockTime { time: Timestamp(time), elapsed_us }, &batches);
         let mut bytes = bytes.to_vec();
         match self.random.random_range(0..30) {
             0 => bytes.clear(),
@@ -204,7 +207,7 @@ impl Traffic {
         let (member, account, amount) = (self.member(), self.account(), self.amount());
         let (id, currency) = (KeyId(self.random.random_range(0..3)), self.currency());
         let Identity { member: operator, key: archiver } = Identity::FIRST_ARCHIVER;
-        match self.random.random_range(0..34) {
+        match self.random.random_range(0..36) {
             31 => self.set_floor(),
             33 if self.random.random_bool(0.2) => {
                 Admin::RevokeKey { member: operator, key: archiver }
@@ -240,6 +243,9 @@ impl Traffic {
                 let without = (0..4).filter(|_| self.random.random_bool(0.2)).map(ReplicaId);
                 Admin::ActivateRules { rules, without: without.collect() }
             }
+            34 => Admin::ConfirmDate { date: Timestamp(self.now) },
+            // Random spans seldom repeat.
+            35 => Admin::RetireClients { member: MemberId(1), first: 5000, last: 6000 },
             _ => {
                 let lasting_until = Timestamp(self.now * self.random.random_range(0..2) + 3000);
                 Admin::ReleaseHolds { member, lasting_until }

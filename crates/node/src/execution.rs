@@ -8,7 +8,7 @@ use std::{
 
 use kestrel_ledger::{FinalState, Ledger, QueuedBlock};
 use kestrel_replica::{ArchiveJob, Event, ExecutionJob};
-use kestrel_types::{Executed, FinalBlock, Finality, Header, Height, RulesSet};
+use kestrel_types::{Executed, FinalBlock, Finality, Header, Height, RulesSet, TimeState};
 
 use crate::{ArchiveWork, Fatal, Options, Schedule, SnapshotWork, Work, Worker};
 
@@ -45,7 +45,7 @@ pub struct ExecutionWorker {
     outlet: Option<Outlet>,
     queue: VecDeque<Queued>,
     /// A block that counts as still executing until `busy_until`.
-    unreported: Option<Arc<Executed>>,
+    unreported: Option<(Arc<Executed>, TimeState)>,
     busy_until: Duration,
 }
 
@@ -138,14 +138,14 @@ impl ExecutionWorker {
             Queued::Other(_) => None,
         });
         if let Some(outlet) = self.outlet.clone() {
-            let report = move |executed| outlet(Event::Executed(executed));
+            let report = move |executed, time_state| outlet(Event::Executed(executed, time_state));
             _ = self.ledger.apply(block, upcoming, self.supported_rules, report);
         } else {
             let (sender, result) = mpsc::channel();
-            let report = move |executed| _ = sender.send(executed);
+            let report = move |executed, time_state| _ = sender.send((executed, time_state));
             _ = self.ledger.apply(block, upcoming, self.supported_rules, report);
             self.unreported = result.recv().ok();
-            let requests = self.unreported.as_ref().map_or(0, |block| block.effects.len());
+            let requests = self.unreported.as_ref().map_or(0, |(block, _)| block.effects.len());
             self.busy_until = now + self.slowdown * requests as u32;
         }
     }
@@ -223,8 +223,8 @@ impl Worker for ExecutionWorker {
             });
         }
         while now >= self.busy_until {
-            if let Some(executed) = self.unreported.take() {
-                out(Work::Replica(Event::Executed(executed)));
+            if let Some((executed, time_state)) = self.unreported.take() {
+                out(Work::Replica(Event::Executed(executed, time_state)));
             }
             match self.queue.pop_front() {
                 None => return Ok(None),

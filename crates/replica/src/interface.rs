@@ -12,8 +12,8 @@ use std::{
 use bytes::Bytes;
 use kestrel_types::{
     Answer, Batch, Block, BlockId, Certificate, Effect, Executed, FinalBlock, Finality, Header,
-    Height, MemberId, Place, Record, RecoveryOrder, ReplicaId, RulesVersion, Term, Timeline,
-    Timestamp, UpgradeNeeded, codec,
+    Height, MemberId, Place, Record, RecoveryOrder, ReplicaId, RulesVersion, Term, TimeState,
+    Timeline, Timestamp, UpgradeNeeded, codec,
 };
 
 use crate::message::{Envelope, Message, Route};
@@ -24,8 +24,17 @@ use crate::storage::Room;
 pub struct Clock {
     /// Since any fixed moment. It never goes back, and every timer runs on it.
     pub monotonic: Duration,
-    /// Stamped on blocks, and a bound on retention. It may jump.
+    /// Likewise, but no time service adjusts its rate (`CLOCK_MONOTONIC_RAW`). Holds age by it.
+    pub raw: Duration,
+    /// One voice on the date. It may be wrong, and may jump.
     pub wall: Timestamp,
+}
+
+impl Clock {
+    /// Exact clocks that all began at the Unix epoch, for a host that runs in simulated time.
+    pub fn at(now: Duration) -> Self {
+        Self { monotonic: now, raw: now, wall: Timestamp(now.as_micros() as u64) }
+    }
 }
 
 /// The caller's name for a submission or a read. It comes back in exactly one [`Reply`].
@@ -65,6 +74,8 @@ pub struct Submission {
     pub(crate) transfers: u32,
     /// The oldest rules that can read it.
     pub(crate) rules_min: RulesVersion,
+    /// See [`Batch::needs_date`].
+    pub(crate) needs_date: bool,
     /// The final block that any log must hold before it takes the batch, or zero.
     pub(crate) after: Height,
     pub(crate) bytes: Bytes,
@@ -77,7 +88,8 @@ impl Submission {
         let (member, transfers) = (batch.client.member, transfers_in(batch));
         let (rules_min, bytes) = (batch.rules_min(), codec::encode(batch).into());
         let (after, interest) = (Height(0), Interest::default());
-        Self { call, member, weight: 1, transfers, rules_min, after, bytes, interest }
+        let needs_date = batch.needs_date();
+        Self { call, member, weight: 1, transfers, rules_min, needs_date, after, bytes, interest }
     }
 
     /// Gives its member this share of the capacity under overload.
@@ -148,7 +160,7 @@ pub enum Event {
     /// This write and all before it are synced and, if trusted, witnessed.
     Synced(WriteId),
     /// A block has been executed.
-    Executed(Arc<Executed>),
+    Executed(Arc<Executed>, TimeState),
     /// The batch of an [`ArchiveJob::Resolve`] has had its reply.
     Resolved(CallId),
     /// The resolver has done some of its work, and has more.
@@ -293,6 +305,12 @@ pub enum Retry {
         "the rules in force here lack an operation of this batch: newer ones must be activated"
     )]
     NotInRules,
+    /// The replica cannot tell the date, and would give a payment a wrong one.
+    #[error(
+        "the ledger's date is in doubt until the operator confirms it or corrects the replicas' \
+         clocks: send the same again later"
+    )]
+    DateInDoubt,
     /// The batch's caller had gone, so it was not sent again, or its repeats were not looked up. It may be final.
     #[error("the batch was abandoned")]
     Abandoned,

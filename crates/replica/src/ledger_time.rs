@@ -1,227 +1,248 @@
-//! Ledger time: bounds on the true time that hold while any minority of wall clocks is wrong.
+//! The two times that a leader gives each block: the elapsed time and the date.
 //!
-//! As in Spanner's TrueTime, a replica never claims to know the time, only an interval that contains
-//! it. It narrows that interval from two sources:
+//! **Elapsed time** ends holds. It is a lower bound on the true time since the previous stamped block was
+//! cut: the time for which that block has been in this replica's log, or in a peer's, by a monotonic clock
+//! and less that clock's greatest drift. These intervals cannot overlap and use no wall clock, so their
+//! sum never runs ahead of the true time. Like an etcd lease, a hold can only be late.
 //!
-//! - **The wall clocks.** Each gives an interval of its own, and every majority has a right one
-//!   among it. So the true time is no earlier than what a majority has reached, and no later than
-//!   what a majority has not passed (Marzullo's algorithm).
-//! - **What was known before**, here or at a peer, carried forward on the monotonic clock (NTP's
-//!   *holdover*). That keeps the interval narrow when too few right clocks are left to outvote the
-//!   wrong ones, as with three replicas down.
+//! **The date** is what statements and receipts show. Each replica keeps a lower bound on the true date.
+//! It sets that from the wall clocks whenever a majority of them agree. Otherwise it carries the bound
+//! forward on its monotonic clock (NTP's *holdover*), or takes a peer's. The ledger's date follows the
+//! bound, but never goes back: if it is ahead, it runs at half speed.
 //!
-//! A block's time is then at most [`LEAD_MAX`] ahead of the true time, and its holds count their
-//! lifetimes from that much beyond the interval's end. So none expires early, however wide the
-//! interval is and whatever ledger time does next. A wide interval only makes them late.
-//!
-//! The two sources contradict each other when a majority of the clocks is set to another time, as by a
-//! bad time source. Ledger time never goes back, so such a step is believed only once it has lasted for
-//! as long as it is large (compare NTP's *stepout*). No fault then moves the time by more than it lasted,
-//! unless it lasts for [`STEP_WAIT_MAX`].
-//!
-//! Clocks that are ahead when a majority starts look like a long blackout, and do carry the time ahead. Once
-//! they are set right it is *slewed*: it goes on a little slower than the leader's monotonic clock, so
-//! holds still expire, and none early, while the true time catches up.
+//! A jump cannot be undone, so clocks that are over [`DATE_JUMP_MAX`] ahead are followed only once the operator
+//! has confirmed their date. A replica that has no bound meanwhile takes no payment.
+
+mod wall_clocks;
 
 use std::time::Duration;
 
-use kestrel_types::{BlockTime, ReplicaId, Term, Timestamp, quorum};
+use kestrel_types::{
+    BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, ReplicaId, TimeState, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
-/// A wall clock that is further than this from the true time counts as wrong.
-const ERROR_MAX: Duration = Duration::from_millis(100);
-/// A monotonic clock gains or loses at most one part in this many, as TrueTime assumes.
-const DRIFT_DIVISOR: u32 = 5000;
-/// How far a block's time may lie beyond the earliest that the true time can be. An exact clock lies
-/// [`ERROR_MAX`] and one message's delay beyond that, so its leader usually stamps what it says.
-const LEAD_MAX: Duration = Duration::from_millis(250);
-/// Clocks that were far off when all replicas started must be believed some day after they are set right.
-const STEP_WAIT_MAX: Duration = Duration::from_secs(24 * 60 * 60);
-/// Until a step of more than that has lasted this long, holds are not made to outlast it.
-const GLITCH_MAX: Duration = Duration::from_secs(10 * 60);
-/// A ledger's time that is ahead loses one part in this many. That is far more than any drift.
-const SLEW_DIVISOR: u32 = 10;
+use self::wall_clocks::{Interval, READING_AGE_MAX, WallClocks};
+use crate::interface::Clock;
 
-/// An interval that contains the true time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimeBounds {
-    /// Since the Unix epoch. A [`Timestamp`] would be too coarse for the drift of a millisecond.
-    earliest: Duration,
-    latest: Duration,
-}
+/// A monotonic clock gains or loses at most one part in this many, as Spanner's TrueTime assumes.
+const DRIFT_DIVISOR: u32 = 5000;
+/// Both the clock's readings and that division are cut to whole nanoseconds.
+const ROUNDING: Duration = Duration::from_nanos(2);
+/// How far a block's date may lie beyond the lower bound. An exact clock lies about 100 ms and one
+/// message's delay beyond it, so a leader with such a clock stamps what that clock says.
+const LEAD_MAX: Duration = Duration::from_millis(250);
+/// An idle leader cuts a block when a hold is due, but no sooner than this after the last block. That
+/// bounds the blocks that members can cause by staggering their holds.
+const TICK_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// It cuts one this often in any case, and whenever the date has to jump by this much. A blackout forgets
+/// the time since the last block, and this bounds that time.
+const TICK_INTERVAL_MAX: Duration = Duration::from_mins(1);
 
 /// What a replica says of the time in each heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeReport {
     /// Its wall clock, which may be wrong.
     pub wall: Timestamp,
-    /// What it knows, which is right as long as a majority of wall clocks is.
-    pub bounds: TimeBounds,
+    /// Its lower bound on the true date, if it has one.
+    pub date_min: Option<Timestamp>,
+    /// Whether it has itself seen a majority of the wall clocks agree with that bound.
+    pub is_first_hand: bool,
+    /// At least this long ago, the last stamped block of its log was cut.
+    pub stamp_age_us: u64,
 }
 
-/// One replica's knowledge of the time. Every `now` is a reading of its monotonic clock.
+/// The last block of a log that carries times. A new leader's empty block carries none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Stamp {
+    pub(crate) block: BlockId,
+    /// Zero until the ledger has been given its first date.
+    pub(crate) date: Timestamp,
+}
+
+/// A lower bound on something that grows with the true time.
+#[derive(Clone, Copy)]
+struct LowerBound {
+    value: Duration,
+    /// The reading of [`Clock::raw`] at which `value` held.
+    as_of: Duration,
+}
+
+impl LowerBound {
+    fn at(self, now: Duration) -> Duration {
+        let passed = now.saturating_sub(self.as_of);
+        self.value + passed.saturating_sub(passed / DRIFT_DIVISOR + ROUNDING)
+    }
+
+    /// The better of this bound and one that holds `now`.
+    fn at_least(self, value: Duration, now: Duration) -> Self {
+        if value > self.at(now) { Self { value, as_of: now } } else { self }
+    }
+}
+
+/// One replica's knowledge of the time.
 pub(crate) struct LedgerClock {
     me: ReplicaId,
-    /// By replica: where the true time lies if the clock was right when it was last read.
-    walls: Vec<TimeBounds>,
-    known: TimeBounds,
-    /// By peer: what it last said that it knew.
-    heard: Vec<TimeBounds>,
-    /// The moment that all these are true of.
-    as_of: Duration,
-    /// Since when the wall clocks have contradicted `known`.
-    contradicted_since: Option<Duration>,
-    /// The earliest that the true time could be at the start, going by the last block.
-    floor: Duration,
-    /// The term of the last final block, a time that a block of that term has had, and by when it had it.
-    /// Another term's blocks may have lost more time, so only the leader of this one may go on from here.
-    reached: (Term, Timestamp, Duration),
+    walls: WallClocks,
+    /// On the true date, since the Unix epoch. It is right as long as a majority of wall clocks is.
+    date_min: Option<LowerBound>,
+    /// The highest bound that a peer has lately reported. Just after a pause, readings from before it still
+    /// look recent and may lower `date_min`, so this one counts too until they have expired.
+    peers_date_min: Option<LowerBound>,
+    /// See [`TimeReport::is_first_hand`].
+    is_first_hand: bool,
+    stamp: Stamp,
+    /// On the true time since `stamp` was cut. It is right whatever the wall clocks do.
+    stamp_age: LowerBound,
+    /// After the last block that this process has executed. That need not be final: a tick waits until it
+    /// is, and a confirmation is the operator's word even if its block is replaced.
+    state: TimeState,
 }
 
 impl LedgerClock {
-    /// The clock of a replica that has just started, and holds a block of time `last`.
-    pub(crate) fn new(me: ReplicaId, replicas: usize, last: Timestamp, now: Duration) -> Self {
-        let earliest = Duration::from_micros(last.0).saturating_sub(LEAD_MAX);
-        let known = TimeBounds { earliest, ..TimeBounds::UNKNOWN };
-        let (walls, floor) = (vec![TimeBounds::UNKNOWN; replicas], earliest);
-        let (heard, reached) = (walls.clone(), (Term(0), last, now));
-        Self { me, heard, walls, known, as_of: now, contradicted_since: None, floor, reached }
+    /// The clock of a replica that has just started, and whose log has this last `stamp`.
+    pub(crate) fn new(me: ReplicaId, replicas: usize, stamp: Stamp, clock: Clock) -> Self {
+        Self {
+            me,
+            walls: WallClocks::new(replicas),
+            date_min: None,
+            peers_date_min: None,
+            is_first_hand: false,
+            stamp,
+            stamp_age: LowerBound { value: Duration::ZERO, as_of: clock.raw },
+            state: TimeState::default(),
+        }
     }
 
-    /// Takes note of the term and the time of the last final block.
-    pub(crate) fn on_final(&mut self, term: Term, time: Timestamp, now: Duration) {
-        if term != self.reached.0 {
-            self.reached = (term, time, now);
+    /// Takes note of the log's last stamp. This must come between any change of the log and the next
+    /// report, hearing or cut, or an older block's age would be counted twice.
+    pub(crate) fn follow(&mut self, stamp: Stamp, clock: Clock) {
+        if std::mem::replace(&mut self.stamp, stamp).block != stamp.block {
+            self.stamp_age = LowerBound { value: Duration::ZERO, as_of: clock.raw };
         }
+    }
+
+    pub(crate) fn on_executed(&mut self, state: TimeState) {
+        self.state = state;
     }
 
     /// Reads this replica's own wall clock, and returns what to tell the peers.
-    pub(crate) fn report(&mut self, wall: Timestamp, now: Duration) -> TimeReport {
-        self.advance(now);
-        self.walls[self.me.index()] = TimeBounds::around(wall);
-        self.consult_walls();
-        TimeReport { wall, bounds: self.known }
+    pub(crate) fn report(&mut self, clock: Clock) -> TimeReport {
+        self.walls.read(self.me, (clock.wall, self.is_first_hand), Duration::ZERO, clock.raw);
+        self.consult_walls(clock.raw);
+        let stamp_age_us = micros(self.stamp_age.at(clock.raw));
+        let date_min = self.date_min.map(|bound| timestamp(bound.at(clock.raw)));
+        TimeReport { wall: clock.wall, date_min, is_first_hand: self.is_first_hand, stamp_age_us }
     }
 
-    /// Takes in a peer's report, which was made at most `age` ago.
+    /// Takes in a peer's report, which was made at most `delay` ago if that is known. `shared_end` is the
+    /// last block of the peer's log, if this replica's log holds it too.
     pub(crate) fn hear(
         &mut self,
-        from: ReplicaId,
-        report: TimeReport,
-        age: Duration,
-        now: Duration,
+        (from, report): (ReplicaId, TimeReport),
+        delay: Option<Duration>,
+        shared_end: Option<BlockId>,
+        clock: Clock,
     ) {
-        self.advance(now);
-        self.walls[from.index()] = TimeBounds::around(report.wall).aged(Duration::ZERO, age);
-        let theirs = report.bounds.aged(Duration::ZERO, age);
-        self.heard[from.index()] = theirs;
-        self.known = self.known.intersection(theirs).unwrap_or(self.known);
-        self.consult_walls();
-    }
-
-    /// Whether blocks can be stamped. That takes one report from a peer that can, or from a majority.
-    pub(crate) fn is_set(&self) -> bool {
-        self.known.is_set()
-    }
-
-    /// The times for a block that is cut now, by the leader of `term`.
-    pub(crate) fn stamp(&mut self, term: Term, wall: Timestamp, now: Duration) -> BlockTime {
-        let TimeBounds { earliest, latest } = self.report(wall, now).bounds;
-        // A step ahead that is not believed yet may be right, and must not cut a hold short then.
-        let stepped = self.contradicted_since.map(|since| (self.agreed().latest, now - since));
-        let is_likely = |(to, lasted): &(Duration, Duration)| {
-            to.saturating_sub(latest) <= STEP_WAIT_MAX || *lasted >= GLITCH_MAX
-        };
-        let latest = stepped.filter(is_likely).map_or(latest, |(to, _)| to.max(latest));
-        let lead = |time: Duration| timestamp(time.saturating_add(LEAD_MAX));
-        let mut time = wall.clamp(timestamp(earliest), lead(earliest));
-        if let (reached_in, reached, at) = self.reached
-            && reached_in == term
-        {
-            let slewed = (now - at) - (now - at) / SLEW_DIVISOR;
-            time = time.max(timestamp(Duration::from_micros(reached.0) + slewed));
-            self.reached = (term, time, now);
+        let now = clock.raw;
+        if shared_end.is_some_and(|end| end.height >= self.stamp.block.height) {
+            let age = Duration::from_micros(report.stamp_age_us);
+            self.stamp_age = self.stamp_age.at_least(age, now);
         }
-        BlockTime { time, holds_from: lead(latest) }
+        if let Some(value) = report.date_min.map(since_epoch) {
+            let raised = |bound: Option<LowerBound>| {
+                Some(bound.map_or(LowerBound { value, as_of: now }, |it| it.at_least(value, now)))
+            };
+            self.date_min = raised(self.date_min);
+            self.peers_date_min = raised(self.recent_peers_date_min(now));
+        }
+        if let Some(delay) = delay {
+            self.walls.read(from, (report.wall, report.is_first_hand), delay, now);
+        }
+        self.consult_walls(now);
     }
 
-    fn advance(&mut self, now: Duration) {
-        let elapsed = now - std::mem::replace(&mut self.as_of, now);
-        for bounds in self.walls.iter_mut().chain(&mut self.heard).chain([&mut self.known]) {
-            *bounds = bounds.aged(elapsed, elapsed);
+    /// The earliest that the true date can be. `None` means that no payment may be taken, because the
+    /// ledger's date may be far behind. A new ledger has no date to protect, so agreement is enough.
+    pub(crate) fn date_min(&self, clock: Clock) -> Option<Timestamp> {
+        let first = || (self.stamp.date == Timestamp(0)).then(|| self.walls.agreed(clock.raw))?;
+        let heard = self.recent_peers_date_min(clock.raw).map(|bound| bound.at(clock.raw));
+        let known = self.date_min.map(|bound| bound.at(clock.raw).max(heard.unwrap_or_default()));
+        known.or_else(|| Some(first()?.earliest)).map(timestamp)
+    }
+
+    fn recent_peers_date_min(&self, now: Duration) -> Option<LowerBound> {
+        self.peers_date_min.filter(|bound| now <= bound.as_of + READING_AGE_MAX)
+    }
+
+    /// The times for a block that is cut now.
+    pub(crate) fn block_time(&self, clock: Clock) -> BlockTime {
+        let (last, elapsed) = (since_epoch(self.stamp.date), self.stamp_age.at(clock.raw));
+        let date = match self.date_min(clock).map(since_epoch) {
+            Some(min) => since_epoch(clock.wall).clamp(min, min + LEAD_MAX).max(last + elapsed / 2),
+            None if last.is_zero() => last,
+            None => last + elapsed,
+        };
+        BlockTime { time: timestamp(date), elapsed_us: micros(elapsed) }
+    }
+
+    /// Whether a leader whose blocks are all final should cut one that only moves the time.
+    pub(crate) fn is_tick_due(&self, clock: Clock) -> bool {
+        let wait = self.state.next_expiry_us.map_or(Duration::MAX, Duration::from_micros);
+        let date_max = since_epoch(self.stamp.date) + TICK_INTERVAL_MAX;
+        self.date_min.is_some_and(|bound| bound.at(clock.raw) >= date_max)
+            || self.stamp_age.at(clock.raw) >= wait.clamp(TICK_INTERVAL_MIN, TICK_INTERVAL_MAX)
+    }
+
+    pub(crate) fn status(&self, clock: Clock) -> DateStatus {
+        DateStatus {
+            ledger: self.block_time(clock).time,
+            clocks: self.walls.agreed(clock.raw).map(|agreed| timestamp(agreed.middle())),
+            is_known: self.date_min(clock).is_some(),
         }
     }
 
-    /// What the wall clocks say.
-    fn agreed(&self) -> TimeBounds {
-        let majority = quorum(self.walls.len());
-        let sorted = |end: fn(&TimeBounds) -> Duration| {
-            let mut ends = Vec::from_iter(self.walls.iter().map(end));
-            ends.sort_unstable();
-            ends
-        };
-        let earliest = sorted(|it| it.earliest)[self.walls.len() - majority];
-        let latest = sorted(|it| it.latest)[majority - 1];
-        assert!(earliest <= latest, "two majorities have a clock in common");
-        TimeBounds { earliest, latest }
-    }
-
-    fn consult_walls(&mut self) {
-        let agreed = self.agreed();
-        match self.known.intersection(agreed) {
-            Some(both) => (self.known, self.contradicted_since) = (both, None),
-            None if self.believes_step(agreed) => {
-                (self.known, self.contradicted_since) = (agreed, None);
+    /// Corrects the bound on the date by the wall clocks, if a majority of them agree.
+    fn consult_walls(&mut self, now: Duration) {
+        let Some(Interval { earliest, latest }) = self.walls.agreed(now) else { return };
+        let known = self.date_min.map(|bound| bound.at(now));
+        if since_epoch(self.state.confirmed_date).abs_diff(earliest) > DATE_JUMP_MAX {
+            if known.is_some_and(|known| self.overrules(known, earliest, now)) {
+                return;
             }
-            None => {}
+            // Nothing tells such clocks from a long blackout, or from a pause of the machines that ran.
+            let counted = since_epoch(self.stamp.date) + self.stamp_age.at(now);
+            if earliest > counted.max(known.unwrap_or_default()) + DATE_JUMP_MAX {
+                (self.date_min, self.is_first_hand) = (None, false);
+                return;
+            }
         }
+        if known.is_none_or(|known| !(earliest..=latest).contains(&known)) {
+            self.date_min = Some(LowerBound { value: earliest, as_of: now });
+        }
+        self.is_first_hand = true;
     }
 
-    /// Whether wall clocks that contradict what is known have the last word by now. They have it at
-    /// once if what is known is in doubt itself: it lies before the last block, or a majority with this
-    /// replica knows better, as when this machine was suspended.
-    fn believes_step(&mut self, agreed: TimeBounds) -> bool {
-        let (known, since) = (self.known, *self.contradicted_since.get_or_insert(self.as_of));
-        let knows_better = |theirs: &&TimeBounds| {
-            theirs.intersection(known).is_none() && theirs.intersection(agreed).is_some()
-        };
-        let witnesses = self.heard.iter().filter(knows_better).count();
-        let step = known.earliest.max(agreed.earliest) - known.latest.min(agreed.latest);
-        !known.is_set()
-            || known.latest < self.floor
-            || witnesses + 1 >= quorum(self.walls.len())
-            || self.as_of - since >= step.min(STEP_WAIT_MAX)
+    /// Whether the `known` date stands although most clocks agree on one that is far from it. A majority
+    /// of the machines must have counted the time since the clocks last agreed with it, because a minority
+    /// may have been paused. And one clock must still be near it, because all may have been.
+    fn overrules(&self, known: Duration, agreed: Duration, now: Duration) -> bool {
+        known.abs_diff(agreed) > DATE_JUMP_MAX
+            && self.walls.are_most_first_hand(now)
+            && self.walls.any_within(DATE_JUMP_MAX, known, now)
     }
 }
 
-impl TimeBounds {
-    const UNKNOWN: Self = Self { earliest: Duration::ZERO, latest: Duration::MAX };
-
-    fn is_set(self) -> bool {
-        self.latest < Self::UNKNOWN.latest
-    }
-
-    fn around(wall: Timestamp) -> Self {
-        let wall = Duration::from_micros(wall.0);
-        Self { earliest: wall.saturating_sub(ERROR_MAX), latest: wall + ERROR_MAX }
-    }
-
-    /// The bounds after a time that a monotonic clock puts between `least` and `most`.
-    fn aged(self, least: Duration, most: Duration) -> Self {
-        Self {
-            earliest: self.earliest.saturating_add(least - least / DRIFT_DIVISOR),
-            latest: self.latest.saturating_add(most).saturating_add(most / DRIFT_DIVISOR),
-        }
-    }
-
-    fn intersection(self, other: Self) -> Option<Self> {
-        let (earliest, latest) = (self.earliest.max(other.earliest), self.latest.min(other.latest));
-        (earliest <= latest).then_some(Self { earliest, latest })
-    }
+fn since_epoch(time: Timestamp) -> Duration {
+    Duration::from_micros(time.0)
 }
 
 fn timestamp(since_epoch: Duration) -> Timestamp {
-    Timestamp(since_epoch.as_micros().try_into().unwrap_or(u64::MAX))
+    Timestamp(micros(since_epoch))
+}
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 #[cfg(test)]

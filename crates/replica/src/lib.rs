@@ -63,7 +63,7 @@ mod replica;
 pub use config::*;
 pub use flow::{Admission, Bottleneck, Capacity};
 pub use interface::*;
-pub use ledger_time::{TimeBounds, TimeReport};
+pub use ledger_time::TimeReport;
 pub use message::*;
 pub use recovery::protocol as recovery_protocol;
 pub use replica::Replica;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_types::{
     Block, BlockId, Certificate, DiskState, Generations, Height, Incarnation, MemberId, ReplicaId,
-    RulesSet, Term, Ticket, Timeline, Vote,
+    RulesSet, Term, Ticket, Timeline, Timestamp, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -279,6 +279,9 @@ pub struct Forward {
     pub after: u64,
     /// The first batch's.
     pub first: Ticket,
+    /// The true date was no earlier when the gateway took them, and their block's must not be either.
+    /// A leader that has just started, or been paused, may not have heard that in a heartbeat yet.
+    pub date_min: Timestamp,
     /// What the leader needs to know of each. `None` is a barrier, which has no bytes.
     pub batches: Vec<Option<Forwarded>>,
     /// The encoded batches, end to end. Any bytes after them are padding.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_types::{
-    BlockId, DiskState, Header, Height, Incarnation, ReplicaId, Support, Term, Timeline,
+    BlockId, DateStatus, DiskState, Header, Height, Incarnation, ReplicaId, Support, Term, Timeline,
 };
 use serde::Serialize;
 
@@ -50,6 +50,8 @@ pub struct Status {
     pub certified: Height,
     /// Its newest final header.
     pub final_header: Header,
+    /// What it knows of the date. While that is in doubt it refuses payments, even if it is `serving`.
+    pub date: DateStatus,
     /// The final state includes all that was acknowledged to anyone before this moment of the
     /// monotonic clock. `None` until the replica has been in touch with a majority.
     #[serde(skip)]

@@ -320,6 +320,7 @@ impl World {
             }
             (Reply::Retry(_, Retry::Overloaded(_)), _) => self.marks.hit(Mark::Overloaded),
             (Reply::Retry(_, Retry::NotInRules), _) => self.marks.hit(Mark::BatchUnread),
+            (Reply::Retry(_, Retry::DateInDoubt), _) => self.marks.hit(Mark::DateInDoubt),
             (Reply::Retry(_, Retry::Abandoned), Call::OnStream(_)) => {
                 self.marks.hit(Mark::Abandoned)
             }

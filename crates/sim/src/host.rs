@@ -172,6 +172,9 @@ impl World {
             disk.heal();
         }
         self.trace.absorb(u64::from(replica.0) << 32 | (thread as u64) << 24 | out.len() as u64);
+        if thread == WorkerThread::Replica {
+            self.note_cuts(replica);
+        }
         self.check_signatures(replica, term, &out)?;
         self.check_sightings(replica)?;
         if thread == WorkerThread::Archive {
@@ -212,10 +215,12 @@ impl World {
             Work::Notice(notice) => {
                 self.trace.note(self.now(), format_args!("r{replica} {notice:?}"))
             }
-            Work::Replica(Event::Executed(mut executed)) if self.process(replica).miscomputes => {
+            Work::Replica(Event::Executed(mut executed, time_state))
+                if self.process(replica).miscomputes =>
+            {
                 let header = &mut Arc::<Executed>::make_mut(&mut executed).header;
                 self.machines[replica.index()].miscompute(header, replica);
-                self.enqueue(replica, Work::Replica(Event::Executed(executed)));
+                self.enqueue(replica, Work::Replica(Event::Executed(executed, time_state)));
             }
             work => self.enqueue(replica, work),
         }

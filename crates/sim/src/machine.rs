@@ -10,6 +10,7 @@ use crate::{
     nemesis::Fault,
     oracle::{Custody, Word},
     process::{Process, WorkerThread},
+    raw_clock::RawClock,
     rng::Rng,
     wall_clock::WallClock,
 };
@@ -68,6 +69,7 @@ pub(crate) struct Machine {
     /// life to last long, so this is what lets an old life's times lie hours beyond a new one's.
     pub(crate) monotonic_start: Duration,
     pub(crate) wall: WallClock,
+    pub(crate) raw: RawClock,
     /// The fault that its disks have been set up for, and what dies of it.
     pub(crate) failing: Option<(Fault, Death)>,
     /// The one worker whose syncs fail.

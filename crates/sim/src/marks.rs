@@ -133,6 +133,8 @@ marks! {
     HoldExpired,
     /// The same, with too few right clocks running to outvote the wrong ones.
     HoldExpiredInHoldover,
+    /// A gateway refused a batch, because the date was in doubt.
+    DateInDoubt,
     /// A page of a feed had entries.
     FeedRead,
     /// A receipt was verified.

@@ -14,7 +14,7 @@ use kestrel_types::{Claim, Digest, Height, Term};
 use crate::{
     clients::Call,
     event_queue::{Moment, NEVER},
-    oracle::{KnowsTime, Sighting},
+    oracle::Sighting,
     rng::Rng,
 };
 
@@ -126,7 +126,6 @@ pub(crate) struct Process {
     pub(crate) led: Option<Term>,
     pub(crate) final_height: Height,
     pub(crate) transfer: Option<Transfer>,
-    pub(crate) knows_time: Option<KnowsTime>,
     /// What was durable before each time that its disk was damaged under it.
     pub(crate) before_damage: Vec<SimDisk>,
 }
@@ -156,7 +155,6 @@ impl Process {
             led: None,
             final_height: status.final_header.height,
             transfer: None,
-            knows_time: None,
             before_damage: Vec::new(),
         }
     }

@@ -128,13 +128,6 @@ impl Scenario {
         Options { boot_id: boot.to_string(), ..self.options.clone() }
     }
 
-    /// The longest round trip between two replicas that nothing holds up.
-    pub(crate) fn round_trip_max(&self) -> Duration {
-        2 * (self.delay_max
-            + self.weather.jitter
-            + self.latencies_max[WorkerThread::Replica as usize])
-    }
-
     pub(crate) fn history_expires(&self) -> bool {
         self.retained_blocks.is_some()
     }

@@ -98,7 +98,7 @@ impl fmt::Display for Summary<'_> {
             Work::Replica(Event::Message(envelope)) => {
                 format!("<r{} {}", envelope.route.from.replica, message(&envelope.message))
             }
-            Work::Replica(Event::Executed(done)) => format!("Executed {}", name(done.block.id)),
+            Work::Replica(Event::Executed(done, _)) => format!("Executed {}", name(done.block.id)),
             Work::Replica(event) => format!("{event:?}"),
             Work::Log(LogWork::Job(LogJob::Write(id, records))) => {
                 format!("log: {id:?} {}", records.iter().map(record).collect::<Vec<_>>().join(", "))

@@ -31,9 +31,17 @@ impl WallClock {
         self.set_off_by(error, rng);
     }
 
-    /// Sets it ahead or back by up to two hours.
+    /// Sets it ahead or back by up to two hours, or now and then by days.
     pub(crate) fn set_wrong(&mut self, rng: &mut Rng) {
-        self.set_off_by(rng.spread(ms(1), ms(7_200_000)), rng);
+        let days = if rng.chance(0.25) { rng.within(2..=400) } else { 0 };
+        let error = Duration::from_hours(24 * days) + rng.spread(ms(1), ms(7_200_000));
+        self.set_off_by(error, rng);
+    }
+
+    /// It has stood still for this long.
+    pub(crate) fn lose(&mut self, time: Duration) {
+        self.error_us -= time.as_micros() as i64;
+        self.was_ever_wrong = true;
     }
 
     fn set_off_by(&mut self, error: Duration, rng: &mut Rng) {

@@ -14,6 +14,8 @@ pub(crate) const MEMBERS: u64 = 3;
 pub(crate) const GENESIS_ACCOUNTS: u64 = 9;
 /// No account has a greater id.
 pub(crate) const ACCOUNTS_MAX: u64 = 12;
+/// The ids that members give their holds.
+pub(crate) const HOLD_IDS: std::ops::RangeInclusive<u64> = 1..=3;
 /// What each account holds at genesis.
 pub(crate) const GENESIS_BALANCE: u64 = 100;
 /// Every member has this key, and it is never revoked.
@@ -148,7 +150,7 @@ pub(crate) fn operation(member: MemberId, has_tight_limits: bool, rng: &mut Rng)
     if member == MemberId::OPERATOR || rng.chance(0.005) {
         return Operation::Admin(Box::new(admin(rng)));
     }
-    let id = HoldId(rng.within(1..=3));
+    let id = HoldId(rng.within(HOLD_IDS));
     match rng.within(0..=19) {
         0 | 1 => Operation::Linked((0..rng.within(0..=3)).map(|_| transfer(member, rng)).collect()),
         2 | 3 => {

@@ -20,6 +20,7 @@ use crate::{
     oracle::{Answers, Chain, Lifetimes},
     phases::Phase,
     process::{Process, WorkerThread},
+    raw_clock::RawClock,
     real_clients::RealClients,
     restore::Past,
     rng::{Rng, ms},
@@ -95,7 +96,11 @@ impl World {
         hardship.inspect(|it| it.shape(&mut scenario, seed));
         let replicas = scenario.replicas;
         let upgrade = Upgrade::draw(seed, replicas);
-        if upgrade.is_planned() || scenario.history_expires() {
+        // The operator activates rules, raises the floor, and confirms the date after wrong clocks.
+        if upgrade.is_planned()
+            || scenario.history_expires()
+            || scenario.wrong_clocks_max == replicas
+        {
             scenario.clients = scenario.clients.max(OPERATORS_CLIENT + 1);
         }
         trace.note(Moment::ZERO, format_args!("seed {seed}: {scenario:#?}"));
@@ -110,6 +115,7 @@ impl World {
         let new_machine = |rng: &mut Rng| {
             let mut machine = Machine::default();
             machine.wall.set_right(rng);
+            machine.raw = RawClock::draw(rng);
             machine
         };
         Self {
@@ -252,9 +258,9 @@ impl World {
 
     /// The clocks of a replica whose process began at `started`.
     pub(crate) fn clock(&self, replica: ReplicaId, started: Moment) -> Clock {
-        let wall = self.machines[replica.index()].wall.read(self.true_time());
-        let monotonic = self.machines[replica.index()].monotonic_start + (self.now() - started);
-        Clock { monotonic, wall }
+        let (machine, now) = (&self.machines[replica.index()], self.now());
+        let monotonic = machine.monotonic_start + (now - started);
+        Clock { monotonic, raw: machine.raw.read(now), wall: machine.wall.read(self.true_time()) }
     }
 
     pub(crate) fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {

@@ -57,25 +57,25 @@ pub type Salt = [u8; 32];
 pub struct BlockTime {
     /// See [`Body::time`].
     pub time: Timestamp,
-    /// See [`Body::holds_from`].
-    pub holds_from: Timestamp,
+    /// See [`Body::elapsed_us`].
+    pub elapsed_us: u64,
 }
 
-/// The times by a clock that is exact.
+/// The times of a block that has this date, and ages no hold.
 impl From<Timestamp> for BlockTime {
     fn from(time: Timestamp) -> Self {
-        Self { time, holds_from: time }
+        Self { time, elapsed_us: 0 }
     }
 }
 
 /// A decoded block.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Body {
-    /// The time by the leader, or zero. The header's time is the later of this and its parent's.
+    /// The date by the leader, or zero. The header's time is the later of this and its parent's.
     pub time: Timestamp,
-    /// The block's holds count their lifetimes from here, or from the header's time if that is later.
-    /// It lies ahead by all that the leader cannot be sure of, so that no hold expires early.
-    pub holds_from: Timestamp,
+    /// At least this much true time has passed since the previous block with bytes was cut. Holds
+    /// count their lifetimes in the sum of these, and so never expire early.
+    pub elapsed_us: u64,
     /// See [`Salt`].
     pub salt: Salt,
     /// Which rules the replicas could run.
@@ -131,6 +131,11 @@ impl Block {
         blocks.iter().try_fold(parent, follow).is_some_and(|last| last.term <= term_max)
     }
 
+    /// The times that its leader gave it. A new leader's empty block has none.
+    pub fn times(&self) -> Option<BlockTime> {
+        codec::decode_prefix(&self.bytes).ok().map(|(times, _)| times)
+    }
+
     /// Decodes the block as `rules` read it.
     ///
     /// This cannot fail, because a block that stopped one replica would stop them all. A parcel is
@@ -143,8 +148,10 @@ impl Block {
         else {
             return Body { unread_bytes: self.bytes.len(), ..Body::default() };
         };
-        let BlockTime { time, holds_from } = time;
-        let mut body = Body { time, holds_from, salt, ..Body::default() };
+        let BlockTime { time, elapsed_us } = time;
+        // Under the first rules that number was a date.
+        let elapsed_us = if rules == RulesVersion::V1 { 0 } else { elapsed_us };
+        let mut body = Body { time, elapsed_us, salt, ..Body::default() };
         match codec::decode(rest) {
             Ok(support) => body.support = support,
             Err(codec::Malformed) => body.unread_bytes = rest.len(),

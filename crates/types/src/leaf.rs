@@ -91,7 +91,7 @@ impl RequestTree<'_> {
             }
         }
         // It is there even if nothing settled, or a path would tell whether anything had.
-        // A block with no request has it too, unless it is empty, since retention reads its `holds_from`.
+        // A block with no request has it too, unless it is empty, so that its times cannot be forged.
         if !leaves.is_empty() || !self.bytes.is_empty() || !self.openings.is_empty() {
             leaves.push(self.openings_leaf());
         }
@@ -254,6 +254,7 @@ impl Message {
                 self.tag(27).numbers([member.0, lasting_until.0])
             }
             Admin::SetFloor { height, parent } => self.tag(32).numbers([height.0]).bytes(&parent.0),
+            Admin::ConfirmDate { date } => self.tag(34).numbers([date.0]),
             Admin::ActivateRules { rules, ref without } => {
                 self.tag(31).numbers([rules.0.into(), without.len() as u64]);
                 without.iter().fold(self, |message, replica| message.numbers([replica.0.into()]))

@@ -95,7 +95,7 @@ pub struct Hold {
     pub id: HoldId,
     /// The largest payment that may follow.
     pub transfer: Transfer,
-    /// How long after its block's time it expires.
+    /// How much elapsed time it lasts for, from its block on.
     pub lifetime_ms: u64,
 }
 
@@ -145,6 +145,9 @@ pub enum Admin {
     /// Raises the first retained height, so that replicas delete the blocks below it. `parent` is the hash of
     /// the header before that height. Execution has no history, so the gateway checks the hash.
     SetFloor { height: Height, parent: Digest },
+    /// Says that the true date is within a day of this one. The ledger's date may then jump to it by
+    /// more than a day, once a majority of the replicas' clocks agree. It sets no date by itself.
+    ConfirmDate { date: Timestamp },
 }
 
 impl Batch {
@@ -163,6 +166,17 @@ impl Batch {
         let each = self.requests.iter().map(|request| request.operation.since());
         let is_first = self.timeline == TimelineId::FIRST;
         each.fold(if is_first { RulesVersion::V1 } else { RulesVersion::V2 }, Ord::max)
+    }
+
+    /// Whether it must wait while the date is in doubt. Only the operator's batches need not, and
+    /// only if they move no money, since that would stand in a statement under a wrong date.
+    #[inline]
+    pub fn needs_date(&self) -> bool {
+        let moves_money = |request: &Request| match &request.operation {
+            Operation::Admin(admin) => matches!(**admin, Admin::Issue { .. }),
+            other => other.payments().iter().any(|payment| payment.amount.0 > 0),
+        };
+        self.client.member != MemberId::OPERATOR || self.requests.iter().any(moves_money)
     }
 }
 
@@ -203,7 +217,7 @@ impl Admin {
             | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
-            Self::SetFloor { .. } => RulesVersion::V2,
+            Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
         }
     }
 }

@@ -226,6 +226,8 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return b"\x20" + _numbers(it.height) + bytes(it.parent)
         case "activate_rules":
             return b"\x1f" + _numbers(it.rules, len(it.without), *it.without)
+        case "confirm_date":
+            return b"\x22" + _numbers(it.date_us)
     raise InvalidProof("the operator's command is unknown")
 
 

@@ -21,10 +21,10 @@ use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
-    Admin, Batch, Block, BlockId, BlockTime, Certificate, Claim, ClientId, ClusterId, Effect,
-    FinalBlock, Header, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome,
-    Parcel, ReplicaId, Request, RulesSet, Seq, SigningKey, Term, Ticket, TimelineId, Timestamp,
-    codec, quorum,
+    Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, Effect, FinalBlock,
+    Header, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel,
+    ReplicaId, Request, RulesSet, Seq, SigningKey, Term, Ticket, TimelineId, Timestamp, codec,
+    quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -36,6 +36,9 @@ use crate::{
     member::session::Cluster,
     output::show,
 };
+
+/// A backup of the last hour leaves nearly a day in which the new cluster needs no confirmed date.
+const FRESH_BACKUP_AGE_US_MAX: u64 = 3_600_000_000;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -174,12 +177,9 @@ fn refound(
     let owner = HistoryOwner { cluster: Some(cluster), replica: None, salt: Salt(rand::random()) };
     let mut history = History::open_at(disk.clone(), HistoryOptions::default(), owner)?;
     history.give_up_through(backup.manifest.first.previous())?;
-    // This machine's clock may be behind, and so may the blocks' times. Their `holds_from` is not.
-    let mut made_by = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
     let mut first = None;
     let verified = backup.verify(backup.newest_snapshot(), |mut blocks| {
         first = first.or(blocks.first().map(|it| it.executed.header));
-        made_by = blocks.iter().map(|it| it.executed.body.holds_from).fold(made_by, Ord::max);
         let certificates = blocks.par_iter_mut().filter_map(|block| block.certificate.as_mut());
         certificates.for_each(|certificate| endorse(certificate, cluster, keys));
         blocks.iter().try_for_each(|block| history.append(block))
@@ -193,7 +193,7 @@ fn refound(
     }
     let mut ledger = ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
-    let (block, operator) = replace_operator_keys(&mut ledger, first, made_by)?;
+    let (block, operator) = replace_operator_keys(&mut ledger, first)?;
     history.append(&block)?;
     history.sync()?;
     Ok((ledger, operator))
@@ -203,11 +203,11 @@ fn refound(
 /// those may have been thrown away, or revoked because it had leaked. The archiver gets a new key too.
 /// The block also raises the floor to `first`, the first block of the backup.
 ///
-/// Retention takes `holds_from` for the latest time at which any block before this one was made.
+/// Unless the backup is fresh, the block also confirms this machine's date. The new cluster can then jump to
+/// it at once, if its own clocks agree.
 fn replace_operator_keys(
     ledger: &mut Ledger,
     first: Option<Header>,
-    holds_from: Timestamp,
 ) -> Result<(FinalBlock, [MemberKey; 2])> {
     let member = MemberId::OPERATOR;
     let keys = ledger.final_state().member(member).context("the ledger has no operator")?.keys;
@@ -235,18 +235,20 @@ fn replace_operator_keys(
     let add = |it: &MemberKey| Admin::AddKey { member, key: it.identity.key, hash: it.hash() };
     let add = [(*signer.context("the operator has no key")?, add(&new)), (id, add(&archiver))];
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
-    let batches =
-        add.into_iter().chain(revoke).chain(raise).zip(first_seq..).map(|((key, admin), seq)| {
-            let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
-            Batch { client, key, timeline, requests: vec![request] }
-        });
+    let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+    let is_fresh = date.0.saturating_sub(parent.time.0) <= FRESH_BACKUP_AGE_US_MAX;
+    let confirm = (!is_fresh).then_some((id, Admin::ConfirmDate { date }));
+    let commands = add.into_iter().chain(revoke).chain(raise).chain(confirm);
+    let batches = commands.zip(first_seq..).map(|((key, admin), seq)| {
+        let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
+        Batch { client, key, timeline, requests: vec![request] }
+    });
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
     let parcel = Parcel { ticket, bytes: batches.flat_map(|it| codec::encode(&it)).collect() };
 
-    let time = BlockTime { time: parent.time, holds_from };
     let block = Block {
         id: BlockId { height: parent.height.next(), ..parent.id() },
-        bytes: Block::pack(time, &rand::random(), &[parcel]),
+        bytes: Block::pack(parent.time, &rand::random(), &[parcel]),
     };
     let executed = ledger.try_execute(&[block], RulesSet::KNOWN)?.remove(0);
     let refusal = executed.effects.iter().find(|it| **it != Effect::Recorded(Outcome::Settled));

@@ -6,6 +6,7 @@
 //! written changes that.
 
 mod administer;
+mod date;
 mod fact;
 mod floor;
 mod history;
@@ -50,6 +51,8 @@ pub(crate) enum Command {
     Rules(rules::Args),
     /// Show the first height that the replicas retain, or raise it by hand, as the operator.
     Floor(floor::Args),
+    /// Show the ledger's date, or confirm a jump of over a day, as the operator.
+    Date(date::Args),
 }
 
 pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
@@ -66,5 +69,6 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Member(args) => administer::member(args, json).await,
         Command::Floor(args) => floor::run(args, json).await,
         Command::Rules(args) => rules::run(args, json).await,
+        Command::Date(args) => date::run(args, json).await,
     }
 }

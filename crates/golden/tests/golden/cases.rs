@@ -40,7 +40,7 @@ cases! {
         CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
-    V2: [SetFloor { .. }]
+    V2: [SetFloor { .. }, ConfirmDate { .. }]
 }
 
 cases! {

@@ -38,7 +38,7 @@ pub(crate) fn pin() -> Result<Files> {
 /// Only the last block activates rules, so the trial rules execute none, and are free to change.
 fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let mut blocks = vec![bounds(Height(1)), unknown_operation(Height(2)), crowds(Height(3))];
-    blocks.push(block(Height(4), Timestamp(3000), &[]));
+    blocks.push(block(Height(4), BlockTime { time: Timestamp(5000), elapsed_us: 3000 }, &[]));
     ledger.execute(&blocks);
     while ledger.tip().height.0 < RANDOM_BLOCKS {
         let (parent, block) = (ledger.tip(), traffic.block(ledger.tip().height.next()));
@@ -106,6 +106,7 @@ fn bounds(height: Height) -> Block {
         admin(Admin::RevokeKey { member: owner, key: KeyId(0) }),
         admin(retire.clone()),
         admin(retire),
+        admin(Admin::ConfirmDate { date: Timestamp(4000) }),
     ]);
     for length in [TEXT_BYTES_MAX + 1, TEXT_BYTES_MAX] {
         let name = "n".repeat(length).into();

@@ -108,6 +108,7 @@ pub(super) struct Ending {
     pub(super) replica: ReplicaId,
     pub(super) header: Header,
     pub(super) log: Vec<Entry>,
+    /// Of each block with requests. Its elapsed time includes that of the blocks without any just before it.
     pub(super) times: BTreeMap<Height, BlockTime>,
     pub(super) balances: Vec<(AccountId, Balance)>,
 }

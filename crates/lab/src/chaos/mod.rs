@@ -195,9 +195,16 @@ async fn read_endings(
 async fn ending(operator: Client, replica: ReplicaId, height: Height) -> Result<Ending> {
     let read = async {
         let (mut log, mut times) = (Vec::new(), BTreeMap::new());
-        for block in readback::log(operator.clone(), Height(1), height).await? {
-            times
-                .insert(block.height, BlockTime { time: block.time, holds_from: block.holds_from });
+        let pages = readback::log_pages(&operator, Height(1), height).await?;
+        let elapsed_us = Vec::from_iter(pages.iter().flat_map(|page| page.elapsed_us.clone()));
+        let mut summed = 0;
+        for block in pages.into_iter().flat_map(|page| page.blocks) {
+            let since = std::mem::replace(&mut summed, block.height.0 as usize);
+            let each = elapsed_us.get(since..summed).context("a block has no elapsed time")?;
+            times.insert(
+                block.height,
+                BlockTime { time: block.time, elapsed_us: each.iter().sum() },
+            );
             for (index, (client, request, effect)) in (0..).zip(block.entries) {
                 let payment = Payment::of(&request.operation).context("an unknown operation")?;
                 if let Effect::Recorded(outcome) = effect {

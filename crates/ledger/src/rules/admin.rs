@@ -30,6 +30,10 @@ impl Rules<'_> {
             Admin::SetDebitCap { member, currency, cap } => state.set_cap(member, currency, cap),
             Admin::ActivateRules { rules, ref without } => self.activate(rules, without),
             Admin::SetFloor { height, .. } => self.raise_floor(height),
+            Admin::ConfirmDate { date } => {
+                self.globals.confirmed_date = date;
+                Ok(())
+            }
             Admin::SetLimits { member, change } => state.set_limits(member, change),
             Admin::RetireClients { member, first, last } => self.retire(member, first, last),
             Admin::ReleaseHolds { member, lasting_until } => {

@@ -1,12 +1,14 @@
 //! Holds. One counts against the payer's funds and its member's cap from the start, so confirming
-//! it can fail for neither.
+//! it can fail for neither. Its lifetime counts in the ledger's elapsed time, which no wall clock moves.
 //!
 //! A member can time all its holds to expire at once, and releasing them would stop everybody for a
 //! second. So a block releases only so many of each member's, and a member with any left *overdue*
 //! has no request recorded. Its holds bind nobody else, so every payment is decided as if all had
 //! been released on time.
 
-use kestrel_types::{Confirm, HOLD_LIFETIME_MS_MAX, Hold, HoldId, MemberId, Refusal, Timestamp};
+use kestrel_types::{
+    Confirm, Elapsed, HOLD_LIFETIME_MS_MAX, Hold, HoldId, MemberId, Refusal, TimeState, Timestamp,
+};
 
 use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
 use crate::{rows::HoldRow, storage::Slot};
@@ -14,9 +16,9 @@ use crate::{rows::HoldRow, storage::Slot};
 impl Rules<'_> {
     /// Releases holds whose time has come. A block does this before its first request.
     pub(crate) fn expire_holds(&mut self) {
-        let holds = self.state.holds.slots();
-        let share = |member| holds.due(member, self.now).take(self.sweep_rows_max());
-        let mut due: Vec<_> = holds.members_due(self.now).flat_map(share).collect();
+        let (holds, now) = (self.state.holds.slots(), self.globals.elapsed);
+        let share = |member| holds.due(member, now).take(self.sweep_rows_max());
+        let mut due: Vec<_> = holds.members_due(now).flat_map(share).collect();
         due.sort_unstable();
         for (_, member, id) in due {
             self.end_hold(self.state.holds.slots().by_id[&(member, id)]);
@@ -26,8 +28,15 @@ impl Rules<'_> {
     /// Whether the member has holds that have expired and are not yet released.
     #[inline]
     pub(crate) fn is_overdue(&self, member: MemberId) -> bool {
-        let holds = self.state.holds.slots();
-        holds.members_due(self.now).next().is_some() && holds.due(member, self.now).next().is_some()
+        let (holds, now) = (self.state.holds.slots(), self.globals.elapsed);
+        holds.members_due(now).next().is_some() && holds.due(member, now).next().is_some()
+    }
+
+    /// What the leader needs to time the next block.
+    pub(crate) fn time_state(&self) -> TimeState {
+        let first = self.state.holds.slots().first_expiry();
+        let next_expiry_us = first.map(|first| first.0.saturating_sub(self.globals.elapsed.0));
+        TimeState { next_expiry_us, confirmed_date: self.globals.confirmed_date }
     }
 
     /// Another member's account is not looked at until the confirmation. A hold costs nothing and
@@ -41,7 +50,7 @@ impl Rules<'_> {
         require_room(&self.state.holds)?;
 
         self.state.edit_member(member).holds += 1;
-        let expires = Timestamp(self.holds_from.0.saturating_add(hold.lifetime_ms * 1000));
+        let expires = Elapsed(self.globals.elapsed.0.saturating_add(hold.lifetime_ms * 1000));
         let (id, to, is_external) = (hold.id, hold.transfer.to, self.is_external(payment));
         let row = HoldRow { member, id, from, to, is_external, amount, expires };
         self.state.holds.push(row);
@@ -71,10 +80,13 @@ impl Rules<'_> {
         self.find_hold(member, id).map(|slot| self.end_hold(slot))
     }
 
-    /// Releases the longest of the member's holds that would last until `time`, for the operator.
+    /// Releases the longest of the member's holds that would last until the date `time`, for the operator.
     pub(super) fn release_all(&mut self, member: MemberId, time: Timestamp) -> Verdict {
         self.state.member(member).ok_or(Refusal::UnknownMember)?;
-        let lasting = self.state.holds.slots().lasting_until(member, time);
+        let until = (u128::from(self.globals.elapsed.0) + u128::from(time.0))
+            .saturating_sub(self.now.0.into());
+        let until = Elapsed(until.try_into().map_err(|_| Refusal::UnknownHold)?);
+        let lasting = self.state.holds.slots().lasting_until(member, until);
         let ids: Vec<_> = lasting.take(self.sweep_rows_max()).collect();
         require(!ids.is_empty(), Refusal::UnknownHold)?;
         ids.into_iter().try_for_each(|id| self.release(member, id))

@@ -48,10 +48,8 @@ pub(crate) struct Rules<'a> {
     pub(crate) next_version: RulesVersion,
     /// Which rules the block's leader attests that the replicas can run.
     pub(crate) support: &'a Support,
-    /// The block's time.
+    /// The block's date.
     pub(crate) now: Timestamp,
-    /// Where the lifetime of a new hold begins. Never before `now`.
-    pub(crate) holds_from: Timestamp,
     pub(crate) openings: &'a mut Openings,
     /// Those of the amounts that have settled so far.
     pub(crate) currencies: Currencies,

@@ -136,14 +136,16 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
         }
         for id in (0..8).map(HoldId) {
             let hold = model.holds.iter().find(|hold| (hold.member, hold.id) == (member, id));
-            let hold = hold.filter(|hold| hold.expires > model.header.time.0);
+            let hold = hold.filter(|hold| hold.expires > model.globals.elapsed.0);
             let expected =
                 hold.map(|&kestrel_model::Hold { from, to, amount, expires, .. }| OpenHold {
                     id,
                     from,
                     to,
                     amount,
-                    expires: Timestamp(expires),
+                    expires: Timestamp(
+                        model.header.time.0.saturating_add(expires - model.globals.elapsed.0),
+                    ),
                 });
             assert_eq!(state.hold(member, id), expected);
         }

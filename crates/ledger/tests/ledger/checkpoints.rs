@@ -182,7 +182,7 @@ fn every_checkpoint_that_is_read_beside_a_stream_matches_its_header() {
                 }
                 let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
                 while let Some(block) = queue.pop_front() {
-                    ledger.apply(block, queue.iter_mut(), RulesSet::KNOWN, drop).unwrap();
+                    ledger.apply(block, queue.iter_mut(), RulesSet::KNOWN, |_, _| ()).unwrap();
                 }
                 let height = rng.random_range(plain.final_header().height.0..=plain.tip().height.0);
                 let is_undone = rng.random_bool(0.3);

@@ -33,7 +33,8 @@ impl Neighbourhood {
         let client = ClientId { member: MemberId(member), number: height.0 };
         let requests = vec![Request { seq: Seq(1), operation }];
         let batch = Batch { client, key: KeyId(0), timeline: TimelineId::FIRST, requests };
-        let executed = self.0.execute(&[block(height, Timestamp(height.0 * 1_000_000), &[batch])]);
+        let times = BlockTime { time: Timestamp(height.0 * 1_000_000), elapsed_us: 1_000_000 };
+        let executed = self.0.execute(&[block(height, times, &[batch])]);
         self.0.finalize(height);
         executed[0].effects[0]
     }

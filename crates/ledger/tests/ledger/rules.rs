@@ -11,8 +11,8 @@ use std::num::NonZero;
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Options};
 use kestrel_model::{block, key};
 use kestrel_types::{
-    Admin, Batch, ClientId, Confirm, Currency, Effect, Hold, KeyId, LimitsChange, MemberId,
-    MemberLimits, Operation, Request, TimelineId, Timestamp, Transfer,
+    Admin, Batch, BlockTime, ClientId, Confirm, Currency, Effect, Hold, KeyId, LimitsChange,
+    MemberId, MemberLimits, Operation, Request, TimelineId, Timestamp, Transfer,
 };
 
 /// The tens of an account's id are its member.
@@ -379,6 +379,26 @@ fn the_operator_releases_a_members_longest_holds() {
     ");
 }
 
+/// `jump` moves only the date, and `expiry` shows the date at which a hold is expected to end.
+#[test]
+fn a_jump_of_the_date_ages_no_hold() {
+    run("
+        1 hold 1 10>20:5 100    => settled
+        1 hold 2 10>20:5 200    => settled
+        after 40
+        expiry 1 1              => 100
+        jump 1000
+        expiry 1 1              => 1100
+        0 unhold 1 1201         => refused:unknown_hold
+        0 unhold 1 1200         => settled
+        expiry 1 2              => none
+        after 59
+        expiry 1 1              => 1100
+        after 1
+        expiry 1 1              => none
+    ");
+}
+
 fn run(table: &str) {
     run_with(2, table);
 }
@@ -387,9 +407,10 @@ fn run_with(sweep_rows_max: u32, table: &str) {
     let (mut ledger, mut now, mut next_seqs) = (genesis(sweep_rows_max), 0, [100; 5]);
     for line in table.lines().map(str::trim).filter(|line| !line.is_empty()) {
         let (action, expected) = line.split_once("=>").unwrap_or((line, ""));
-        let mut execute = |now, batches: &[Batch]| {
+        let mut execute = |now, elapsed_us, batches: &[Batch]| {
+            let times = BlockTime { time: Timestamp(now), elapsed_us };
             let height = ledger.tip().height.next();
-            let executed = ledger.execute(&[block(height, Timestamp(now), batches)]);
+            let executed = ledger.execute(&[block(height, times, batches)]);
             ledger.finalize(height);
             executed[0].effects.first().map_or_else(String::new, |effect| match effect {
                 Effect::Recorded(outcome) => outcome.to_string(),
@@ -398,14 +419,23 @@ fn run_with(sweep_rows_max: u32, table: &str) {
         };
         let actual = match action.split_whitespace().collect::<Vec<_>>()[..] {
             ["after", milliseconds] => {
+                let elapsed_us = 1000 * parse::<u64>(milliseconds);
+                now += elapsed_us;
+                execute(now, elapsed_us, &[])
+            }
+            ["jump", milliseconds] => {
                 now += 1000 * parse::<u64>(milliseconds);
-                execute(now, &[])
+                execute(now, 0, &[])
+            }
+            ["expiry", member, id] => {
+                let hold = ledger.final_state().hold(parse(member), parse(id));
+                hold.map_or("none".into(), |hold| (hold.expires.0 / 1000).to_string())
             }
             ["account", id] => {
                 let one = ledger.final_state().account(parse(id)).unwrap();
                 format!("{} held {} available {}", one.balance, one.held, one.available())
             }
-            [sender, ref words @ ..] => execute(now, &[batch(sender, words, &mut next_seqs)]),
+            [sender, ref words @ ..] => execute(now, 0, &[batch(sender, words, &mut next_seqs)]),
             [] => unreachable!(),
         };
         assert_eq!(actual, expected.trim(), "{line}");

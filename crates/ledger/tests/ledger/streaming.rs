@@ -25,7 +25,7 @@ fn a_stream_gives_what_one_block_at_a_time_does() {
             let mut queue = VecDeque::from_iter(blocks.into_iter().map(QueuedBlock::from));
             while let Some(block) = queue.pop_front() {
                 let sender = sender.clone();
-                let report = move |executed| sender.send(executed).unwrap();
+                let report = move |executed, _| sender.send(executed).unwrap();
                 stream.apply(block, queue.iter_mut(), RulesSet::KNOWN, report).unwrap();
             }
 

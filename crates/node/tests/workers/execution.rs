@@ -13,7 +13,7 @@ fn execute(term: u64, height: u64) -> ExecutionWork {
 fn run(rig: &mut Rig, now_ms: u64, jobs: Vec<ExecutionWork>) -> (Vec<Header>, Option<Duration>) {
     let mut reported = Vec::new();
     let wake = rig.node.execution.run(Duration::from_millis(now_ms), jobs, &mut |work| {
-        if let Work::Replica(Event::Executed(executed)) = work {
+        if let Work::Replica(Event::Executed(executed, _)) = work {
             reported.push(executed.header);
         }
     });

@@ -161,7 +161,7 @@ fn a_header_commits_to_its_blocks_openings() {
     }
 }
 
-/// Retention and the operator's log read a block's `holds_from`, even if the block has no request. Nothing but an
+/// The operator's log shows a block's elapsed time, even if the block has no request. Nothing but an
 /// empty block is without one.
 #[test]
 fn a_header_commits_to_every_byte_of_its_block() {

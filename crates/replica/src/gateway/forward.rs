@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_types::{ReplicaId, Term, Ticket};
+use kestrel_types::{ReplicaId, Term, Ticket, Timestamp};
 use rangemap::RangeSet;
 
 use crate::{
@@ -61,6 +61,8 @@ pub(crate) struct Target {
 
 pub(crate) struct Forwarder {
     me: Endpoint,
+    /// See [`Forward::date_min`].
+    pub(crate) date_min: Timestamp,
     /// Admitted, and waiting to be numbered.
     unsealed: Vec<Submission>,
     is_barrier_wanted: bool,
@@ -107,6 +109,7 @@ impl Forwarder {
     pub(super) fn new(me: Endpoint, tuning: &Tuning) -> Self {
         Self {
             me,
+            date_min: Timestamp(0),
             unsealed: Vec::new(),
             is_barrier_wanted: false,
             is_skip_wanted: false,
@@ -314,7 +317,8 @@ impl Forwarder {
         self.tried.insert(after..self.sent);
         let Endpoint { replica, incarnation } = self.me;
         let first = Ticket { replica, incarnation, number: first };
-        Some((target, Forward { term: target.term, after, first, batches, bytes: bytes.into() }))
+        let (term, date_min, bytes) = (target.term, self.date_min, bytes.into());
+        Some((target, Forward { term, after, first, date_min, batches, bytes }))
     }
 
     /// Lets go of the next batches to be sent, if their callers have gone. A client that has moved to

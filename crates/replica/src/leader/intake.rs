@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use kestrel_types::{Incarnation, Parcel, ReplicaId, Term, Ticket};
+use kestrel_types::{Incarnation, Parcel, ReplicaId, Term, Ticket, Timestamp};
 use rangemap::RangeSet;
 
 use crate::{
@@ -17,6 +17,8 @@ pub(crate) struct Intake {
     /// The numbers of each gateway that need not be sent again in this term.
     received: BTreeMap<(ReplicaId, Incarnation), RangeSet<u64>>,
     queue: FairQueue<Queued>,
+    /// The latest [`Forward::date_min`] of the batches that have come since the last block.
+    date_min: Timestamp,
     /// How many blocks have been taken from the queue.
     blocks: u64,
     /// How many of the queue's transfers came through each gateway.
@@ -36,8 +38,8 @@ struct Queued {
 impl Intake {
     /// It takes no more while it holds `bytes_max`. Gateways then send again.
     pub(crate) fn new(term: Term, bytes_max: usize) -> Self {
-        let (received, queue, transfers) = Default::default();
-        Self { term, received, queue, blocks: 0, transfers, bytes: 0, bytes_max }
+        let (received, queue, date_min, transfers) = Default::default();
+        Self { term, received, queue, date_min, blocks: 0, transfers, bytes: 0, bytes_max }
     }
 
     pub(crate) fn term(&self) -> Term {
@@ -50,7 +52,7 @@ impl Intake {
         if self.is_full() {
             return;
         }
-        let Forward { after, first, batches, mut bytes, .. } = message;
+        let Forward { after, first, date_min, batches, mut bytes, .. } = message;
         let received = self.received.entry((first.replica, first.incarnation)).or_default();
         for (batch, number) in batches.into_iter().zip(first.number..) {
             let bytes = bytes.split_to(batch.map_or(0, |batch| batch.size as usize));
@@ -64,6 +66,7 @@ impl Intake {
                 Some(Forwarded { member, weight, transfers, .. }) => {
                     *self.transfers.entry(first.replica).or_default() += u64::from(transfers);
                     self.queue.push(member, weight, transfers.into(), item);
+                    self.date_min = self.date_min.max(date_min);
                 }
                 None => self.queue.push_front(item),
             }
@@ -96,6 +99,11 @@ impl Intake {
     /// Whether most of what is queued came through `gateway`.
     pub(super) fn is_mostly_from(&self, gateway: ReplicaId) -> bool {
         self.transfers.get(&gateway).is_some_and(|theirs| 2 * theirs > self.transfers())
+    }
+
+    /// The earliest date that the next block may have. Later blocks inherit it from that one.
+    pub(super) fn take_date_min(&mut self) -> Timestamp {
+        std::mem::take(&mut self.date_min)
     }
 
     /// Takes as many batches as fit the budget. Returns them as parcels, and what they come to.
@@ -146,7 +154,7 @@ fn size(bytes: &Bytes) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::{Block, Timestamp};
+    use kestrel_types::Block;
 
     use super::*;
 
@@ -160,8 +168,8 @@ mod tests {
         for number in u64::MAX / 2..u64::MAX / 2 + BARRIERS {
             let first =
                 Ticket { replica: ReplicaId(6), incarnation: Incarnation(u64::MAX), number };
-            let (batches, bytes) = (vec![None], Bytes::new());
-            intake.receive(Forward { term, after: number, first, batches, bytes });
+            let (date_min, batches, bytes) = (Timestamp(0), vec![None], Bytes::new());
+            intake.receive(Forward { term, after: number, first, date_min, batches, bytes });
         }
         let mut taken = 0;
         while !intake.is_empty() {

@@ -111,12 +111,18 @@ impl Leader {
         self.flow.admission(log.chain().execution().capacity(), self.intake.transfers())
     }
 
-    /// When the next block is to be cut, if anything is waiting and may go.
+    /// When the next block is to be cut, if anything is waiting or a tick is due, and it may go.
     ///
     /// A new leader's empty block comes from Raft itself, and so passes a full window: one that is
     /// full of inherited blocks becomes final only through it.
-    pub(crate) fn block_due(&self, log: &Log, cx: &Context<'_>) -> Option<Duration> {
-        if self.intake.is_empty() || !log.has_room(cx.tuning) || are_links_full(cx) {
+    pub(crate) fn block_due(
+        &self,
+        is_tick_due: bool,
+        log: &Log,
+        cx: &Context<'_>,
+    ) -> Option<Duration> {
+        let is_wanted = !self.intake.is_empty() || (is_tick_due && log.chain().blocks() == 0);
+        if !is_wanted || !log.has_room(cx.tuning) || are_links_full(cx) {
             return None;
         }
         self.flow.budget(&log.chain().executor())?;
@@ -143,6 +149,7 @@ impl Leader {
         let bytes = budget.bytes.min(cx.tuning.block_bytes_max).min(cx.uplink.block_bytes_max());
         let (parcels, taken) = self.intake.take(Budget { bytes, ..budget });
         self.was_full = !self.intake.is_empty();
+        let time = BlockTime { time: time.time.max(self.intake.take_date_min()), ..time };
         let height = chain.end().height.next();
         let position = [self.intake.term().0, height.0].map(u64::to_le_bytes);
         let salt = blake3::keyed_hash(entropy, position.as_flattened());

@@ -1,127 +1,38 @@
-use std::ops::Range;
+mod cluster;
 
+use self::cluster::{Cluster, GENESIS, ROUND_TRIP};
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_hours(24);
 const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
-const ROUND_TRIP: Duration = Duration::from_millis(160);
-/// What docs/guarantees.md allows a hold to be late by, before any drift.
-const LATE_MAX: Duration = Duration::from_millis(650 + 2 * 160);
+/// The test's own step of 10 ms, and the drift over a hold of up to 100 s.
+const LATE_MAX: Duration = Duration::from_millis(31);
 
-/// Seven clocks that exchange reports once a second. Each report is a full round trip old.
-struct Cluster {
-    now: Duration,
-    /// `None` while the replica is down.
-    clocks: [Option<LedgerClock>; 7],
-    errors_ms: [i64; 7],
-    /// The time of the last block.
-    time: Timestamp,
-    term: Term,
-    leader: Option<usize>,
-}
-
-/// A hold, with the true time at which its lifetime is over.
-struct Hold {
-    expires: Timestamp,
-    over: Duration,
-}
-
-impl Cluster {
-    fn new() -> Self {
-        let (now, clocks) = (1_800_000_000 * SECOND, Default::default());
-        let (time, term) = (Timestamp(0), Term(0));
-        let mut cluster = Self { now, clocks, errors_ms: [0; 7], time, term, leader: None };
-        cluster.start(0..7);
-        cluster.run(1);
-        cluster
-    }
-
-    fn start(&mut self, ids: Range<usize>) {
-        self.leader.take_if(|leader| ids.contains(leader));
-        for id in ids {
-            self.clocks[id] = Some(LedgerClock::new(ReplicaId(id as u8), 7, self.time, self.now));
-        }
-    }
-
-    fn stop(&mut self, ids: Range<usize>) {
-        self.clocks[ids].fill_with(|| None);
-    }
-
-    fn wall(&self, id: usize) -> Timestamp {
-        Timestamp(timestamp(self.now).0.strict_add_signed(self.errors_ms[id] * 1000))
-    }
-
-    fn run(&mut self, seconds: u32) {
-        for _ in 0..seconds {
-            self.now += SECOND - ROUND_TRIP;
-            let reports = Vec::from_iter((0..7).filter_map(|id| {
-                let wall = self.wall(id);
-                Some((ReplicaId(id as u8), self.clocks[id].as_mut()?.report(wall, self.now)))
-            }));
-            self.now += ROUND_TRIP;
-            for clock in self.clocks.iter_mut().flatten() {
-                for (from, report) in reports.clone().into_iter() {
-                    if from != clock.me {
-                        clock.hear(from, report, ROUND_TRIP, self.now);
-                    }
-                }
-            }
-        }
-    }
-
-    fn cut(&mut self, leader: usize) -> BlockTime {
-        let wall = self.wall(leader);
-        if self.leader.replace(leader) != Some(leader) {
-            self.term = self.term.next();
-        }
-        let stamp = self.clocks[leader].as_mut().unwrap().stamp(self.term, wall, self.now);
-        self.time = self.time.max(stamp.time);
-        for clock in self.clocks.iter_mut().flatten() {
-            clock.on_final(self.term, self.time, self.now);
-        }
-        stamp
-    }
-
-    fn hold(&mut self, leader: usize, seconds: u32) -> Hold {
-        let from = self.cut(leader).holds_from.max(self.time);
-        let expires = Timestamp(from.0 + u64::from(seconds) * 1_000_000);
-        Hold { expires, over: self.now + seconds * SECOND }
-    }
-
-    /// Cuts blocks until the hold expires, every 10 ms towards the end. Returns how late that was.
-    fn lateness(&mut self, leader: usize, hold: &Hold) -> Duration {
-        while self.cut(leader).time < hold.expires {
-            if timestamp(self.now + 2 * SECOND) < hold.expires {
-                self.run(1);
-            }
-            self.now += SECOND / 100;
-        }
-        self.now.checked_sub(hold.over).expect("the hold expired early")
-    }
+/// Whether a date that is this far ahead of the true one is as good as right clocks make it.
+fn is_right(ahead_ms: i64) -> bool {
+    (-299..=250).contains(&ahead_ms)
 }
 
 #[test]
 fn a_leader_with_a_right_clock_stamps_what_it_says() {
-    let mut cluster = Cluster::new();
-    cluster.errors_ms[4..].copy_from_slice(&[HOUR_MS, -HOUR_MS, -50]);
-    cluster.run(1);
-    assert_eq!(cluster.cut(6).time, cluster.wall(6));
+    let mut cluster = Cluster::with_errors(&[0, 0, 0, 0, HOUR_MS, -HOUR_MS, -50]);
+    assert_eq!(cluster.cut(6), -50);
 }
 
 #[test]
-fn a_clock_is_set_by_a_majority_or_by_one_peer_that_is_set() {
-    let (wall, now) = (Timestamp(1 << 50), Duration::ZERO);
-    let new = |id| LedgerClock::new(ReplicaId(id), 7, Timestamp(0), now);
-    let mut clock = new(0);
-    for id in 1..=3 {
-        clock.report(wall, now);
-        assert!(!clock.is_set());
-        clock.hear(ReplicaId(id), new(id).report(wall, now), ROUND_TRIP, now);
-    }
-    let mut other = new(6);
-    other.hear(ReplicaId(0), clock.report(wall, now), ROUND_TRIP, now);
-    assert!(clock.is_set() && other.is_set());
+fn the_date_is_learnt_from_a_majority_or_from_one_peer_that_knows_it() {
+    let mut cluster = Cluster::new();
+    cluster.blackout(SECOND, 0..3);
+    assert!(!cluster.status(0).is_known);
+    cluster.start(3..4);
+    cluster.run(1);
+    assert!(cluster.status(0).is_known);
+    cluster.stop(1..4);
+    cluster.start(6..7);
+    cluster.run(1);
+    assert!(cluster.status(6).is_known && cluster.status(6).clocks.is_none());
 }
 
 /// Three replicas go down, and the others restart one by one. Then one leader takes a hold, the
@@ -132,8 +43,7 @@ fn with_three_down_and_up_to_three_wrong_a_hold_is_never_early_and_hardly_late()
     let choices = [1, 3].into_iter().flat_map(|wrong| errors.map(|error| (wrong, error)));
     for ((wrong, error_ms), case) in choices.flat_map(|it| (0..32).map(move |case| (it, case))) {
         let (first, second, fifth_returns) = (case % 4, case / 4 % 4, case >= 16);
-        let mut cluster = Cluster::new();
-        cluster.errors_ms = [100, -100, 100, -100, 100, -100, 0];
+        let mut cluster = Cluster::with_errors(&[100, -100, 100, -100, 100, -100, 0]);
         cluster.stop(4..7);
         cluster.errors_ms[..wrong].fill(error_ms);
         for id in 0..4 {
@@ -146,226 +56,260 @@ fn with_three_down_and_up_to_three_wrong_a_hold_is_never_early_and_hardly_late()
         cluster.run(2);
         let late = cluster.lateness(second, &hold);
         assert!(late <= LATE_MAX, "{late:?} with {wrong} clocks off by {error_ms} ms, case {case}");
+        assert!(cluster.status(second).is_known && (-650..=250).contains(&cluster.cut(second)));
     }
 }
 
 #[test]
-fn without_four_right_clocks_a_hold_is_later_by_the_drift() {
+fn without_agreement_the_date_lags_by_the_drift_and_a_hold_is_no_later() {
     let mut cluster = Cluster::new();
     cluster.stop(4..7);
     cluster.errors_ms[0] = -24 * HOUR_MS;
     cluster.run(3600);
     let hold = cluster.hold(0, 30);
-    assert!(cluster.lateness(0, &hold) <= LATE_MAX + Duration::from_millis(1500));
+    assert!(cluster.lateness(0, &hold) <= LATE_MAX);
+    assert!(cluster.status(0).is_known && (-1500..=0).contains(&cluster.cut(0)));
 }
 
-/// With nothing to hold over, four clocks of which one disagrees do not tell the time.
 #[test]
-fn after_all_have_restarted_a_wrong_clock_makes_a_hold_late_until_four_are_right() {
-    for error_ms in [-HOUR_MS, HOUR_MS] {
-        let mut cluster = Cluster::new();
-        cluster.cut(0);
-        cluster.stop(0..7);
-        cluster.run(600);
+fn after_a_blackout_payments_wait_until_a_majority_of_the_clocks_agree() {
+    for (replicas, error_ms) in [(7, -HOUR_MS), (7, HOUR_MS), (3, -HOUR_MS), (3, 6000)] {
+        let (mut cluster, majority) = (Cluster::with_errors(&vec![0; replicas]), replicas / 2 + 1);
         cluster.errors_ms[0] = error_ms;
-        cluster.start(0..4);
-        cluster.run(1);
+        cluster.blackout(600 * SECOND, 0..majority);
+        assert!((0..majority).all(|id| !cluster.status(id).is_known));
         let doubtful = cluster.hold(0, 30);
-        cluster.start(4..5);
+        cluster.start(majority..majority + 1);
         cluster.run(1);
-        let sure = cluster.hold(0, 20);
-        assert!(cluster.lateness(0, &sure) <= LATE_MAX);
-        assert!(cluster.lateness(0, &doubtful) <= LATE_MAX + 3600 * SECOND);
+        assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
+        assert!(cluster.lateness(0, &doubtful) <= LATE_MAX);
     }
 }
 
 #[test]
-fn a_majority_of_wall_clocks_has_the_last_word_once_its_step_has_lasted_as_long_as_it_is_large() {
-    for (step_ms, wait_s) in [(5000, 5), (HOUR_MS, 3600), (YEAR_MS, 86_400)] {
+fn the_date_follows_a_step_of_up_to_a_day_only_if_a_majority_agrees_on_it() {
+    for step_ms in [10_000, HOUR_MS, 23 * HOUR_MS] {
         let mut cluster = Cluster::new();
-        cluster.errors_ms[..4].fill(step_ms);
-        cluster.run(wait_s - 2);
-        assert!(cluster.cut(6).time <= timestamp(cluster.now + LEAD_MAX), "{step_ms} ms");
-        cluster.run(4);
-        assert!(cluster.cut(6).time.0.abs_diff(cluster.wall(0).0) < 300_000, "{step_ms} ms");
+        let hold = cluster.hold(6, 30);
+        cluster.errors_ms[..4].copy_from_slice(&[step_ms, step_ms, step_ms, step_ms + 10_000]);
+        cluster.run(2);
+        assert!(is_right(cluster.cut(6)), "{step_ms} ms");
+        cluster.errors_ms[3] = step_ms;
+        cluster.run(1);
+        assert!(is_right(cluster.cut(6) - step_ms), "{step_ms} ms");
+        assert!(cluster.lateness(6, &hold) <= LATE_MAX);
     }
 }
 
-/// Each replica also restarts while its clock is wrong.
+/// Each replica also restarts while its clock is wrong, until too few are left to overrule the clocks.
 #[test]
-fn clocks_that_are_all_wrong_for_a_while_move_neither_the_time_nor_a_hold() {
-    for error_ms in [YEAR_MS, -YEAR_MS] {
+fn clocks_that_are_far_wrong_for_a_while_leave_no_trace_in_the_date_or_a_hold() {
+    for (wrong, error_ms) in [(7, YEAR_MS), (7, -YEAR_MS), (6, YEAR_MS), (6, -YEAR_MS)] {
         let mut cluster = Cluster::new();
         let before = cluster.hold(0, 100);
-        cluster.errors_ms.fill(error_ms);
+        cluster.errors_ms[..wrong].fill(error_ms);
         for id in 0..7 {
             cluster.start(id..id + 1);
             cluster.run(10);
-            assert!(cluster.cut(id).time <= timestamp(cluster.now + LEAD_MAX));
+            let ahead_ms = cluster.cut(id);
+            let are_overruled = wrong < 7 && id < 3;
+            assert!(ahead_ms <= 250 && (!are_overruled || ahead_ms >= -650), "{ahead_ms} ms");
+            assert_eq!(cluster.status(id).is_known, are_overruled || error_ms < 0);
         }
         let during = cluster.hold(0, 60);
         cluster.errors_ms.fill(0);
         for hold in [before, during] {
             assert!(cluster.lateness(0, &hold) <= LATE_MAX);
         }
+        assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
     }
 }
 
 #[test]
-fn a_machine_that_was_suspended_takes_the_time_from_the_others_at_once() {
-    let mut cluster = Cluster::new();
-    cluster.stop(4..7);
-    let mut asleep = cluster.clocks[0].take().unwrap();
-    cluster.run(3600);
-    asleep.as_of = cluster.now;
-    cluster.clocks[0] = Some(asleep);
-    cluster.run(1);
-    assert!(cluster.cut(0).time.0.abs_diff(cluster.wall(0).0) < 300_000);
-}
-
-#[test]
-fn clocks_that_started_before_the_last_block_are_believed_as_soon_as_they_are_set() {
-    let mut cluster = Cluster::new();
-    cluster.cut(0);
-    cluster.errors_ms.fill(-50 * YEAR_MS);
-    cluster.start(0..7);
-    cluster.run(5);
-    cluster.errors_ms.fill(0);
-    cluster.run(1);
-    assert!(cluster.cut(0).time.0.abs_diff(cluster.wall(0).0) < 300_000);
-}
-
-#[test]
-fn the_bounds_hold_on_a_monotonic_clock_that_drifts() {
-    let (start, day) = (1_800_000_000 * SECOND, 86_400 * SECOND);
-    for rate in [0.999_801, 1.000_199] {
-        let later = TimeBounds { earliest: start, latest: start }
-            .aged(day.mul_f64(rate), day.mul_f64(rate));
-        assert!((later.earliest..=later.latest).contains(&(start + day)), "{rate}");
-    }
-}
-
-#[test]
-fn a_hold_that_is_made_after_the_clocks_were_set_right_outlasts_the_step() {
-    for (behind_ms, set_for_s) in [(20_000, 15), (48 * HOUR_MS, 86_395)] {
+fn a_machine_that_was_paused_takes_both_times_from_the_others_at_once() {
+    for seconds in [40, 3600, 3 * 86_400] {
         let mut cluster = Cluster::new();
-        cluster.errors_ms.fill(-behind_ms);
-        cluster.start(0..7);
+        cluster.stop(4..7);
+        let before = cluster.hold(0, seconds + 10);
+        cluster.pause(0..1, seconds);
+        cluster.run(1);
+        let drift = seconds * SECOND / DRIFT_DIVISOR;
+        assert!(is_right(cluster.cut(0) + (drift + ROUND_TRIP).as_millis() as i64));
+        let after = cluster.hold(0, 100);
+        cluster.errors_ms[0] = 0;
+        cluster.run(1);
+        assert!(is_right(cluster.cut(0)));
+        cluster.start(4..7);
+        assert!(cluster.lateness(0, &before) <= LATE_MAX + ROUND_TRIP + drift);
+        assert!(cluster.lateness(0, &after) <= LATE_MAX);
+    }
+}
+
+#[test]
+fn after_a_weekend_of_blackout_or_pause_payments_wait_for_the_operator() {
+    for (replicas, is_paused) in [1, 3, 7].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::with_errors(&vec![0; replicas]);
+        let hold = cluster.hold(0, 30);
+        if is_paused {
+            cluster.pause(0..replicas, 3 * 86_400);
+            cluster.errors_ms.fill(0);
+            cluster.run(1);
+        } else {
+            cluster.blackout(3 * DAY, 0..replicas);
+        }
+        for mistaken in [Duration::ZERO, cluster.now - 2 * DAY, cluster.now + 365 * DAY] {
+            cluster.confirm(mistaken);
+            assert!(!cluster.status(0).is_known && cluster.cut(0) < -71 * HOUR_MS);
+        }
+        cluster.confirm(cluster.now - DAY / 2);
+        assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
+        assert!((3 * DAY..=3 * DAY + LATE_MAX).contains(&cluster.lateness(0, &hold)));
+        cluster.blackout(3 * DAY, 0..replicas);
+        assert!(!cluster.status(0).is_known, "a confirmation serves for its own date alone");
+    }
+}
+
+#[test]
+fn machines_that_were_paused_through_a_blackout_do_not_overrule_the_others_clocks() {
+    let mut cluster = Cluster::new();
+    cluster.stop(3..7);
+    cluster.pause(0..3, 3 * 86_400);
+    cluster.start(3..7);
+    cluster.run(3);
+    assert!((0..7).all(|id| !cluster.status(id).is_known));
+}
+
+#[test]
+fn a_blackout_of_under_a_day_needs_no_operator() {
+    let mut cluster = Cluster::new();
+    cluster.blackout(DAY - 60 * SECOND, 0..4);
+    assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
+}
+
+#[test]
+fn one_replica_that_runs_through_an_outage_counts_it_for_all() {
+    let mut cluster = Cluster::new();
+    let hold = cluster.hold(0, 2 * 86_400);
+    cluster.stop(0..6);
+    cluster.run(2 * 86_400);
+    cluster.start(0..3);
+    cluster.run(1);
+    assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
+    assert!(cluster.lateness(0, &hold) <= LATE_MAX + ROUND_TRIP + 2 * DAY / DRIFT_DIVISOR);
+}
+
+#[test]
+fn a_start_of_all_with_clocks_that_are_far_wrong_moves_neither_the_date_nor_a_hold() {
+    for error_ms in [YEAR_MS, -50 * YEAR_MS] {
+        let mut cluster = Cluster::new();
+        let hold = cluster.hold(0, 30);
+        cluster.errors_ms.fill(error_ms);
+        cluster.blackout(Duration::ZERO, 0..7);
         cluster.run(5);
+        assert!(cluster.cut(0) <= 250);
         cluster.errors_ms.fill(0);
-        cluster.run(set_for_s);
-        let hold = cluster.hold(0, 25);
+        cluster.run(1);
+        assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
         assert!(cluster.lateness(0, &hold) <= LATE_MAX);
     }
 }
 
-/// A cluster whose time has jumped a year ahead, and whose clocks have just been set right.
-fn a_year_ahead() -> Cluster {
+/// An empty disk has no date, as a new ledger has none, and would accept any.
+#[test]
+fn a_replica_with_an_empty_disk_does_not_confirm_the_clocks_for_the_others() {
     let mut cluster = Cluster::new();
     cluster.errors_ms.fill(YEAR_MS);
-    cluster.start(0..7);
-    cluster.run(1);
-    cluster.cut(0);
-    cluster.errors_ms.fill(0);
-    cluster
+    cluster.blackout(SECOND, 0..6);
+    cluster.clocks[6] = Some(LedgerClock::new(ReplicaId(6), 7, GENESIS, cluster.clock(6)));
+    cluster.run(3);
+    assert!(!cluster.status(0).is_known && cluster.cut(0) <= 250);
 }
 
-/// The right clocks are believed after a start of all, or else after a day.
 #[test]
-fn holds_expire_and_never_early_while_the_time_is_ahead_of_the_clocks() {
-    for restarts in [true, false] {
-        let mut cluster = a_year_ahead();
-        if restarts {
-            cluster.start(0..7);
-        }
-        cluster.run(if restarts { 1 } else { 86_410 });
-        let hold = cluster.hold(0, 90);
-        cluster.run(89);
-        assert!(cluster.cut(0).time < hold.expires, "the hold expired early");
-        cluster.run(12);
-        assert!(cluster.cut(0).time >= hold.expires, "L4: the hold does not expire");
+fn a_new_ledger_has_no_date_until_a_majority_of_the_clocks_agree() {
+    let mut cluster = Cluster::with_errors(&[YEAR_MS, 0, -YEAR_MS]);
+    assert!(!cluster.status(0).is_known && cluster.stamp.date == Timestamp(0));
+    cluster.errors_ms[2] = 0;
+    cluster.run(1);
+    assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
+}
+
+#[test]
+fn the_bounds_hold_on_a_monotonic_clock_that_drifts() {
+    for rate in [0.999_8, 1.000_2] {
+        let start = LowerBound { value: Duration::ZERO, as_of: Duration::ZERO };
+        let counted = start.at(DAY.mul_f64(rate));
+        assert!((DAY - DAY / 2500..DAY).contains(&counted), "{rate}");
     }
 }
 
-/// The second leader cannot know how long the ledger was idle, and the first must not make up for that.
+/// The hold is made before or after the correction, by a leader that may have just restarted.
 #[test]
-fn a_leader_that_returns_does_not_cut_a_hold_short_while_the_time_is_ahead() {
-    let mut cluster = a_year_ahead();
-    cluster.start(0..7);
-    cluster.run(1);
+fn a_hold_lasts_its_lifetime_whenever_clocks_that_were_behind_are_set_right() {
+    let cases = [(20_000, None), (20_000, Some(15)), (48 * HOUR_MS, None)];
+    let after_long = [60, 86_340, 86_395].map(|set_for_s| (48 * HOUR_MS, Some(set_for_s)));
+    for (behind_ms, set_for_s) in cases.into_iter().chain(after_long) {
+        let mut cluster = Cluster::with_errors(&[-behind_ms; 7]);
+        if let Some(seconds) = set_for_s {
+            cluster.errors_ms.fill(0);
+            cluster.run(seconds);
+        }
+        let first = cluster.hold(0, 25);
+        cluster.start(0..1);
+        cluster.run(2);
+        let second = cluster.hold(0, 100);
+        cluster.errors_ms.fill(0);
+        cluster.confirm(cluster.now);
+        assert!(is_right(cluster.cut(0)));
+        for hold in [first, second] {
+            assert!(cluster.lateness(0, &hold) <= LATE_MAX, "{behind_ms} ms, {set_for_s:?} s");
+        }
+    }
+}
+
+#[test]
+fn holds_last_their_lifetimes_while_the_date_is_ahead_of_the_clocks() {
+    for restarts in [true, false] {
+        let mut cluster = Cluster::with_errors(&[YEAR_MS; 7]);
+        cluster.errors_ms.fill(0);
+        if restarts {
+            cluster.start(0..7);
+        }
+        cluster.run(1000);
+        let hold = cluster.hold(1, 90);
+        assert!(cluster.status(0).is_known && cluster.lateness(0, &hold) <= LATE_MAX);
+    }
+}
+
+#[test]
+fn a_date_that_is_ahead_runs_at_half_speed_until_it_is_right() {
+    let mut cluster = Cluster::with_errors(&[100_000; 3]);
     cluster.cut(0);
+    cluster.errors_ms.fill(0);
+    for ahead_ms in [50_000, 0, 0] {
+        cluster.run(100);
+        assert!(is_right(cluster.cut(0) - ahead_ms));
+    }
+}
+
+#[test]
+fn the_age_of_an_earlier_block_at_a_peer_that_lags_is_not_counted() {
+    let mut cluster = Cluster::new();
     cluster.run(1000);
     let unaware = cluster.clocks[0].take();
     let hold = cluster.hold(1, 90);
     cluster.clocks[0] = unaware;
-    cluster.cut(0);
-    cluster.run(89);
-    assert!(cluster.cut(0).time < hold.expires, "the hold expired early");
-    cluster.run(12);
-    assert!(cluster.cut(0).time >= hold.expires, "L4: the hold does not expire");
-}
-
-/// To the replicas this looks like a blackout of a year.
-#[test]
-#[should_panic(expected = "L4: the ledger's time has jumped")]
-fn a_start_of_all_with_clocks_that_are_ahead_does_not_move_the_time() {
-    let mut cluster = Cluster::new();
-    cluster.cut(0);
-    cluster.errors_ms.fill(YEAR_MS);
-    cluster.start(0..7);
     cluster.run(1);
-    let is_right = cluster.cut(0).time <= timestamp(cluster.now + LEAD_MAX);
-    assert!(is_right, "L4: the ledger's time has jumped");
+    assert!(cluster.lateness(1, &hold) <= LATE_MAX);
 }
 
-/// A cluster that started with clocks that were this far behind.
-fn started_behind(error_ms: i64) -> Cluster {
-    let mut cluster = Cluster::new();
-    cluster.errors_ms.fill(-error_ms);
-    cluster.start(0..7);
-    cluster.run(5);
-    cluster
-}
-
-/// Whether the hold is still open two seconds before its lifetime is over.
-fn lasts(cluster: &mut Cluster, hold: &Hold) -> bool {
-    cluster.run((hold.over - cluster.now).as_secs() as u32 - 2);
-    cluster.cut(0).time < hold.expires
-}
-
-/// For its first ten minutes, such a step is taken for one of clocks that have gone wrong.
 #[test]
-#[should_panic(expected = "L4: a hold from just after the correction has expired early")]
-fn a_hold_that_is_made_just_after_a_correction_of_over_a_day_outlasts_the_step() {
-    let mut cluster = started_behind(48 * HOUR_MS);
-    cluster.errors_ms.fill(0);
-    cluster.run(60);
-    let hold = cluster.hold(0, 86_400);
-    assert!(
-        lasts(&mut cluster, &hold),
-        "L4: a hold from just after the correction has expired early"
-    );
-}
-
-/// A replica that restarts counts the ten minutes anew, and the others believe the step a minute later.
-#[test]
-#[should_panic(expected = "L4: a restarted leader's hold has expired early")]
-fn a_hold_of_a_leader_that_restarted_after_a_correction_of_over_a_day_outlasts_the_step() {
-    let mut cluster = started_behind(48 * HOUR_MS);
-    cluster.errors_ms.fill(0);
-    cluster.run(86_340);
-    cluster.start(0..1);
-    cluster.run(2);
-    let hold = cluster.hold(0, 600);
-    assert!(lasts(&mut cluster, &hold), "L4: a restarted leader's hold has expired early");
-}
-
-/// When the hold is made, nothing shows that the clocks are wrong.
-#[test]
-#[should_panic(expected = "L4: a hold from before the correction has expired early")]
-fn a_hold_that_is_made_before_the_clocks_are_set_right_outlasts_the_step() {
-    let mut cluster = started_behind(20_000);
-    let hold = cluster.hold(0, 100);
-    cluster.errors_ms.fill(0);
-    assert!(lasts(&mut cluster, &hold), "L4: a hold from before the correction has expired early");
+fn an_idle_leader_cuts_a_block_when_a_hold_is_due_and_once_a_minute() {
+    let cases = [(Some(0), 100), (Some(5_000_000), 5000), (Some(u64::MAX), 60_000), (None, 60_000)];
+    for (next_expiry_us, due_ms) in cases {
+        let mut clock = LedgerClock::new(ReplicaId(0), 1, GENESIS, Clock::default());
+        clock.on_executed(TimeState { next_expiry_us, ..TimeState::default() });
+        let is_due = |ms| clock.is_tick_due(Clock::at(Duration::from_millis(ms)));
+        assert!(!is_due(due_ms - 1) && is_due(due_ms + 15), "{next_expiry_us:?}");
+    }
 }

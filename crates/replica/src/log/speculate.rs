@@ -13,6 +13,7 @@ use crate::{
     average::Average,
     flow::{Capacity, Executor, Meter},
     interface::{WriteId, transfers_in},
+    ledger_time::Stamp,
 };
 
 const LATENCIES_AGE_MAX: Duration = Duration::from_secs(10);
@@ -21,6 +22,8 @@ const LATENCIES_AGE_MAX: Duration = Duration::from_secs(10);
 /// final <= offered <= durable <= executed <= dispatched <= end.
 pub(crate) struct Chain {
     final_header: Header,
+    /// The last final block that carries times, or the one that the chain began at.
+    final_stamped: BlockId,
     supported_rules: RulesSet,
     slots: VecDeque<Slot>,
     bytes: usize,
@@ -66,6 +69,7 @@ impl Chain {
         let height = final_header.height;
         let mut chain = Self {
             final_header,
+            final_stamped: final_header.id(),
             supported_rules,
             slots: VecDeque::new(),
             bytes: 0,
@@ -107,6 +111,14 @@ impl Chain {
 
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The last block that carries times, final or not.
+    pub(crate) fn last_stamp(&self) -> Stamp {
+        let stamp =
+            |slot: &Slot| Some(Stamp { block: slot.block.id, date: slot.block.times()?.time });
+        let last_final = Stamp { block: self.final_stamped, date: self.final_header.time };
+        self.slots.iter().rev().find_map(stamp).unwrap_or(last_final)
     }
 
     pub(crate) fn grown_at(&self) -> Duration {
@@ -297,6 +309,9 @@ impl Chain {
         self.bytes -= slot.block.bytes.len();
         self.latencies.finalized.add(now - slot.arrived_at);
         self.final_header = executed.header;
+        if slot.block.times().is_some() {
+            self.final_stamped = slot.block.id;
+        }
         self.durable = self.durable.max(executed.header.height);
         self.offered = self.offered.max(executed.header.height);
         executed

@@ -1,5 +1,6 @@
 //! Recovery by itself: first its rules, and then whole replicas whose disks and links the test holds.
 
+mod elapsed;
 mod flapping;
 mod replicas;
 mod star;

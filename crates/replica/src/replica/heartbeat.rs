@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::ReplicaId;
+use kestrel_types::{BlockId, ReplicaId};
 
 use super::{Replica, report_resent};
 use crate::{
@@ -92,13 +92,14 @@ impl Replica {
         }
         self.shell.uplink.on_heartbeat(from, heartbeat.mark);
         let time = heartbeat.time;
+        let end = BlockId { term: heartbeat.ordered_term, height: heartbeat.ordered };
         let Some(news) = self.shell.peers.on_heartbeat(from, heartbeat, now) else { return };
         if self.storage.room == Room::Exhausted {
             self.review_storage();
         }
-        if let Some(age) = news.round_trip {
-            self.ledger_clock.hear(from, time, age, now);
-        }
+        self.follow_stamps();
+        let shared_end = Some(end).filter(|end| self.log.chain().contains(*end));
+        self.ledger_clock.hear((from, time), news.round_trip, shared_end, self.shell.clock);
         if let Some(voter) = self.mode.voter_mut().filter(|_| news.has_returned) {
             voter.on_return(from);
         }
@@ -157,6 +158,7 @@ impl Replica {
     }
 
     fn send_heartbeats(&mut self, map: Map) {
+        self.follow_stamps();
         let pre_vote = self.pre_vote();
         let (leader, cx) = (self.mode.voter().and_then(Voter::as_leader), self.shell.context());
         let leader = leader.map(|it| (it, self.health.successors(&map.without(cx.id()), &cx)));
@@ -165,7 +167,7 @@ impl Replica {
         let heartbeat = Heartbeat {
             timeline: self.shell.peers.timeline().clone(),
             sent: now,
-            time: self.ledger_clock.report(clock.wall, now),
+            time: self.ledger_clock.report(clock),
             echo: None,
             answers: None,
             mark: 0,

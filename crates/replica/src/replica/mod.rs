@@ -7,7 +7,7 @@ mod status;
 
 use std::{mem, time::Duration};
 
-use kestrel_types::{Finality, Header, ReplicaId, Term};
+use kestrel_types::{Finality, ReplicaId, Term};
 
 use crate::{
     certify::Certifier,
@@ -90,20 +90,17 @@ impl Replica {
         let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
         let replicas = verifier.replicas();
         let earlier = EarlierHeaders::new(certificate.is_some().then_some(&final_header), headers);
+        let chain = Chain::new(final_header, blocks, supported_rules, now);
+        let ledger_clock = LedgerClock::new(id, replicas, chain.last_stamp(), clock);
         Self {
-            log: Log::new(
-                hard_state,
-                Chain::new(final_header, blocks, supported_rules, now),
-                earlier,
-                certificate.is_some(),
-            ),
+            log: Log::new(hard_state, chain, earlier, certificate.is_some()),
             mode: Mode::Recovering(Recovery::new(disk_state, now), Default::default()),
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
             disks: Disks::new(disk_state, generations, last_block),
             health: Health::default(),
             recency: Recency::default(),
-            ledger_clock: LedgerClock::new(id, replicas, final_header.time, now),
+            ledger_clock,
             entropy,
             announced: (Standing::Recovering, false, false),
             leader: None,
@@ -138,6 +135,13 @@ impl Replica {
             }
             Event::Read(call, _) if standing != Standing::Active => refuse(call, standing, cx),
             Event::Submit(batch) => {
+                match self.ledger_clock.date_min(clock) {
+                    Some(date) => self.gateway.forwarder.date_min = date,
+                    None if batch.needs_date => {
+                        return cx.reply(Reply::Retry(batch.call, Retry::DateInDoubt));
+                    }
+                    None => {}
+                }
                 let certified = self.certifier.certified().term;
                 self.gateway.submit(batch, self.log.chain().final_header(), certified, cx);
             }
@@ -148,7 +152,10 @@ impl Replica {
                 self.heartbeat_soon();
             }
             Event::Disconnected(peer) => self.shell.peers.on_disconnected(peer, now),
-            Event::Executed(executed) => self.log.on_executed(executed, cx),
+            Event::Executed(executed, time_state) => {
+                self.ledger_clock.on_executed(time_state);
+                self.log.on_executed(executed, cx);
+            }
             Event::Synced(write) => {
                 self.log.on_synced(write, cx);
                 self.disks.on_synced(write);
@@ -197,7 +204,10 @@ impl Replica {
         }
         self.fire_if_due(Timer::Forward);
         self.forward();
-        while self.fire_if_due(Timer::Block) {}
+        self.follow_stamps();
+        while self.fire_if_due(Timer::Block) {
+            self.follow_stamps();
+        }
         self.speculate();
         self.announce();
         self.fire_if_due(Timer::Heartbeat);
@@ -206,6 +216,11 @@ impl Replica {
         let timers = Timer::ALL.map(|timer| self.due(timer));
         self.deadline = timers.into_iter().flatten().fold(Duration::MAX, Duration::min);
         self.take_commands()
+    }
+
+    /// Must come between any change of the log and the next use of the elapsed time.
+    fn follow_stamps(&mut self) {
+        self.ledger_clock.follow(self.log.chain().last_stamp(), self.shell.clock);
     }
 
     fn take_commands(&mut self) -> Vec<Command> {
@@ -235,7 +250,7 @@ impl Replica {
     }
 
     fn due(&mut self, timer: Timer) -> Option<Duration> {
-        let cx = &self.shell.context();
+        let (clock, cx) = (self.shell.clock, &self.shell.context());
         match timer {
             Timer::Election => self
                 .mode
@@ -245,9 +260,8 @@ impl Replica {
             Timer::Forward => self.gateway.forwarder.due(cx.now),
             Timer::Pace => self.gateway.forwarder.paced_until(cx.now),
             Timer::Block => {
-                let leader =
-                    self.mode.voter()?.as_leader().filter(|_| self.ledger_clock.is_set())?;
-                leader.block_due(&self.log, cx)
+                let leader = self.mode.voter()?.as_leader()?;
+                leader.block_due(self.ledger_clock.is_tick_due(clock), &self.log, cx)
             }
             Timer::Heartbeat => Some(self.heartbeat_due),
             // It goes with a heartbeat, and so costs no wake-up of its own.
@@ -257,14 +271,14 @@ impl Replica {
     }
 
     fn fire_if_due(&mut self, timer: Timer) -> bool {
-        let Clock { monotonic: now, wall } = self.shell.clock;
+        let clock @ Clock { monotonic: now, .. } = self.shell.clock;
         if self.due(timer).is_none_or(|due| now < due) {
             return false;
         }
         let cx = &mut self.shell.context();
         match (timer, self.mode.voter_mut()) {
             (Timer::Block, Some(voter)) => {
-                let time = self.ledger_clock.stamp(self.log.term(), wall, now);
+                let time = self.ledger_clock.block_time(clock);
                 voter.cut(time, &self.entropy, &mut self.log, cx);
             }
             (Timer::Block, None) => unreachable!("only a voter has this timer"),
@@ -428,8 +442,7 @@ impl Replica {
             }
             let own = Vec::from_iter(blocks.iter().filter(|block| self.gateway.answer(block, cx)));
             // A stale leader may have cut a block of an earlier term than its certificate's.
-            let Header { term, time, .. } = *self.log.chain().final_header();
-            self.ledger_clock.on_final(term, time, cx.now);
+            let term = self.log.chain().final_header().term;
             let barrier = own.iter().map(|it| it.executed.header.id()).find(|it| it.term == term);
             match (barrier, self.mode.recovery_mut()) {
                 (None, _) => {}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Height, quorum};
+use kestrel_types::{BlockId, Height, quorum};
 
 use super::Replica;
 use crate::{
@@ -14,6 +14,11 @@ use crate::{
 };
 
 impl Replica {
+    /// The last block of its log. This is far cheaper than the whole [`status`](Self::status).
+    pub fn log_end(&self) -> BlockId {
+        self.log.chain().end()
+    }
+
     /// The replica's view of itself and its peers.
     pub fn status(&self, clock: Clock) -> Status {
         let (now, peers, chain) = (clock.monotonic, &self.shell.peers, self.log.chain());
@@ -58,6 +63,7 @@ impl Replica {
             durable: chain.durable(),
             certified: certified.height,
             final_header: *chain.final_header(),
+            date: self.ledger_clock.status(clock),
             current_at: self.recency.current_at(),
             archived: self.gateway.archived(),
             execute_wait: latencies.executed.get(),

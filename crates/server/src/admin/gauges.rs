@@ -7,7 +7,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use kestrel_replica::{Admission, Standing, Status};
+use kestrel_replica::{Admission, Clock, Standing, Status};
 use kestrel_store::{HistoryReader, RealDisk};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
@@ -41,9 +41,11 @@ impl Collector for Gauges {
         let (mut page, status) = (Page(encoder), self.dispatcher.status.borrow().clone());
         let is_serving = status.is_serving_at(self.dispatcher.process_clock.monotonic())
             && !self.dispatcher.lockout.is_closed()
+            && status.date.is_known
             && !has_certificate_ended(&self.dispatcher, &self.tls);
         role(&mut page, &status, is_serving)?;
         versions(&mut page, &status)?;
+        date(&mut page, &status, self.dispatcher.process_clock.clock())?;
         pipeline(&mut page, &status)?;
         let help = "How long its oldest write has waited for the disk.";
         page.gauge("sync_wait_seconds", help, self.dispatcher.disk_wait(&status).as_secs_f64())?;
@@ -75,6 +77,14 @@ fn role(page: &mut Page<'_>, status: &Status, is_serving: bool) -> fmt::Result {
     ];
     let standings = standings.map(|(name, standing)| (name, (standing == status.standing).into()));
     page.gauges("standing", "1 for what it is able to do.", "standing", standings)
+}
+
+fn date(page: &mut Page<'_>, status: &Status, clock: Clock) -> fmt::Result {
+    let help = "Whether it is sure enough of the date to take payments.";
+    page.gauge("date_known", help, status.date.is_known.into())?;
+    let status_age = clock.monotonic.saturating_sub(status.at).as_secs_f64();
+    let offset = (clock.wall.0 as f64 - status.date.ledger.0 as f64) / 1e6 - status_age;
+    page.gauge("clock_offset_seconds", "How far its clock is ahead of the ledger's date.", offset)
 }
 
 fn versions(page: &mut Page<'_>, status: &Status) -> fmt::Result {

@@ -196,6 +196,7 @@ impl Admin {
             lacks_boot_marker: !self.keeps_boot_marker,
             requires_member_certificates: self.requires_member_certificates,
             disputed: status.disputed,
+            date: Some(status.date),
             certificate_ends: Some(timestamp(self.tls.expiry)),
             member_certificate_ends: first_to_end.map(|(end, member)| (timestamp(end), member)),
             serving: status.is_serving_at(dispatcher.process_clock.monotonic()),
@@ -262,6 +263,10 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
                     StatusCode::SERVICE_UNAVAILABLE,
                     "closed to members until `kestrel open`\n",
                 );
+            }
+            if !status.date.is_known {
+                let why_not = "the ledger's date is in doubt: see `kestrel status`\n";
+                return (StatusCode::SERVICE_UNAVAILABLE, why_not);
             }
             if Copies(&admin.reports()).must_wait_for(status.id) {
                 return (

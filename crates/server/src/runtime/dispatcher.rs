@@ -13,6 +13,7 @@ use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Standing, Status, Unresolved};
 use kestrel_types::{Height, Timestamp};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 
 use super::tokens::RecentTokens;
@@ -37,7 +38,8 @@ pub(crate) struct ProcessClock(pub(crate) Instant);
 impl ProcessClock {
     pub(crate) fn clock(self) -> Clock {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Clock { monotonic: self.monotonic(), wall: Timestamp(wall.as_micros() as u64) }
+        let raw = clock_gettime(ClockId::MonotonicRaw).try_into().unwrap_or_default();
+        Clock { monotonic: self.monotonic(), raw, wall: Timestamp(wall.as_micros() as u64) }
     }
 
     pub(crate) fn monotonic(self) -> Duration {
@@ -187,7 +189,7 @@ impl Dispatcher {
 
     fn report(&self, event: Event) {
         match event {
-            Event::Executed(_) => _ = self.metrics.blocks_executed.inc(),
+            Event::Executed(..) => _ = self.metrics.blocks_executed.inc(),
             Event::Archived(height) => _ = self.archived.send_replace(height),
             _ => {}
         }

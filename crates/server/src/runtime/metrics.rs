@@ -142,6 +142,7 @@ impl Metrics {
             Retry::Draining => "draining",
             Retry::Stalled => "stalled",
             Retry::NotInRules => "not_in_rules",
+            Retry::DateInDoubt => "date_in_doubt",
             Retry::Abandoned => "abandoned",
             Retry::Recovered => "recovered",
         };

@@ -9,7 +9,8 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 use kestrel_replica::{Room, Standing, Status};
 use kestrel_store::history::CopyProgress;
 use kestrel_types::{
-    DiskState, Height, KeyId, MemberId, ReplicaId, RulesSet, RulesVersion, Term, Timestamp,
+    DateStatus, DiskState, Height, KeyId, MemberId, ReplicaId, RulesSet, RulesVersion, Term,
+    Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,9 @@ pub struct Report {
     /// The first block for which an earlier start computed another header.
     #[serde(default)]
     pub disputed: Option<Height>,
+    /// What it knows of the date.
+    #[serde(default)]
+    pub date: Option<DateStatus>,
     /// Whether a client should use it.
     pub serving: bool,
     /// Its Raft term.

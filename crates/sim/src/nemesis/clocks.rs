@@ -1,24 +1,64 @@
-//! Wall clocks that jump, ahead and back.
+//! Wall clocks that jump ahead and back, machines whose clocks stand still, and the operator's remedy.
 
-use kestrel_types::{ReplicaId, quorum};
+use kestrel_types::{Admin, Operation, ReplicaId, Timestamp, quorum};
 
 use super::Fault;
 use crate::{
+    event_queue::Moment,
+    process::WorkerThread,
     rng::ms,
     world::{Happening, World},
 };
 
 impl World {
-    /// Nothing is promised of time once a majority of clocks is wrong, so few runs let that happen.
-    pub(super) fn set_clock(&mut self, victim: ReplicaId) {
+    /// Nothing is promised of the date once a majority of clocks is wrong, so few runs let that happen.
+    fn may_have_wrong_clock(&self, victim: ReplicaId) -> bool {
         let counts =
             |id: &ReplicaId| *id == victim || self.machines[id.index()].wall.was_ever_wrong();
-        let may_err = self.replicas().filter(counts).count() <= self.scenario.wrong_clocks_max;
-        let clock = &mut self.machines[victim.index()].wall;
-        if may_err && self.rng.chance(0.8) {
+        self.replicas().filter(counts).count() <= self.scenario.wrong_clocks_max
+    }
+
+    /// Sets the victim's wall clock, or else pauses its machine with both its clocks until then.
+    pub(super) fn disturb_clocks(&mut self, victim: ReplicaId, until: Moment) {
+        if !(self.may_have_wrong_clock(victim) && self.rng.chance(0.2)) {
+            return self.set_clock(victim);
+        }
+        let (now, machine) = (self.now(), &mut self.machines[victim.index()]);
+        let Some(process) = &mut machine.process else { return };
+        WorkerThread::ALL.into_iter().for_each(|it| process.stall(it, until));
+        machine.raw.pause(now, until);
+        machine.wall.lose(until - now);
+    }
+
+    fn set_clock(&mut self, victim: ReplicaId) {
+        let mut clock = self.machines[victim.index()].wall;
+        if self.may_have_wrong_clock(victim) && self.rng.chance(0.8) {
             clock.set_wrong(&mut self.rng);
         } else {
             clock.set_right(&mut self.rng);
+        }
+        self.machines[victim.index()].wall = clock;
+        // A time source that all machines share.
+        let may_spread = self.scenario.wrong_clocks_max == self.scenario.replicas;
+        if may_spread && clock.was_ever_wrong() && self.rng.chance(0.3) {
+            self.machines.iter_mut().for_each(|machine| machine.wall = clock);
+        }
+    }
+
+    /// Follows the runbook if this replica leads and doubts the date: corrects the clocks, and confirms
+    /// the date if that was not enough. The ledger has no reason for doubt while all clocks are right.
+    pub(crate) fn end_doubt_about_the_date(&mut self, replica: ReplicaId) {
+        let Some(status) = self.status(replica) else { return };
+        let has_reason = self.machines.iter().any(|machine| machine.wall.was_ever_wrong());
+        if status.date.is_known || !status.serving || status.leader != Some(replica) || !has_reason
+        {
+            return;
+        }
+        self.trace.note(self.now(), format_args!("the operator sees {:?}", status.date));
+        self.machines.iter_mut().for_each(|machine| machine.wall.set_right(&mut self.rng));
+        let date = Timestamp(self.true_time().as_micros() as u64);
+        if status.date.clocks.is_some_and(|clocks| clocks.0.abs_diff(date.0) < 60_000_000) {
+            self.command(replica, Operation::Admin(Admin::ConfirmDate { date }.into()));
         }
     }
 

@@ -39,7 +39,7 @@ pub(crate) enum Fault {
     Clog,
     StallWorker,
     SlowWorker,
-    /// Its wall clock is set ahead, back, or right again.
+    /// Its wall clock is set ahead, back, or right again. Or its machine is paused, clocks and all.
     ClockJump,
     /// The operator vouches for it, if that is either true or bound to be refused.
     Vouch,
@@ -131,7 +131,7 @@ impl World {
                     self.network.clog(from, to, until);
                 }
             }
-            Fault::ClockJump => self.set_clock(victim),
+            Fault::ClockJump => self.disturb_clocks(victim, until),
             Fault::Vouch => self.replicas().for_each(|replica| self.vouch_for(replica)),
             Fault::Drain => {
                 let (replica, life, death) = (victim, machine.lives, Death::Process);

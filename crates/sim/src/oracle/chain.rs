@@ -8,15 +8,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     slice,
     sync::Arc,
-    time::Duration,
 };
 
 use kestrel_ledger::{FinalState, Ledger};
 use kestrel_types::{
     Account, AccountId, Admin, BlockId, Claim, ClientId, Digest, Effect, Executed, Header, Height,
-    Operation, Outcome, Place, ReplicaId, Seq, Term, TimelineId, Timestamp, quorum,
+    Operation, Outcome, Place, ReplicaId, Seq, Term, TimelineId, quorum,
 };
 
+use super::time::TimeEffects;
 use crate::{
     Mark, Marks,
     scenario::CLUSTER,
@@ -56,10 +56,7 @@ struct Candidate {
 /// A final block.
 pub(super) struct Link {
     pub(super) header: Header,
-    /// False of a new leader's first block, which takes its parent's time.
-    pub(super) is_stamped: bool,
-    /// The lifetime and the end of each hold that it made and left open.
-    pub(super) holds: Vec<(Duration, Timestamp)>,
+    pub(super) time: TimeEffects,
     hash: Digest,
     /// The earliest term of any certificate that makes it final, which may be later than its own.
     final_in: Term,
@@ -252,8 +249,8 @@ impl Chain {
             OneOrder,
             "the final result of {id:?} is not that of executing the log in order"
         );
-        let (is_stamped, holds) = (!executed.block.bytes.is_empty(), self.holds_made(executed));
-        let link = Link { final_in: term, is_stamped, holds, ..Link::of(&self.reference) };
+        let time = TimeEffects::of(executed, &self.reference.final_state());
+        let link = Link { final_in: term, time, ..Link::of(&self.reference) };
         let balances = self.record_requests(executed)?;
         ensure!(balances == link.balances(), AtMostOnce, "the balances after {id:?} do not add up");
         self.links.push(link);
@@ -263,21 +260,6 @@ impl Chain {
             marks.hit(Mark::FigureEight);
         }
         Ok(())
-    }
-
-    fn holds_made(&self, executed: &Executed) -> Vec<(Duration, Timestamp)> {
-        // One id may be held, released and held again. Only the last is still to be seen.
-        let mut lifetimes = BTreeMap::new();
-        for ((client, request), effect) in executed.body.requests().zip(&executed.effects) {
-            if let (Operation::Hold(hold), Effect::Recorded(Outcome::Settled)) =
-                (&request.operation, effect)
-            {
-                lifetimes.insert((client.member, hold.id), Duration::from_millis(hold.lifetime_ms));
-            }
-        }
-        let state = self.reference.final_state();
-        let with_end = |((member, id), lifetime)| Some((lifetime, state.hold(member, id)?.expires));
-        lifetimes.into_iter().filter_map(with_end).collect()
     }
 
     /// Notes the fate of each request, and returns the balances that its settled ones lead to.
@@ -354,8 +336,7 @@ impl Link {
             header,
             hash: header.hash(),
             final_in: header.term,
-            is_stamped: false,
-            holds: Vec::new(),
+            time: TimeEffects::default(),
             accounts,
         }
     }

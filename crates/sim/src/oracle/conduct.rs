@@ -98,15 +98,14 @@ impl World {
 
     /// Checks one thing that a replica or its worker hands on.
     pub(crate) fn observe(&mut self, replica: ReplicaId, work: &Work) -> Checked {
-        self.note_cuts(replica, work);
         match work {
             Work::Send(envelope) => self.check_message(replica, envelope)?,
             Work::Notice(notice) => self.take_notice(replica, *notice)?,
-            Work::Replica(Event::Executed(executed)) => {
+            Work::Replica(Event::Executed(executed, _)) => {
                 self.chain.learn(replica, executed)?;
                 self.check_can_run(replica, executed.header.rules, &executed.header)?;
                 self.check_activations(executed)?;
-                self.check_time(&executed.header)?;
+                self.check_date(executed)?;
             }
             Work::Execution(ExecutionWork::Job(ExecutionJob::Finalize(blocks))) => {
                 for block in blocks.iter() {
@@ -312,7 +311,6 @@ impl World {
                 "{replica} is at {has}, and not current: {told} is out"
             );
         }
-        self.note_who_knows_the_time(status);
         if status.drained {
             self.marks.hit(Mark::Drained);
         }

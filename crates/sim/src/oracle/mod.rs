@@ -23,4 +23,4 @@ pub(crate) use chain::Chain;
 pub(crate) use conduct::Word;
 pub(crate) use custody::Custody;
 pub(crate) use reads::Sighting;
-pub(crate) use time::{KnowsTime, Lifetimes};
+pub(crate) use time::Lifetimes;

@@ -1,169 +1,205 @@
-//! Ledger time and the lifetimes of holds, against the true time. The limits are those of
-//! docs/guarantees.md.
+//! The ledger's date, its elapsed time and the lifetimes of holds, against the true time. The limits are
+//! those of docs/guarantees.md.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kestrel_node::{ExecutionWork, LogWork, Work};
-use kestrel_replica::{Envelope, ExecutionJob, LogJob, Message, RaftKind, RaftMessage, Status};
-use kestrel_types::{Block, BlockId, Header, Height, Record, ReplicaId, Timestamp, quorum};
+use kestrel_ledger::FinalState;
+use kestrel_types::{
+    Admin, Batch, BlockId, Effect, Executed, Height, HoldId, MemberId, Operation, Outcome,
+    ReplicaId, quorum,
+};
 
 use crate::{
     Mark,
     event_queue::Moment,
-    rng::ms,
+    raw_clock::DRIFT_PPM_MAX,
+    rng::{ms, us},
     violation::{Checked, ensure},
-    world::World,
+    workload::HOLD_IDS,
+    world::{EPOCH, World},
 };
 
 const AHEAD_MAX: Duration = ms(250);
-/// What a hold may be late by, besides round trips and drift.
-const LATE_MAX: Duration = ms(650);
-/// Without a majority of right clocks in touch it may be later by this part of the time: 3 s an hour.
-const DRIFT_DIVISOR: u32 = 1200;
-/// A peer that has known the time for this long, and is in touch, has passed it on.
-const HEARSAY_AFTER: Duration = ms(500);
+/// What a payment's date may be behind by, besides drift and pauses.
+const BEHIND_MAX: Duration = ms(5000);
+/// Elapsed times are whole microseconds, in blocks and in heartbeats.
+const ROUNDING: Duration = us(2);
 
-/// Since when a process must have known the time, and to within how many round trips.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct KnowsTime {
-    round_trips: u32,
-    since: Moment,
-}
-
-/// When a leader cut a block, and how well it knew the time.
-#[derive(Clone, Copy)]
+/// When a leader cut a block.
+#[derive(Clone, Copy, Default)]
 struct Cut {
     at: Moment,
-    knew: Option<KnowsTime>,
+    /// For how long its machine had run with no other change to its log.
+    log_age: Duration,
 }
 
-/// A hold whose end no final block has reached, though its member may have ended it.
+/// The last change of a replica's log.
+#[derive(Default)]
+struct LogChange {
+    end: BlockId,
+    at: Moment,
+    /// What its machine had lost in pauses by then.
+    lost: Duration,
+}
+
+/// A hold that the last final block left open.
 struct Pending {
-    made: Cut,
+    made_at: Moment,
     lifetime: Duration,
-    expires: Timestamp,
+    /// The sum of the elapsed times of the blocks since.
+    counted: Duration,
+}
+
+/// What a final block did to the time and to the holds.
+#[derive(Default)]
+pub(super) struct TimeEffects {
+    /// `None` for a new leader's first block, which has no times.
+    elapsed: Option<Duration>,
+    /// In order: the lifetime of each hold that a request made, or `None` for each that one ended.
+    requested: Vec<((MemberId, HoldId), Option<Duration>)>,
+    /// The holds that are open afterwards.
+    open: Vec<(MemberId, HoldId)>,
+}
+
+impl TimeEffects {
+    /// `state` is the one that the block leaves.
+    pub(super) fn of(executed: &Executed, state: &FinalState<'_>) -> Self {
+        let holds_of = |member| HOLD_IDS.map(move |id| (member, HoldId(id)));
+        let is_open = |&(member, id): &(MemberId, HoldId)| state.hold(member, id).is_some();
+        let mut requested = Vec::new();
+        for ((client, request), effect) in executed.body.requests().zip(&executed.effects) {
+            let mut note = |id, lifetime| requested.push(((client.member, id), lifetime));
+            match &request.operation {
+                _ if *effect != Effect::Recorded(Outcome::Settled) => {}
+                Operation::Hold(hold) => note(hold.id, Some(ms(hold.lifetime_ms))),
+                Operation::Confirm(confirm) => note(confirm.id, None),
+                Operation::Release(id) => note(*id, None),
+                Operation::Admin(admin) => {
+                    if let Admin::ReleaseHolds { member, .. } = **admin {
+                        let gone = holds_of(member).filter(|name| !is_open(name));
+                        requested.extend(gone.map(|name| (name, None)));
+                    }
+                }
+                Operation::Transfer(_) | Operation::Linked(_) => {}
+            }
+        }
+        let elapsed = executed.block.times().map(|times| us(times.elapsed_us));
+        Self {
+            elapsed,
+            requested,
+            open: state.members().flat_map(holds_of).filter(is_open).collect(),
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Lifetimes {
     cuts: BTreeMap<BlockId, Cut>,
-    holds: Vec<Pending>,
+    log_changes: BTreeMap<ReplicaId, LogChange>,
+    /// When the last final block with times was cut.
+    stamped_at: Moment,
+    holds: BTreeMap<(MemberId, HoldId), Pending>,
     /// The chain has been checked this far.
     checked: Height,
 }
 
+/// What a slow clock loses in this time, and what a replica then takes off in case the clock is fast.
+fn drift_in(time: Duration) -> Duration {
+    time * 2 * DRIFT_PPM_MAX / 1_000_000
+}
+
 impl World {
-    /// Nobody has a block before its leader, who hands it on at once in one of these ways.
-    pub(super) fn note_cuts(&mut self, replica: ReplicaId, work: &Work) {
-        let cut = Cut { at: self.now(), knew: self.process(replica).knows_time };
-        let mut note = |block: &Block| _ = self.lifetimes.cuts.entry(block.id).or_insert(cut);
-        match work {
-            Work::Execution(ExecutionWork::Job(ExecutionJob::Execute(block))) => note(block),
-            Work::Send(Envelope {
-                message: Message::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. }),
-                ..
-            }) => blocks.iter().for_each(note),
-            Work::Log(LogWork::Job(LogJob::Write(_, records))) => {
-                for record in records {
-                    if let Record::Block(block) = record {
-                        note(block);
-                    }
-                }
-            }
-            _ => {}
+    /// Runs after each turn of a replica's own thread. Nobody has a block before its leader, so a block
+    /// that is new has just been cut.
+    pub(crate) fn note_cuts(&mut self, replica: ReplicaId) {
+        let (at, end) = (self.now(), self.process(replica).node.replica.log_end());
+        let before = self.lifetimes.log_changes.entry(replica).or_default();
+        if before.end == end {
+            return;
         }
+        let lost = self.machines[replica.index()].raw.lost(at);
+        let mut log_age = (at - before.at) - (lost - before.lost);
+        for height in before.end.height.next().min(end.height).0..=end.height.0 {
+            let cut = Cut { at, log_age: std::mem::take(&mut log_age) };
+            self.lifetimes.cuts.entry(BlockId { height: Height(height), ..end }).or_insert(cut);
+        }
+        *before = LogChange { end, at, lost };
     }
 
-    /// A process knows the time once it has been in touch with a majority of right clocks, or with a
-    /// peer that knew it.
-    pub(super) fn note_who_knows_the_time(&mut self, status: &Status) {
-        let (now, round_trip_max) = (self.now(), self.scenario.round_trip_max());
-        let in_touch = status.peers.iter().filter(|peer| {
-            peer.standing.is_some() && peer.round_trip.is_some_and(|it| it <= round_trip_max)
-        });
-        let in_touch = in_touch.map(|peer| peer.id);
-        let machines = in_touch.chain([status.id]).map(|id| &self.machines[id.index()]);
-        let right = machines.clone().filter(|it| !it.wall.was_ever_wrong()).count();
-        let first_hand = (right >= quorum(self.scenario.replicas)).then_some(0);
-        let hearsay = machines.filter_map(|it| it.process.as_ref()?.knows_time);
-        let hearsay = hearsay.filter(|it| it.since + HEARSAY_AFTER <= now).map(|it| it.round_trips);
-        let learnt =
-            hearsay.chain(first_hand).map(|it| KnowsTime { round_trips: it + 1, since: now });
-        let learnt = learnt.min();
-        let known = &mut self.process(status.id).knows_time;
-        *known = known.iter().copied().chain(learnt).min();
-    }
-
-    /// The ledger's time never goes back, so a minority of wrong clocks must not carry it forward.
-    pub(super) fn check_time(&self, header: &Header) -> Checked {
-        let ahead = Duration::from_micros(header.time.0).saturating_sub(self.true_time());
-        let is_right = ahead <= AHEAD_MAX || !self.most_clocks_are_right();
-        ensure!(is_right, OnTime, "block {} is {ahead:?} ahead of the true time", header.height);
+    /// A minority of wrong clocks must neither carry the date ahead, nor backdate a payment.
+    pub(super) fn check_date(&self, Executed { header, body, .. }: &Executed) -> Checked {
+        let right = self.machines.iter().filter(|it| !it.wall.was_ever_wrong());
+        if right.count() < quorum(self.scenario.replicas) {
+            return Ok(());
+        }
+        let (height, cut_at) = (header.height, self.lifetimes.cuts[&header.id()].at);
+        let (date, truth) = (Duration::from_micros(header.time.0), EPOCH + cut_at);
+        let (ahead, behind) = (date.saturating_sub(truth), truth.saturating_sub(date));
+        ensure!(ahead <= AHEAD_MAX, OnTime, "block {height} is {ahead:?} ahead of the true time");
+        let paused: Duration = self.machines.iter().map(|it| it.raw.lost(self.now())).sum();
+        let is_recent = behind <= BEHIND_MAX + drift_in(cut_at) + paused;
+        let has_payments = body.batches.iter().any(Batch::needs_date);
+        ensure!(is_recent || !has_payments, OnTime, "block {height} is backdated by {behind:?}");
         Ok(())
     }
 
-    /// Checks the holds against each block that has become final since the last call.
+    /// Checks the holds against each block that has become final since the last call. This holds
+    /// whatever the wall clocks do.
     pub(super) fn check_lifetimes(&mut self) -> Checked {
-        while self.lifetimes.checked < self.chain.height() && self.most_clocks_are_right() {
+        while self.lifetimes.checked < self.chain.height() {
             let height = self.lifetimes.checked.max(self.chain.genesis()).next();
             let Some(link) = self.chain.link(height) else { break };
-            let (header, is_stamped) = (link.header, link.is_stamped);
-            let cut = self.lifetimes.cuts[&header.id()];
-            let made = link.holds.iter().map(|&(lifetime, expires)| Pending {
-                made: cut,
-                lifetime,
-                expires,
-            });
-            self.lifetimes.holds.extend(made);
-            self.lifetimes.checked = height;
-            for hold in std::mem::take(&mut self.lifetimes.holds) {
-                if hold.expires <= header.time {
-                    self.check_expiry(&hold, cut, height)?;
-                    continue;
-                }
-                let age = cut.at - hold.made.at;
-                let is_late = self.age_max(&hold, cut).is_some_and(|max| age > max) && is_stamped;
-                let lifetime = hold.lifetime;
-                ensure!(
-                    !is_late,
-                    OnTime,
-                    "a hold of {lifetime:?} is open after {age:?}, at {height}"
-                );
-                self.lifetimes.holds.push(hold);
+            if self.lifetimes.check_block(link.header.id(), &link.time)? {
+                let running = self.machines.iter().filter(|it| it.process.is_some());
+                let right = running.filter(|it| !it.wall.was_ever_wrong()).count();
+                let is_outvoted = right < quorum(self.scenario.replicas);
+                self.marks.hit(if is_outvoted {
+                    Mark::HoldExpiredInHoldover
+                } else {
+                    Mark::HoldExpired
+                });
             }
         }
         Ok(())
     }
 
-    fn check_expiry(&mut self, hold: &Pending, cut: Cut, height: Height) -> Checked {
-        let (age, lifetime) = (cut.at - hold.made.at, hold.lifetime);
+    /// The holds that are open beyond their lifetimes. A leader owes a block for them even if it is idle.
+    pub(crate) fn overdue_holds(&self) -> u64 {
+        let holds = self.lifetimes.holds.values();
+        holds.filter(|hold| hold.made_at + hold.lifetime <= self.now()).count() as u64
+    }
+}
+
+impl Lifetimes {
+    /// Returns whether any hold expired in this block.
+    fn check_block(&mut self, id: BlockId, effects: &TimeEffects) -> Checked<bool> {
+        let (cut, height) = (self.cuts[&id], id.height);
+        self.checked = height;
+        let Some(elapsed) = effects.elapsed else { return Ok(false) };
+        let passed = cut.at - std::mem::replace(&mut self.stamped_at, cut.at);
+        let least = cut.log_age.saturating_sub(drift_in(cut.log_age) + ROUNDING);
         ensure!(
-            age >= lifetime,
+            (least..=passed).contains(&elapsed),
             OnTime,
-            "a hold of {lifetime:?} expired after {age:?}, at {height}"
+            "block {height} counts {elapsed:?}, and not from {least:?} to {passed:?}"
         );
-        let right =
-            self.machines.iter().filter(|it| it.process.is_some() && !it.wall.was_ever_wrong());
-        if self.age_max(hold, cut).is_some() {
-            let is_outvoted = right.count() < quorum(self.scenario.replicas);
-            self.marks.hit(if is_outvoted {
-                Mark::HoldExpiredInHoldover
-            } else {
-                Mark::HoldExpired
-            });
+        let mut expired = Vec::new();
+        self.holds.values_mut().for_each(|hold| hold.counted += elapsed);
+        for (name, hold) in self.holds.extract_if(.., |_, hold| hold.counted >= hold.lifetime) {
+            let (age, lifetime) = (cut.at - hold.made_at, hold.lifetime);
+            ensure!(age >= lifetime, OnTime, "a hold of {lifetime:?} expired after {age:?}");
+            expired.push(name);
         }
-        Ok(())
-    }
-
-    /// The age by which a block that is cut so must find the hold expired, if one is promised.
-    fn age_max(&self, hold: &Pending, cut: Cut) -> Option<Duration> {
-        let round_trips = hold.made.knew?.round_trips + cut.knew?.round_trips;
-        let network = self.scenario.round_trip_max() * round_trips;
-        Some(hold.lifetime + LATE_MAX + network + cut.at / DRIFT_DIVISOR)
-    }
-
-    fn most_clocks_are_right(&self) -> bool {
-        let right = self.machines.iter().filter(|it| !it.wall.was_ever_wrong());
-        right.count() >= quorum(self.scenario.replicas)
+        for &(name, lifetime) in &effects.requested {
+            let made = |lifetime| (name, Pending { made_at: cut.at, lifetime, counted: ms(0) });
+            self.holds.remove(&name);
+            self.holds.extend(lifetime.map(made));
+        }
+        let missing = self.holds.keys().find(|name| !effects.open.contains(name));
+        ensure!(missing.is_none(), OnTime, "the hold {missing:?} ended early, at {height}");
+        let kept =
+            expired.iter().find(|it| effects.open.contains(it) && !self.holds.contains_key(it));
+        ensure!(kept.is_none(), OnTime, "the hold {kept:?} outlasts its lifetime, at {height}");
+        Ok(!expired.is_empty())
     }
 }

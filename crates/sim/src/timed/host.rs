@@ -101,7 +101,7 @@ impl Cluster {
             cost += match event {
                 Event::Message(_) => costs.peer_message,
                 Event::Submit(_) => costs.batch,
-                Event::Executed(_) => costs.block,
+                Event::Executed(..) => costs.block,
                 _ => Duration::ZERO,
             };
             site.replica.handle(clock, event);
@@ -172,7 +172,7 @@ impl Cluster {
         let cost = costs.block + site.request_time * transfers as u32 + applying;
         let applied = self.cpus[id].charge(self.now, Thread::Execution, cost);
         let done = self.cpus[id].charge(applied, Thread::Hashing, hashing);
-        self.deliver_at(done, id, Event::Executed(executed));
+        self.deliver_at(done, id, Event::Executed(executed, Default::default()));
     }
 
     fn archive(&mut self, id: usize, job: ArchiveJob) {

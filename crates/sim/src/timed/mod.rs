@@ -22,7 +22,7 @@ use kestrel_replica::{
 };
 use kestrel_types::{
     AccountId, Amount, Batch, ClientId, KeyId, MemberId, Operation, ReplicaId, Request, Seq,
-    TimelineId, Timestamp, Transfer,
+    TimelineId, Transfer,
 };
 use kestrel_wan::Delays;
 
@@ -315,7 +315,7 @@ impl Cluster {
     }
 
     fn clock(&self) -> Clock {
-        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+        Clock::at(self.now)
     }
 }
 

@@ -56,7 +56,8 @@ pub(super) fn check(history: &History) -> Vec<Violation> {
         violations: Vec::new(),
     };
     checker.index_the_log();
-    checker.the_log_holds_only_what_was_sent();
+    let cut_after_us = checker.the_log_holds_only_what_was_sent();
+    checker.no_hold_could_expire_early(&cut_after_us);
     checker.every_number_was_answered();
     history.calls.iter().for_each(|call| checker.the_log_explains(call));
     let books = checker.replay_with_balance_reads();
@@ -86,6 +87,11 @@ impl Frontier {
             *height = highest;
         }
         Self(steps)
+    }
+
+    /// When anyone was first told of this block or a later one.
+    fn reached(&self, height: Height) -> Option<u64> {
+        self.0.get(self.0.partition_point(|&(_, told)| told < height)).map(|&(at_us, _)| at_us)
     }
 
     fn before(&self, at_us: u64) -> Option<Height> {
@@ -123,9 +129,10 @@ impl Checker<'_> {
         }
     }
 
-    /// And nothing lands in a block that was already known when it was first sent.
-    fn the_log_holds_only_what_was_sent(&mut self) {
-        let mut first_sent_us = HashMap::new();
+    /// And nothing lands in a block that was already known when it was first sent. Returns when the
+    /// last request of each block was first sent.
+    fn the_log_holds_only_what_was_sent(&mut self) -> HashMap<Height, u64> {
+        let (mut first_sent_us, mut cut_after_us) = (HashMap::new(), HashMap::<_, u64>::new());
         for call in &self.history.calls {
             if let Exchange::Submit { number, payment, .. } = call.exchange
                 && self.logged.get(&number).is_some_and(|entry| entry.payment == payment)
@@ -141,15 +148,26 @@ impl Checker<'_> {
             self.require(known < Some(entry.place.height), Promise::FinalReads, || {
                 format!("{entry:?} was first sent when {known:?} had been shown as final")
             });
-            // A later block could otherwise end a hold of this one before its time.
-            let from_min = sent_us.map(|sent_us| self.history.start_us + sent_us + AHEAD_US_MAX);
-            let times = self.ending.times.get(&entry.place.height);
-            let is_safe = times.is_none_or(|it| Some(it.holds_from.0) >= from_min);
-            self.require(is_safe, Promise::OnTime, || {
-                format!(
-                    "the holds beside {entry:?} must count from {from_min:?}, and have {times:?}"
-                )
-            });
+            let latest = cut_after_us.entry(entry.place.height).or_default();
+            *latest = sent_us.copied().unwrap_or_default().max(*latest);
+        }
+        cut_after_us
+    }
+
+    /// Between any two blocks the ledger counts no more time than can have passed, so no hold of the
+    /// first could expire early in the second. A block is cut before anybody is told of it.
+    fn no_hold_could_expire_early(&mut self, cut_after_us: &HashMap<Height, u64>) {
+        // `lag_us` is the most by which the count is known to have been behind the true time.
+        let (mut counted_us, mut lag_us) = (0, None);
+        for (height, times) in &self.ending.times {
+            counted_us += i128::from(times.elapsed_us);
+            if let Some(told_us) = self.frontier.reached(*height) {
+                let is_possible = lag_us <= Some(i128::from(told_us) - counted_us);
+                self.require(is_possible, Promise::OnTime, || {
+                    format!("by block {height} the ledger has counted more time than has passed")
+                });
+            }
+            lag_us = lag_us.max(cut_after_us.get(height).map(|at| i128::from(*at) - counted_us));
         }
     }
 

@@ -46,8 +46,8 @@ fn header(state: u8) -> Header {
     Header { height: Height(9), state: Digest([state; 32]), ..Header::default() }
 }
 
-fn times(time_us: u64, holds_from_us: u64) -> BlockTime {
-    BlockTime { time: Timestamp(time_us), holds_from: Timestamp(holds_from_us) }
+fn times(time_us: u64, elapsed_us: u64) -> BlockTime {
+    BlockTime { time: Timestamp(time_us), elapsed_us }
 }
 
 fn paid() -> Entry {
@@ -61,7 +61,7 @@ fn right() -> History {
         replica: ReplicaId(replica),
         header: header(1),
         log: vec![paid(), refused],
-        times: [(Height(3), times(250_110, 250_000))].into(),
+        times: [(Height(3), times(250_110, 9000)), (Height(6), times(250_110, 160))].into(),
         balances: vec![(AccountId(10), Balance(40)), (AccountId(20), Balance(60))],
     };
     let calls = vec![
@@ -142,13 +142,13 @@ fn each_wrong_ending_is_caught() {
     fn append(history: &mut History, entry: Entry) {
         history.endings.iter_mut().for_each(|ending| ending.log.push(entry));
     }
-    fn stamp(history: &mut History, times: BlockTime) {
-        history.endings[0].times.insert(Height(3), times);
+    fn stamp(history: &mut History, height: u64, times: BlockTime) {
+        history.endings[0].times.insert(Height(height), times);
     }
     type Spoil = fn(&mut History);
     let cases: [(&str, Spoil, Promise); 9] = [
-        ("a time that is ahead", |history| stamp(history, times(250_111, 250_000)), OnTime),
-        ("holds that end early", |history| stamp(history, times(0, 249_999)), OnTime),
+        ("a time that is ahead", |history| stamp(history, 3, times(250_111, 0)), OnTime),
+        ("holds that end early", |history| stamp(history, 6, times(0, 211)), OnTime),
         ("applied twice", |history| append(history, entry(2, 60, SHORT, 8)), AtMostOnce),
         ("never sent", |history| append(history, entry(3, 60, SHORT, 8)), OneOrder),
         ("against the rules", |history| history.openings[0].balance = Balance(200), OneOrder),

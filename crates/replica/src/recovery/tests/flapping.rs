@@ -26,7 +26,7 @@ fn stall_after_flapping(seed: u64) -> Duration {
     let (mut in_flight, mut height_when_healed) = (VecDeque::new(), None);
     loop {
         now += STEP;
-        let clock = Clock { monotonic: now, wall: Timestamp(now.as_micros() as u64) };
+        let clock = Clock::at(now);
         if now >= flips_at {
             is_up = !is_up;
             flips_at = now + if is_up { up_to(SECOND / 4) } else { SECOND + up_to(SECOND) };

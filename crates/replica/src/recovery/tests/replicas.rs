@@ -90,7 +90,7 @@ impl Machine {
                 }
                 Command::Log(LogJob::Trust(id)) => self.unsynced.push_back((done, id, Vec::new())),
                 Command::Execute(ExecutionJob::Execute(block)) => {
-                    let executed = Event::Executed(self.execute(block));
+                    let executed = Event::Executed(self.execute(block), TimeState::default());
                     self.replica.handle(clock, executed);
                 }
                 Command::Archive(ArchiveJob::Append(blocks)) => {
@@ -120,7 +120,8 @@ impl Machine {
         let BlockId { term, height } = block.id;
         self.headers.truncate(height.0 as usize);
         let parent = self.headers[height.0 as usize - 1];
-        let header = Header { term, height, parent: parent.hash(), ..parent };
+        let time = parent.time.max(block.times().unwrap_or_default().time);
+        let header = Header { term, height, time, parent: parent.hash(), ..parent };
         self.headers.push(header);
         let (body, (effects, currencies, openings)) =
             (block.open(parent.rules), Default::default());
@@ -157,7 +158,7 @@ impl Cluster {
     }
 
     fn clock(&self) -> Clock {
-        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+        Clock::at(self.now)
     }
 
     fn tell(&mut self, id: usize, event: Event) {

@@ -39,7 +39,7 @@ impl Star {
     }
 
     fn clock(&self) -> Clock {
-        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+        Clock::at(self.now)
     }
 
     fn run(&mut self, seconds: u32, passes: impl Fn(ReplicaId, &Message) -> bool) {

@@ -20,7 +20,7 @@ fn longest_stall(wait: Duration, seed: u64) -> Duration {
     let mut height = 0;
     while now < 120 * SECOND {
         now += STEP;
-        let clock = Clock { monotonic: now, wall: Timestamp(now.as_micros() as u64) };
+        let clock = Clock::at(now);
         let mut has_turn = || {
             let mut draw = [0; 2];
             random.fill(&mut draw);
@@ -67,7 +67,7 @@ fn stall_after_flapping(seed: u64) -> Duration {
     let (mut now, mut is_up, mut until, mut height) = (Duration::ZERO, true, 3 * SECOND, 0);
     loop {
         now += STEP;
-        let clock = Clock { monotonic: now, wall: Timestamp(now.as_micros() as u64) };
+        let clock = Clock::at(now);
         if now >= until {
             let mut draw = [0];
             random.fill(&mut draw);

@@ -29,7 +29,7 @@ impl Cluster {
     }
 
     fn clock(&self) -> Clock {
-        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+        Clock::at(self.now)
     }
 
     /// Only the machines of `group` are connected. Returns what they sent.

@@ -1,5 +1,6 @@
 //! Turns the replicas' reports into plain words: is the cluster well, and what should be done?
 
+mod date;
 mod storage;
 
 use std::time::{Duration, UNIX_EPOCH};
@@ -92,7 +93,22 @@ impl Diagnosis {
         diagnosis.note_closed(&cluster);
         diagnosis.note_room(&cluster);
         diagnosis.note_history(&Copies(reports));
+        diagnosis.note_date(&cluster, leaders.last().copied());
         diagnosis
+    }
+
+    fn note_date(&mut self, cluster: &Cluster<'_>, leader: Option<ReplicaId>) {
+        let Some(status) = leader.and_then(|id| cluster.0[id.index()].as_ref()?.date) else {
+            return;
+        };
+        let Some(advice) = date::advice(status, cluster.0) else { return };
+        self.advice.push(advice);
+        if !status.is_known {
+            self.health = Health::Stalled;
+            self.summary += " It refuses payments, because the date is in doubt.";
+        } else if self.health == Health::Healthy {
+            self.health = Health::Degraded;
+        }
     }
 
     fn note_closed(&mut self, cluster: &Cluster<'_>) {

@@ -1,4 +1,4 @@
-use kestrel_types::Height;
+use kestrel_types::{DateStatus, Height};
 
 use super::*;
 
@@ -29,6 +29,7 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             certificate_ends: None,
             member_certificate_ends: None,
             disputed: None,
+            date: None,
             sync_wait_ms: if letter == 'J' { 9000 } else { 0 },
             serving: standing == Standing::Active && leader.is_some(),
             term: Default::default(),
@@ -201,6 +202,28 @@ fn a_disk_may_be_replaced_only_while_a_majority_of_the_others_holds_all_that_the
             (&*names(&diagnosis.replaceable), &*names(&waiting), diagnosis.lost_blocks),
             (replaceable, unready, lost_blocks),
             "{sketch}"
+        );
+    }
+}
+
+#[test]
+fn a_date_that_differs_from_the_clocks_is_explained() {
+    let day = |days: u64| Timestamp(days * 86_400_000_000);
+    for (clocks, is_known, health, advice) in [
+        (Some(10), true, Health::Healthy, ""),
+        (Some(13), false, Health::Stalled, "kestrel date confirm"),
+        (Some(13), true, Health::Degraded, "kestrel date confirm"),
+        (Some(9), true, Health::Degraded, "half speed"),
+        (None, false, Health::Stalled, "replica 2 says"),
+        (None, true, Health::Degraded, "replica 2 says"),
+    ] {
+        let mut reports = cluster("FLF");
+        let date = DateStatus { ledger: day(10), clocks: clocks.map(day), is_known };
+        reports[1].as_mut().unwrap().date = Some(date);
+        let diagnosis = Diagnosis::of(&reports);
+        assert!(
+            diagnosis.health == health && diagnosis.advice.concat().contains(advice),
+            "{date:?}"
         );
     }
 }

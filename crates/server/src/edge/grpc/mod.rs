@@ -87,8 +87,9 @@ async fn reserve_batch(
 
 async fn report_health(service: Arc<Service>, reporter: HealthReporter) {
     let (mut serving, mut only_key) = (service.serving(), service.lockout().watch());
+    let mut knows_date = service.knows_date();
     loop {
-        let is_open = only_key.borrow_and_update().is_none();
+        let is_open = only_key.borrow_and_update().is_none() && *knows_date.borrow_and_update();
         let is_serving = *serving.borrow_and_update() && is_open;
         let status = if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing };
         for name in ["", ledger_server::SERVICE_NAME] {
@@ -97,6 +98,7 @@ async fn report_health(service: Arc<Service>, reporter: HealthReporter) {
         let changed = tokio::select! {
             changed = serving.changed() => changed,
             changed = only_key.changed() => changed,
+            changed = knows_date.changed() => changed,
         };
         if changed.is_err() {
             return;

@@ -277,19 +277,20 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
 /// Reads past the history's cache, which a sweep of the log would empty for the feeds.
 fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogResponse, Unavailable> {
     history.require_retained(Height(from))?;
-    let mut page = pb::ReadLogResponse { blocks: Vec::new(), next_height: from, to_height: to.0 };
+    let mut page = pb::ReadLogResponse { next_height: from, to_height: to.0, ..Default::default() };
     let (mut entries, mut bytes) = (0, 0);
     for stored in history.stored((from..=to.0).take(LOG_BLOCKS_MAX)) {
         let stored = stored?;
         let block = stored.decode().ok_or(Unavailable::Missing(stored.header.height))?;
         let Executed { header, body, effects, .. } = &*block.executed;
         page.next_height = header.height.next().0;
+        page.elapsed_us.push(body.elapsed_us);
         if !effects.is_empty() {
             let requests = body.requests().zip(effects);
             page.blocks.push(pb::LogBlock {
                 height: header.height.0,
                 time_us: header.time.0,
-                holds_from_us: header.time.max(body.holds_from).0,
+                holds_from_us: header.time.0,
                 entries: requests.map(|((by, it), effect)| (by, it, *effect).into()).collect(),
             });
         }

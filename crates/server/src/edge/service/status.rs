@@ -17,6 +17,11 @@ impl Service {
         self.stream_watcher.serving()
     }
 
+    /// Whether the replica is sure enough of the date to take payments.
+    pub(crate) fn knows_date(&self) -> watch::Receiver<bool> {
+        self.stream_watcher.knows_date()
+    }
+
     pub(crate) fn lockout(&self) -> &MemberLockout {
         self.gateway.lockout()
     }
@@ -25,7 +30,7 @@ impl Service {
         let status = self.gateway.status().borrow().clone();
         pb::PingResponse {
             replica: status.id.0.into(),
-            serving: status.serving && !self.lockout().is_closed(),
+            serving: status.serving && status.date.is_known && !self.lockout().is_closed(),
             cluster: self.gateway.keys().cluster.0.0.into(),
             final_height: status.final_header.height.0,
         }
@@ -129,6 +134,11 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
         release,
         rules_max: supported_rules.newest.0,
         trial_rules: supported_rules.has_trial,
+        date: Some(pb::DateStatus {
+            ledger_us: status.date.ledger.0,
+            clocks_us: status.date.clocks.map(|date| date.0),
+            is_known: status.date.is_known,
+        }),
         ..Default::default()
     }
 }

@@ -30,6 +30,7 @@ const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct StreamWatcher {
     serving: watch::Receiver<bool>,
+    knows_date: watch::Receiver<bool>,
     /// The replicas that serve. Members must hear of a change at once.
     routing: watch::Receiver<u16>,
     archived: watch::Receiver<Height>,
@@ -111,21 +112,26 @@ impl Service {
 impl StreamWatcher {
     pub(super) fn start(gateway: &Gateway, keys: KeysInUse) -> Arc<Self> {
         let (serving, cleared) = (watch::Sender::new(false), watch::Sender::new(Height(0)));
-        let routing = watch::Sender::new(0);
+        let (routing, knows_date) = (watch::Sender::new(0), watch::Sender::new(false));
         let stream_watcher = Arc::new(Self {
             routing: routing.subscribe(),
             serving: serving.subscribe(),
+            knows_date: knows_date.subscribe(),
             archived: gateway.archived(),
             cleared: cleared.subscribe(),
             keys,
         });
-        tokio::spawn(follow_status(gateway.clone(), serving, routing));
+        tokio::spawn(follow_status(gateway.clone(), serving, knows_date, routing));
         tokio::spawn(stream_watcher.clone().tick(gateway.clone(), cleared));
         stream_watcher
     }
 
     pub(super) fn serving(&self) -> watch::Receiver<bool> {
         self.serving.clone()
+    }
+
+    pub(super) fn knows_date(&self) -> watch::Receiver<bool> {
+        self.knows_date.clone()
     }
 
     pub(super) fn routing(&self) -> watch::Receiver<u16> {
@@ -171,12 +177,15 @@ impl StreamWatcher {
 async fn follow_status(
     gateway: Gateway,
     serving: watch::Sender<bool>,
+    knows_date: watch::Sender<bool>,
     routing: watch::Sender<u16>,
 ) {
     let mut status = gateway.status();
     loop {
         let now = status.borrow_and_update().clone();
-        serving.send_if_modified(|before| std::mem::replace(before, now.serving) != now.serving);
+        for (flag, value) in [(&serving, now.serving), (&knows_date, now.date.is_known)] {
+            flag.send_if_modified(|before| std::mem::replace(before, value) != value);
+        }
         let set = now.serving_set();
         routing.send_if_modified(|before| std::mem::replace(before, set) != set);
         if status.changed().await.is_err() {

@@ -1,9 +1,8 @@
-"""Whoever holds a backup can change a block's `holds_from`, with no key, and an audit calls the backup sound.
+"""Whoever holds a backup can change a block's elapsed time, with no key, and an audit calls the backup sound.
 
 Promised (check/promise-list.md, P79): an audit "fails one that is damaged, forged or has a gap".
 
-No header covers that time. Executing the block again checks it only if the block made a hold. The restored cluster's
-log then shows the forged time, and its retention relies on it.
+The header has no field for that time, and this block makes no hold. The restored cluster's log would show the forgery.
 """
 
 import struct
@@ -19,15 +18,14 @@ height = int(cluster.pay(0, 1, 777)["height"])
 
 
 def logged():
-    return cluster.api(0, f"/v1/operator/log?from_height={height}", member=0)["blocks"][0]
+    return cluster.api(0, f"/v1/operator/log?from_height={height}", member=0)
 
 
 def varint(number):
-    """Any time of this century takes eight bytes."""
-    return bytes(number >> 7 * n & 127 | (n < 7) << 7 for n in range(8))
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
-true = int(logged()["holds_from_us"])
+date, true = varint(int(logged()["blocks"][0]["time_us"])), int(logged()["elapsed_us"][0])
 backup = cluster.home / "backup"
 assert cluster.cli("backup", "--out", backup)[0] == 0
 cluster.stop(0)
@@ -38,9 +36,9 @@ while rest:
     end = 8 + int.from_bytes(rest[:4], "little")
     frames.append(rest[:end])
     rest = rest[end:]
-before, found, after = frames[height - 1][8:].rpartition(varint(true))
+before, found, after = frames[height - 1][8:].rpartition(date + varint(true))
 assert found, "the block does not hold that time"
-payload = before + varint(true + YEAR_US) + after
+payload = before + date + varint(true + YEAR_US) + after
 checksum = zlib.crc32(struct.pack("<QQ", height, len(payload)) + payload) or 1
 frames[height - 1] = struct.pack("<II", len(payload), checksum) + payload
 (backup / "blocks").write_bytes(b"".join(frames))
@@ -55,6 +53,6 @@ code, said = cluster.cli("restore", backup, "--dir", new, "--replicas", 1, "--ba
 assert code == 0, said
 cluster.dir, cluster.keys = new, new / "keys"
 cluster.found(is_restored=True)
-print(f"the block's holds_from was {true}, and the restored log says {logged()['holds_from_us']}")
+print(f"the block's elapsed time was {true}, and the restored log says {logged()['elapsed_us'][0]}")
 print("BUG: a forged backup passes the audit")
 sys.exit(1)
