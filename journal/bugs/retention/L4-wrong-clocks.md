@@ -1,6 +1,8 @@
 # L4: Clocks that were ahead for some seconds deleted the history
 
-**Status:** partly fixed.
+**Status:** fixed.
+
+[Elapsed time](../../decisions/elapsed-time.md) and [one floor as ledger state](../../decisions/one-floor.md) replaced the mechanisms below, which closed what this page calls open.
 
 ## How it showed
 

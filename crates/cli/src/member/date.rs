@@ -8,7 +8,8 @@ use kestrel_types::{Admin, DATE_JUMP_MAX, DateStatus, MemberId, Operation, Times
 use serde_json::json;
 
 use super::{
-    history::{parse_time, time},
+    describe::time,
+    history::parse_time,
     number::Numbering,
     session::{Connection, Session},
 };

@@ -7,7 +7,7 @@
 
 mod administer;
 mod date;
-mod fact;
+mod describe;
 mod floor;
 mod history;
 mod limits;
@@ -23,7 +23,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub(crate) use self::history::time;
+pub(crate) use self::describe::time;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
