@@ -23,7 +23,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub(crate) use self::describe::time;
+pub(crate) use self::describe::{describe_request, time};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

@@ -62,6 +62,8 @@ impl Replica {
             executed: chain.executed(),
             durable: chain.durable(),
             certified: certified.height,
+            certified_term: certified.term,
+            stalled_blocks: self.stalled_blocks(now),
             final_header: *chain.final_header(),
             date: self.ledger_clock.status(clock),
             current_at: self.recency.current_at(),
