@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kestrel_types::{
-    Block, BlockId, DiskState, Header, Height, Incarnation, ReplicaId, Support, Term, Timeline,
+    Block, BlockId, DateStatus, DiskState, Header, Height, Incarnation, ReplicaId, Support, Term,
+    Timeline,
 };
 use serde::Serialize;
 
@@ -56,6 +57,8 @@ pub struct Status {
     pub stalled_blocks: Vec<Block>,
     /// Its newest final header.
     pub final_header: Header,
+    /// What it knows of the date. While that is in doubt it refuses payments, even if it is `serving`.
+    pub date: DateStatus,
     /// The final state includes all that was acknowledged to anyone before this moment of the
     /// monotonic clock. `None` until the replica has been in touch with a majority.
     #[serde(skip)]

@@ -304,12 +304,13 @@ fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogRespo
         let block = stored.decode().ok_or(Unavailable::Missing(stored.header.height))?;
         let Executed { header, body, effects, .. } = &*block.executed;
         page.next_height = header.height.next().0;
+        page.elapsed_us.push(body.elapsed_us);
         if !effects.is_empty() {
             let requests = body.requests().zip(effects);
             page.blocks.push(pb::LogBlock {
                 height: header.height.0,
                 time_us: header.time.0,
-                holds_from_us: header.time.max(body.holds_from).0,
+                holds_from_us: header.time.0,
                 entries: requests.map(|((by, it), effect)| (by, it, *effect).into()).collect(),
             });
         }
