@@ -206,12 +206,12 @@ impl<'a> Conversion<'a> {
     fn replace_genesis(&self) -> Result<()> {
         let (home, name) = &self.replica.genesis;
         if is_old(home, name)? {
-            link_or_copy(&home.path().join(name), home, &format!("format1-{name}"))?;
+            copy_file(&home.path().join(name), home, &format!("format1-{name}"))?;
         }
         if let Some(header) = &self.plan.summary.first_header {
             home.replace(&first_header_file(name), &framed(header))?;
         }
-        link_or_copy(&self.plan.state_file(), home, name)
+        copy_file(&self.plan.state_file(), home, name)
     }
 }
 
@@ -257,17 +257,15 @@ fn framed(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-/// Durably gives `name` the contents of a file that is never written again.
-fn link_or_copy(from: &Path, disk: &RealDisk, name: &str) -> Result<()> {
+/// Durably gives `name` the contents of a file. A hard link would not do: copying over the plan, or
+/// shredding it, would then change the genesis of every replica on this file system.
+fn copy_file(from: &Path, disk: &RealDisk, name: &str) -> Result<()> {
     let draft = format!("{name}.draft");
     let path = disk.path().join(&draft);
     disk.remove(&draft)?;
-    fs::hard_link(from, &path)
-        .or_else(|_| fs::copy(from, &path).map(drop))
-        .and_then(|()| fs::File::open(&path)?.sync_all())
+    fs::copy(from, &path)
+        .and_then(|_| fs::File::open(&path)?.sync_all())
         .with_context(|| format!("cannot write {}", path.display()))?;
     disk.rename(&draft, name)?;
-    // Renaming a file onto another link to itself leaves both names.
-    disk.remove(&draft)?;
     Ok(disk.sync()?)
 }

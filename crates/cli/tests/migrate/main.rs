@@ -131,6 +131,19 @@ fn a_plan_is_refused_by_a_replica_that_has_run_since_its_survey() -> Result<()> 
 }
 
 #[test]
+fn overwriting_the_plan_changes_no_replica() -> Result<()> {
+    let mut fixture = Fixture::unpack("stopped")?;
+    fixture.run(MIGRATE)?;
+    let genesis = fs::read(fixture.path("replica-0/genesis.snapshot"))?;
+    for file in fs::read_dir(fixture.path("migration"))? {
+        fs::write(file?.path(), "shredded")?;
+    }
+    assert!(fs::read(fixture.path("replica-0/genesis.snapshot"))? == genesis);
+    fixture.start(0..3)?;
+    check_ledger(&fixture)
+}
+
+#[test]
 fn a_cluster_that_has_lost_most_disks_is_refused() -> Result<()> {
     let fixture = Fixture::unpack("stopped")?;
     fs::remove_dir_all(fixture.path("replica-0/data"))?;
