@@ -122,8 +122,9 @@ impl<'a> Conversion<'a> {
             }
             self.write_fence()?;
             self.forget_own_floor(&old)?;
+            self.set_expired_history_aside(&old)?;
             self.extend_history(&old)?;
-            set_aside(data, replaced_files(data)?)?;
+            set_aside(data, "format1", replaced_files(data)?)?;
             self.fence.are_old_files_renamed = true;
             self.write_fence()?;
         }
@@ -153,7 +154,25 @@ impl<'a> Conversion<'a> {
         ));
         let mut names = self.replica.data.list()?;
         names.retain(|name| name == "history-manifest" || name.starts_with("history-floor-"));
-        set_aside(&self.replica.data, names)
+        set_aside(&self.replica.data, "format1", names)
+    }
+
+    /// A replica that was down for longer than the others' retention holds only blocks below the floor.
+    /// Its start would delete them, and they may be the last copy.
+    fn set_expired_history_aside(&self, old: &OldReplica<'_>) -> io::Result<()> {
+        let (id, floor) = (old.survey.replica, self.plan.summary.decision.floor);
+        if !old.survey.history.ends_below(floor) {
+            return Ok(());
+        }
+        note(format!(
+            "Replica {id} holds only blocks below height {floor}, which the others have given up. \
+             They are no longer served, and stay in its data directory as `expired-history-*`."
+        ));
+        let mut names = self.replica.data.list()?;
+        names.retain(|name| name.starts_with("history-"));
+        // An interrupted run knows by the blocks that it has not finished.
+        names.sort_by_key(|name| name.ends_with(".blocks"));
+        set_aside(&self.replica.data, "expired", names)
     }
 
     /// Whatever the history still lacks afterwards, the running replica fetches from its peers.
@@ -232,7 +251,8 @@ fn require_covered(OldReplica { survey, .. }: &OldReplica<'_>, plan: &Plan) -> R
         "the cluster has run since it was surveyed, so the plan may lack payments. {PLAN_AGAIN}"
     );
     ensure!(
-        survey.history.first.is_none_or(|first| first >= decision.floor),
+        survey.history.first.is_none_or(|first| first >= decision.floor)
+            || survey.history.ends_below(decision.floor),
         "it holds history below height {}, which the surveyed replicas had given up, and which it \
          would now delete. Rename its data directory to keep that, and migrate again",
         decision.floor
@@ -246,8 +266,8 @@ fn replaced_files(data: &RealDisk) -> io::Result<Vec<String>> {
     Ok(names)
 }
 
-fn set_aside(data: &RealDisk, names: Vec<String>) -> io::Result<()> {
-    names.iter().try_for_each(|name| data.rename(name, &format!("format1-{name}")))?;
+fn set_aside(data: &RealDisk, prefix: &str, names: Vec<String>) -> io::Result<()> {
+    names.iter().try_for_each(|name| data.rename(name, &format!("{prefix}-{name}")))?;
     data.sync()
 }
 

@@ -24,7 +24,7 @@ pub(super) struct Decision {
     pub(super) term: Term,
     pub(super) timeline: Timeline,
     pub(super) generations: Generations,
-    /// The first height that any replica has retained, or zero if none has given up a block.
+    /// The height from which the replicas together have retained every block, or zero for all.
     pub(super) floor: Height,
     /// The median of the machines' clocks.
     pub(super) date: Timestamp,
@@ -105,11 +105,21 @@ fn require_quorum(sound: &[&Survey], surveyed: usize, replicas: usize) -> Result
     Ok(())
 }
 
-/// Blocks that no replica holds count as expired only as far as some replica gave them up.
+/// Blocks that no replica holds count as expired only as far as some replica gave them up. A history
+/// that ends below such blocks does not lower the floor, or they would count as lost for ever.
 fn floor(surveys: &[Survey]) -> Height {
     let expired = surveys.iter().map(|it| it.history.expired_through).max().unwrap_or_default();
-    let held = surveys.iter().filter_map(|it| it.history.first);
-    let floor = held.fold(expired.next(), Ord::min);
+    let span = |Survey { history, .. }: &Survey| {
+        Some((history.last.map_or(expired, |last| last.height), history.first?))
+    };
+    let mut held = Vec::from_iter(surveys.iter().filter_map(span));
+    held.sort_unstable();
+    let mut floor = expired.next();
+    for (last, first) in held.into_iter().rev() {
+        if last.next() >= floor {
+            floor = floor.min(first);
+        }
+    }
     if floor > Height(1) { floor } else { Height(0) }
 }
 
@@ -215,6 +225,26 @@ mod tests {
                 survey.history.first = first.map(Height);
             }
             assert_eq!(floor(&surveys), Height(expected), "{histories:?}");
+        }
+    }
+
+    #[test]
+    fn a_history_that_ends_below_expired_blocks_does_not_lower_the_floor() {
+        for (spans, expected) in [
+            ([(16, 71), (84, 200), (86, 200)], 84),
+            ([(1, 82), (84, 200), (86, 200)], 84),
+            ([(16, 83), (84, 200), (86, 200)], 16),
+            ([(16, 71), (60, 85), (86, 200)], 16),
+        ] {
+            let mut surveys = surveys("u19 u19 u19");
+            for (survey, (first, last)) in surveys.iter_mut().zip(spans) {
+                survey.history = HistoryExtent {
+                    expired_through: Height(first - 1),
+                    first: Some(Height(first)),
+                    last: Some(BlockId { term: Term(1), height: Height(last) }),
+                };
+            }
+            assert_eq!(floor(&surveys), Height(expected), "{spans:?}");
         }
     }
 }

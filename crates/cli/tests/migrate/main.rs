@@ -260,6 +260,28 @@ fn history_that_had_expired_is_below_the_floor_and_all_the_rest_is_kept() -> Res
     Ok(())
 }
 
+/// Replica 0 kept more than replica 1. With its oldest segment alone, it stands for one that was long down.
+#[test]
+fn blocks_that_expired_while_a_replica_was_down_do_not_count_as_lost() -> Result<()> {
+    let mut fixture = Fixture::unpack("expired")?;
+    fs::remove_dir_all(fixture.path("replica-2/data"))?;
+    let mut segments = fixture.files()?;
+    segments.retain(|path, _| {
+        let name = path.to_string_lossy();
+        name.contains("replica-0/") && name.ends_with(".blocks")
+    });
+    let (_, oldest) = segments.pop_first().context("the replica has a history")?;
+    segments.keys().try_for_each(fs::remove_file)?;
+    fixture.run(MIGRATE)?;
+    fixture.start(0..3)?;
+    fixture.wait_until_healthy()?;
+    fixture.check_answers()?;
+    assert_eq!(fixture.run("backup --out ../after --as 0")?["whole"], true);
+    fixture.kill_all();
+    assert!(fixture.files()?.values().any(|bytes| *bytes == oldest), "the last copy was deleted");
+    Ok(())
+}
+
 fn bootstrap_and_open(fixture: &mut Fixture) -> Result<()> {
     fixture.start(0..3)?;
     fixture.run("bootstrap --dir .")?;

@@ -33,6 +33,11 @@ pub struct HistoryExtent {
 }
 
 impl HistoryExtent {
+    /// Whether it holds blocks, and all of them lie below `height`.
+    pub fn ends_below(&self, height: Height) -> bool {
+        self.last.is_some_and(|last| last.height < height)
+    }
+
     /// Reads the first block of each segment, and all of the lowest and the highest segment.
     pub fn read(disk: &impl Disk, cluster: ClusterId) -> Result<Self> {
         let manifest = MANIFEST.read::<(Owner, Height)>(disk, "history-manifest")?;
