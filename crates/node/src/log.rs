@@ -84,7 +84,12 @@ impl<D: Disk> Worker for LogWorker<D> {
             }
             match job {
                 LogWork::Job(LogJob::Write(id, records)) => {
-                    records.into_iter().for_each(|record| self.log.append(record));
+                    for record in records {
+                        if let Record::Timeline(timeline) = &record {
+                            out(Work::Snapshot(SnapshotWork::Entered(timeline.clone())));
+                        }
+                        self.log.append(record);
+                    }
                     awaited = Some(id);
                 }
                 LogWork::Job(LogJob::WriteLazily(record)) => self.log.append(record),

@@ -1,6 +1,6 @@
 # Y7: After a recovery, a disk that lost its log and its file `timeline` was refused
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -24,9 +24,9 @@ A replica that enters a timeline also writes it to `copy-of-timeline`, so it tak
 
 One more small file.
 
-## Still open
+## What the second file left
 
-A disk that loses the log and both files is still refused, and must be renamed and rebuilt. So is one that entered its timeline under an earlier release, and loses two. Nothing is lost.
+A disk that loses the log and both files was still refused, and must be renamed and rebuilt. So is one that entered its timeline under an earlier release, and loses two. Nothing is lost.
 Its other files do not record where the timeline branched, so a start cannot tell them from files that were put back. To ask its peers, it would have to run without opening them, which was not built.
 Two ways without peers were considered, and neither is safe:
 
@@ -34,4 +34,15 @@ Two ways without peers were considered, and neither is safe:
   a timeline that was given up have been copied also looks the same, and would then join that timeline instead of being refused ([L11](L11-history-put-back.md)).
 - **To set all files aside and start empty.** They may hold the last copies of payments, and `kestrel recover` would count the disk as empty. That is for the operator to decide, by renaming the directory.
 
-The expected failures are `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts` and `disk_that_loses_its_timeline_is_refused.py`, which now empties both files.
+## The timeline in each snapshot
+
+Each snapshot that a replica saves or fetches now ends with its timeline, and the first block of a timeline always gets a snapshot. Without the second part, a quiet ledger would have gone 65,536 blocks with no such copy.
+A start takes the timeline from there only if its log shows a loss, both files are gone, and that timeline admits every file. The disk then counts as stale.
+
+The timeline is a frame of its own, and not a field of the summary. Peers, backups and archives pass summaries on, and a replica should record only its own timeline. The format's version is unchanged.
+
+Two things are left. The three losses still stop a start if they come before that snapshot is written, or if it was skipped because another was being written. And a new directory that holds only
+the snapshots and history of a timeline that was given up now starts in that timeline. Its peers ignore it, as they do a whole disk of that timeline.
+
+The tests are `a_disk_keeps_its_timeline_from_the_first_block_after_a_recovery`, `a_snapshot_does_not_move_a_sound_log_to_its_timeline`,
+`a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts` and `disk_that_loses_its_timeline_is_refused.py`, which now empties both files.

@@ -48,8 +48,9 @@ pub(super) fn inspect<D: Disk>(
     let owner = life.owner;
     let newest = newest.or(founding.as_ref());
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
+    let disk_state = scanned.disk_state(disk, boot_marker, &life)?;
     // If the log has lost blocks, the history may hold their last copies, and a read error may yet pass.
-    let replaces_through = match scanned.disk_state(disk, boot_marker, &life)? {
+    let replaces_through = match disk_state {
         DiskState::Current => ANY_BLOCK,
         DiskState::Unknown => scanned.contents().end().unwrap_or_default(),
         DiskState::Stale => BlockId::default(),
@@ -59,7 +60,12 @@ pub(super) fn inspect<D: Disk>(
         let verifier = &*config.verifier;
         Lineage { cluster, timeline, verifier, own_height, replaces_through }.check(disk)
     };
-    let (logged, copy) = (scanned.contents(), Log::timeline(disk, owner)?);
+    // Beside a sound log, a snapshot of another timeline has been put back.
+    let copy = match disk_state {
+        DiskState::Stale => store.recorded_timeline(owner)?,
+        DiskState::Current | DiskState::Unknown => Log::timeline(disk, owner)?,
+    };
+    let logged = scanned.contents();
     match check(logged, &logged.timeline) {
         // A log that is cut short shows no damage, and may end before its last timeline.
         Err(error)

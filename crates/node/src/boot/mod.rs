@@ -83,8 +83,9 @@ pub fn boot<D: Disk>(
     let Replayed { final_header, certificate, tail, is_cut_off, .. } = replayed;
     tracing::info!(?disk_state, snapshot = %start.height, height = %final_header.height, "booted");
 
-    let Files { store, log, contents: LogContents { generations, timeline, .. }, mut history } =
+    let Files { mut store, log, contents: LogContents { generations, timeline, .. }, mut history } =
         files;
+    store.timeline = timeline.clone();
     let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
     config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
     let recovered = Recovered {

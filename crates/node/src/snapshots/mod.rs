@@ -21,7 +21,7 @@ pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Room, Route, SnapshotJob};
 use kestrel_store::{Disk, snapshot::Anchor};
-use kestrel_types::{Finality, Height, RulesSet, Verifier, codec};
+use kestrel_types::{Finality, Height, RulesSet, Timeline, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
 use shredder::Shredder;
@@ -67,6 +67,8 @@ pub enum SnapshotWork {
     Discard(Vec<String>),
     /// The history is durable: the snapshot that was fetched may go into the store.
     HistorySynced,
+    /// The replica has entered this timeline.
+    Entered(Timeline),
 }
 
 /// Saves, serves and fetches snapshots.
@@ -254,6 +256,7 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                 }
                 SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
                 SnapshotWork::HistorySynced => self.store_fetched(out)?,
+                SnapshotWork::Entered(timeline) => self.store.timeline = timeline,
                 SnapshotWork::Discard(names) => {
                     names.iter().try_for_each(|name| self.discard(name))?;
                 }

@@ -46,7 +46,9 @@ impl Schedule {
             |header: &Header| u128::from(header.time.0).checked_div(self.period.as_micros());
         let rested = period(header).is_none_or(|now| Some(now) != period(last))
             || milestone(header) > milestone(last) + MILESTONES_SKIPPED_MAX;
-        milestone(header) > milestone(parent) && rested
+        // A snapshot records its timeline, so a new timeline's first block gets one.
+        let begins_timeline = header.term.timeline() != parent.term.timeline();
+        begins_timeline || milestone(header) > milestone(parent) && rested
     }
 }
 

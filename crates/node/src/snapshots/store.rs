@@ -6,10 +6,10 @@
 use std::{collections::BTreeMap, io, mem, sync::Arc, time::Duration};
 
 use kestrel_store::{
-    Disk,
+    Disk, Log, Owner,
     snapshot::{self, Draft, SnapshotFile},
 };
-use kestrel_types::Height;
+use kestrel_types::{Height, Timeline};
 use parking_lot::Mutex;
 
 use super::message::{Reply, Request};
@@ -31,6 +31,8 @@ pub(crate) struct SnapshotStore<D: Disk> {
     reader: SnapshotReader<D>,
     /// Those that could not be used, and still have their names.
     passed_over: Vec<Height>,
+    /// The replica's, which each new snapshot records.
+    pub(crate) timeline: Timeline,
 }
 
 /// Lends a replica's snapshots to any thread. One that is borrowed again every few seconds stays
@@ -68,7 +70,13 @@ impl<D: Disk> SnapshotStore<D> {
     pub(crate) fn open(disk: D) -> io::Result<Self> {
         disk.remove(SAVING)?;
         let reader = SnapshotReader(Arc::default());
-        let mut store = Self { disk, kept: Vec::new(), reader, passed_over: Vec::new() };
+        let mut store = Self {
+            disk,
+            kept: Vec::new(),
+            reader,
+            passed_over: Vec::new(),
+            timeline: Timeline::default(),
+        };
         for height in snapshot::heights(&store.disk)?.into_iter().rev() {
             let is_lower_layer = store.kept().any(|file| file.layers().any(|it| it == height));
             if store.kept.len() < KEPT && !is_lower_layer {
@@ -76,6 +84,17 @@ impl<D: Disk> SnapshotStore<D> {
             }
         }
         Ok(store)
+    }
+
+    /// The timeline that the disk has last entered, without its log. The snapshots count only if both of
+    /// the timeline's own files are lost.
+    pub(crate) fn recorded_timeline(&self, owner: Owner) -> io::Result<Timeline> {
+        let copy = Log::timeline(&self.disk, owner)?;
+        if copy != Timeline::default() {
+            return Ok(copy);
+        }
+        // A snapshot that cannot be read must not stop a start that does not need it.
+        Ok(self.kept().rev().find_map(|file| file.timeline().ok()?).unwrap_or(copy))
     }
 
     pub(super) fn disk(&self) -> &D {
@@ -114,7 +133,7 @@ impl<D: Disk> SnapshotStore<D> {
         parent: Option<&SnapshotFile<D>>,
     ) -> io::Result<()> {
         assert!(parent.is_none_or(|parent| self.holds(parent)), "a parent's files are on disk");
-        draft.publish(&snapshot::name(height))?;
+        draft.publish_in(&self.timeline, &snapshot::name(height))?;
         self.passed_over.retain(|it| *it != height);
         self.keep(height, parent)?;
         self.set_aside()?;

@@ -516,10 +516,35 @@ fn a_disk_that_loses_its_log_and_one_copy_of_its_timeline_starts() {
 }
 
 #[test]
-#[should_panic(expected = "Y7: it refuses its own files")]
 fn a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts() {
     let starts = starts_after_losing_its_log_and(&["timeline", "copy-of-timeline"]);
     assert!(starts, "Y7: it refuses its own files");
+}
+
+/// The schedule alone would take no snapshot so soon.
+#[test]
+fn a_disk_keeps_its_timeline_from_the_first_block_after_a_recovery() {
+    let mut host = gone_on(5, 7);
+    let before = host.boot().status();
+    let lost = ["log-", "timeline", "copy-of-timeline"].map(|prefix| host.files(prefix));
+    lost.concat().iter().for_each(|name| host.disk.remove(name).unwrap());
+    host.disk.sync().unwrap();
+    host.lose_power(0);
+    for _ in 0..2 {
+        let status = host.boot().status();
+        assert_eq!((status.disk_state, &status.timeline), (Stale, &before.timeline));
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_move_a_sound_log_to_its_timeline() {
+    let (host, other) = (Host::settled(0, 3), gone_on(5, 7));
+    for name in other.files("snapshot-") {
+        host.disk.replace(&name, &other.disk.read(&name).unwrap().unwrap()).unwrap();
+    }
+    assert!(
+        matches!(host.try_boot(), Err(Fatal::Unusable(why)) if why.contains("another timeline"))
+    );
 }
 
 /// The log and the other copy are sound.

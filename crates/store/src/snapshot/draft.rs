@@ -2,8 +2,10 @@
 
 use std::io;
 
+use kestrel_types::{Timeline, codec};
+
 use super::{
-    layer::{Entry, FORMAT, Table, chunk_salt},
+    layer::{Entry, FORMAT, TIMELINE_SALT, Table, chunk_salt},
     stack::SnapshotFile,
     summary::Summary,
 };
@@ -125,6 +127,18 @@ impl<D: Disk> Draft<D> {
         self.file.sync()?;
         self.disk.rename(&self.name, name)?;
         self.disk.sync()
+    }
+
+    /// Likewise, and notes the timeline that the replica is in, unless that is the first.
+    pub fn publish_in(mut self, timeline: &Timeline, name: &str) -> io::Result<()> {
+        if *timeline != Timeline::default() {
+            let mut bytes = Vec::new();
+            frame::append_with(&mut bytes, TIMELINE_SALT, |bytes| {
+                codec::encode_into(timeline, bytes)
+            });
+            self.write(&bytes)?;
+        }
+        self.publish(name)
     }
 
     /// Removes what was written.

@@ -11,10 +11,12 @@
 //! Numbers are little-endian, and all ones stand for none. Chunks lie in the order in which they
 //! came, each salted with its index plus one. A draft lacks the table, so there a chunk is known by
 //! the salt that fits.
+//!
+//! After a recovery, a replica's own snapshot has a `frame(Timeline)` between its last chunk and its table.
 
 use std::io;
 
-use kestrel_types::Height;
+use kestrel_types::{Height, Timeline, codec};
 
 use super::summary::Summary;
 use crate::{Disk, File, frame, version::Format};
@@ -23,6 +25,7 @@ pub(super) const FORMAT: Format = Format { kind: *b"KSTL-SNP", version: 5 };
 const PREFIX: &str = "snapshot-";
 const LOWER_PREFIX: &str = "snapshot-layer-";
 const TABLE_SALT: u64 = u64::MAX;
+pub(super) const TIMELINE_SALT: u64 = u64::MAX - 1;
 const ENTRY_BYTES: usize = 16;
 
 /// The name of a replica's snapshot at this height.
@@ -123,6 +126,13 @@ impl<F: File> Layer<F> {
         let table = Table::read(&file, summary.chunks)?;
         let table = table.filter(|table| table.parent.is_none_or(|parent| parent < height));
         Ok(table.map(|table| (Self { height, file, table }, summary)))
+    }
+
+    /// The timeline that follows its chunks, if there is a sound one.
+    pub(super) fn timeline(&self) -> io::Result<Option<Timeline>> {
+        let end = |it: &Entry| it.offset + frame::HEADER_BYTES as u64 + u64::from(it.bytes);
+        let offset = self.table.entries.iter().map(end).max().unwrap_or(0);
+        Ok(frame::read(&self.file, offset, TIMELINE_SALT)?.and_then(|it| codec::decode(&it).ok()))
     }
 
     /// Opens the layer at this height, unless it is missing or damaged. It still has its first name

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use kestrel_types::Height;
+use kestrel_types::{Height, Timeline};
 
 use super::{
     layer::{self, Entry, Layer, chunk_salt},
@@ -61,6 +61,11 @@ impl<D: Disk> SnapshotFile<D> {
     /// What it holds.
     pub fn summary(&self) -> &Summary {
         &self.summary
+    }
+
+    /// The timeline that it was [published in](super::Draft::publish_in), if it tells of one.
+    pub fn timeline(&self) -> io::Result<Option<Timeline>> {
+        self.layers[0].timeline()
     }
 
     /// The height of its header.
