@@ -14,6 +14,7 @@ mod deploy;
 mod dev;
 mod disputes;
 mod draining;
+mod floor;
 #[cfg(target_os = "linux")]
 mod full_disk;
 mod genesis;
@@ -32,7 +33,6 @@ mod restore_mishaps;
 mod rotate;
 mod runbooks;
 mod timelines;
-mod uneven_retention;
 mod upgrade;
 mod watch;
 #[cfg(target_os = "linux")]

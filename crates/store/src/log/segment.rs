@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::{Life, Owner};
 use crate::{Disk, File, frame, version::Format};
 
-pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 5 };
+pub(super) const FORMAT: Format = Format { kind: *b"KSTL-LOG", version: 6 };
 
 const PREFIX: &str = "log-";
 
