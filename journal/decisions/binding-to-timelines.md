@@ -29,7 +29,7 @@ A member's signature can later cover `Batch.timeline` as it is.
 | **That of the call's first send** | Chosen. The call ends as unknown, which old programs handle. The timeline never goes back, which also keeps a client out of the older of two ledgers. |
 | Also remember each refusal | It needs unbounded memory, and the application that repeats a refused request has usually restarted. |
 
-The cost is that a recovery which draws a lower name than one that a client has seen looks like a fork to it, until it restarts with the new profile. That takes a second loss, of every disk that knew of the first.
+The first version took a lower name for an earlier timeline. `payment_waits_for_a_timeline_that_has_ended.py` failed on that, since a second recovery can draw a lower name. A client now lists the timelines that it has left.
 
 The stream keeps the code `invalid`, because the logbooks of 0.1.0 depend on it. The unary calls could not name a timeline before, and get the new code `recovered`.
 
@@ -55,7 +55,8 @@ so there is no further round trip and no gap for a recovery. A lease of 0.1.0 co
 | `false_vouch_loses_payment.py` | The same. The case now asserts that the payment's token is refused. |
 | `recover_beside_old_disks_makes_two_ledgers.py` | There are still two ledgers. A client with the new profile cannot pay in the old one, and tokens do not cross (`second_ledger_refuses_the_new_profile.py`). |
 
-A batch does not present a token, since that would put a lookup in the history on the path of payments. So a client that never reads notices nothing.
+A batch does not present a token, since that would put a lookup in the history on the path of payments. So a client that makes no session read notices nothing.
+`fork_is_loud.py` found a hole in the first version: a session's first read, and the first after any error, is linearizable and carried no token. Such a read is now preceded by one that presents the token.
 
 ## The logbooks
 

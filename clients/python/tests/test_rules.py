@@ -291,12 +291,12 @@ def test_a_stall_of_the_clients_own_process_closes_no_gateway() -> None:
 
 @pytest.mark.parametrize(
     ("named", "present", "error"),
-    [(None, 9, errors.Unknown), (None, 1, errors.Forked), (5, 9, errors.Recovered)],
+    [(None, 1, errors.Unknown), (None, 9, errors.Forked), (5, 9, errors.Recovered)],
 )
 def test_a_batch_never_leaves_the_timeline_of_its_first_send(
     named: int | None, present: int, error: type[Exception]
 ) -> None:
-    outbox, gateway = Outbox(), Replica(0, credit=9)
+    outbox, gateway = Outbox(ended_timelines=[9]), Replica(0, credit=9)
     batch = outbox.add(7, [Request(seq=1)], named)
     for timeline in 5, present:
         message = outbox.next_message(0, gateway, timeline)

@@ -86,7 +86,10 @@ impl Client {
         options: Options,
     ) -> Self {
         let shared = Shared::new(options.bounded(), Arc::default());
-        shared.token.enter(profile.timeline.clone().unwrap_or_default().id(profile.cluster));
+        let timeline = profile.timeline.clone().unwrap_or_default();
+        for term in timeline.branch_points.iter().map(|it| it.term).chain([timeline.first_term]) {
+            shared.token.enter(TimelineId::of(profile.cluster, term));
+        }
         Self::start(shared, Bearer::new(key), profile.keys(), key.identity, endpoints, None)
     }
 

@@ -25,6 +25,8 @@ struct Heights {
     settled: u64,
     /// The latest timeline that the profile or a serving replica has named.
     timeline: TimelineId,
+    /// Those that it knows to have ended. Their names do not say which is the later.
+    ended: Vec<TimelineId>,
     /// The highest checked token of that timeline.
     checked: ReadToken,
     /// Whether a replica has refused `checked`. It is then kept, so that the fork stays visible.
@@ -65,11 +67,16 @@ impl Token {
         self.0.lock().timeline
     }
 
-    /// Moves on to a later timeline. An earlier one that still serves is another ledger.
+    pub(crate) fn has_ended(&self, timeline: TimelineId) -> bool {
+        self.0.lock().ended.contains(&timeline)
+    }
+
+    /// Moves on to a new timeline. One that has ended and still serves is another ledger.
     pub(crate) fn enter(&self, timeline: TimelineId) {
         let heights = &mut *self.0.lock();
-        if timeline > heights.timeline {
-            *heights = Heights { timeline, checked: ReadToken(0), is_forked: false, ..*heights };
+        if timeline != heights.timeline && !heights.ended.contains(&timeline) {
+            heights.ended.push(std::mem::replace(&mut heights.timeline, timeline));
+            (heights.checked, heights.is_forked) = (ReadToken(0), false);
         }
     }
 

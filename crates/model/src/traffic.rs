@@ -61,13 +61,22 @@ pub struct Traffic {
     seqs: [[u64; CLIENTS]; MEMBERS as usize + 2],
     /// Holds that were asked for lately, to be confirmed or released.
     holds: Vec<(MemberId, Hold)>,
+    /// The last retirement, which is sometimes repeated.
+    retirement: Option<Admin>,
 }
 
 impl Traffic {
     /// The same seed and shape give the same traffic.
     pub fn new(seed: u64, shape: Shape) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { random, shape, now: 0, seqs: Default::default(), holds: Vec::new() }
+        Self {
+            random,
+            shape,
+            now: 0,
+            seqs: Default::default(),
+            holds: Vec::new(),
+            retirement: None,
+        }
     }
 
     /// Few members, little money, and limits low enough to reach.
@@ -232,7 +241,8 @@ impl Traffic {
             24..27 => Admin::SetLimits { member, change: self.limits_change() },
             27..29 => {
                 let (first, last) = (self.client_number(), self.client_number());
-                Admin::RetireClients { member, first, last }
+                self.retirement.take_if(|_| (first ^ last) % 2 == 0);
+                self.retirement.get_or_insert(Admin::RetireClients { member, first, last }).clone()
             }
             29..31 => {
                 let rules = [RulesVersion::NEWEST, RulesVersion::TRIAL, RulesVersion(u32::MAX)];

@@ -348,10 +348,13 @@ class Client:
 
         The token is then lowered, and the request is sent again without one.
         """
-        if freshness != "session" or not request.HasField("token"):
-            return self._read(method, request, reply)
         # The timeline is taken first, so that the token is of no earlier one.
-        timeline, request.token = self._continuity.timeline, self.checked_token
+        timeline, checked = self._continuity.timeline, self.checked_token
+        if freshness != "session" or not request.HasField("token"):
+            if freshness == "session" and checked != height_of(checked):
+                self._present(timeline, checked)
+            return self._read(method, request, reply)
+        request.token = checked
         try:
             return self._read(method, request, reply)
         except errors.Forked:
@@ -373,6 +376,15 @@ class Client:
                 self._heights_since.pop(this, None)
         request.ClearField("token")
         return self._read(method, request, reply)
+
+    def _present(self, timeline: int, token: int) -> None:
+        """A linearizable read carries no token, so the session's goes in a read before it."""
+        request = ledger_pb2.GetMemberRequest(token=token)
+        try:
+            self._read("Ledger/GetMember", request, ledger_pb2.GetMemberResponse)
+        except errors.Forked:
+            if self._continuity.note_fork(timeline, token):
+                raise
 
     def _token_for(self, freshness: Freshness) -> int | None:
         if isinstance(freshness, int):

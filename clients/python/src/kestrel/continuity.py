@@ -21,13 +21,16 @@ class Continuity:
 
     def __init__(self) -> None:
         self.timeline, self._checked, self._is_forked = 0, 0, False
+        # The timelines that it knows to have ended. Their names do not say which is the later.
+        self.ended = set[int]()
         # A signal handler may read while its own thread holds the lock.
         self._lock = threading.RLock()
 
     def enter(self, timeline: int) -> None:
-        """Moves on to a later timeline. An earlier one that still serves is another ledger."""
+        """Moves on to a new timeline. One that has ended and still serves is another ledger."""
         with self._lock:
-            if timeline > self.timeline:
+            if timeline != self.timeline and timeline not in self.ended:
+                self.ended.add(self.timeline)
                 self.timeline, self._checked, self._is_forked = timeline, 0, False
 
     def observe(self, timeline: int, token: int) -> None:

@@ -101,12 +101,13 @@ class Driver:
         continuity: Continuity | None = None,
     ) -> None:
         self._continuity = continuity or Continuity()
-        self._continuity.enter(profile.timeline_id())
+        for timeline in profile.timeline_ids():
+            self._continuity.enter(timeline)
         own = certificate.encode() if certificate else None
         self._tls = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
         self._profile, self._key = profile, key
         self._route = Route(time.monotonic(), len(profile.replicas), random.SystemRandom().random())
-        self._outbox, self._links = Outbox(), dict[int, Link]()
+        self._outbox, self._links = Outbox(self._continuity.ended), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
         self._is_closed = False

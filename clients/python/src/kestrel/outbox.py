@@ -6,7 +6,7 @@ These are the rules for sending and retrying, from the comment on `Submit` in le
 import itertools
 import math
 import threading
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass, field
 
 from . import errors
@@ -54,7 +54,8 @@ class Batch:
 class Outbox:
     """The batches that have no answer yet."""
 
-    def __init__(self) -> None:
+    def __init__(self, ended_timelines: Container[int] = ()) -> None:
+        self._ended_timelines = ended_timelines
         self.batches: dict[int, Batch] = {}
         self._ids, self._sent_at = itertools.count(), -math.inf
         # Batches whose callers gave up. Their replicas still count them against the credit.
@@ -149,7 +150,8 @@ class Outbox:
             again = reply.retry.requests or range(len(reply.answers) * reply.HasField("retry"))
             self._take_answers(batch, reply.answers, set(again))
         elif not reply.HasField("retry") and batch.sent_in != timeline:
-            return self.fail(batch, _outside(batch, timeline, reply.problem.detail))
+            is_fork = timeline in self._ended_timelines
+            return self.fail(batch, _outside(batch, is_fork, reply.problem.detail))
         elif not reply.HasField("retry"):
             code = problem_pb2.ProblemCode.Name(reply.problem.code)
             error = errors.LASTING.get(code.removeprefix("PROBLEM_CODE_").lower(), errors.Unknown)
@@ -174,10 +176,10 @@ class Outbox:
             batch.is_done.set()
 
 
-def _outside(batch: Batch, present: int, detail: str) -> errors.KestrelError:
+def _outside(batch: Batch, is_fork: bool, detail: str) -> errors.KestrelError:
     """The end of a batch of another timeline. Only its caller can tell if it is still wanted."""
     if batch.timeline is not None:
         return errors.Recovered(detail)
-    if (batch.sent_in or 0) > present:
+    if is_fork:
         return errors.Forked("the replica serves a timeline from before the last recovery")
     return errors.Unknown(OVERTAKEN)

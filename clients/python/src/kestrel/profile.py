@@ -51,12 +51,13 @@ class Profile:
         cluster = bytes.fromhex(text["cluster"])
         return cls(cluster, text["ca_certificate"], tuple(replicas), timeline)
 
-    def timeline_id(self) -> int:
-        """The name of the timeline that the cluster was in when this profile was written."""
-        first_term = self.timeline.first_term if self.timeline else 0
-        if not self.cluster.endswith(b"restored"):
-            return first_term
-        return first_term + 1 + int.from_bytes(self.cluster[:4], "little") % (TIMELINE_TERMS - 1)
+    def timeline_ids(self) -> list[int]:
+        """The names of the cluster's timelines when this profile was written, the oldest first."""
+        timeline, offset = self.timeline or Timeline(0, ()), 0
+        if self.cluster.endswith(b"restored"):
+            offset = 1 + int.from_bytes(self.cluster[:4], "little") % (TIMELINE_TERMS - 1)
+        terms = [*(term for term, _ in timeline.branch_points), timeline.first_term]
+        return [term - term % TIMELINE_TERMS + offset for term in terms]
 
     def server_name(self, replica: int, key: str) -> str:
         """The TLS name to ask a replica for. Its token gets a member past a flood of handshakes."""

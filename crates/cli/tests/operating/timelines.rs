@@ -91,3 +91,26 @@ async fn a_lost_payments_token_and_receipt_fail_online_even_once_its_height_is_p
     bank.balance(PAYER, Freshness::Session).await?;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_whose_payment_old_disks_have_lost_stays_forked() -> Result<()> {
+    let cluster = launch(3).await?;
+    let restart_after = async |script| {
+        cluster.ids().for_each(|id| cluster.kill(id));
+        sh(&cluster.dir(), &format!("for it in replica-?; do {script}; done"))?;
+        cluster.ids().try_for_each(|id| cluster.start(id))?;
+        cluster.whole().await
+    };
+    restart_after("cp -a $it/data $it/image").await?;
+    let bank = client(&cluster)?;
+    for seq in (1..50).map(Seq) {
+        _ = bank.submit(1, seq, one_cent()).await?;
+    }
+    restart_after("rm -r $it/data; mv $it/image $it/data").await?;
+    for seq in (1..100).map(Seq) {
+        let read = bank.balance(PAYER, Freshness::Session).await;
+        assert!(matches!(read, Err(Error::Forked(_))), "{read:?}");
+        _ = bank.submit(2, seq, one_cent()).await?;
+    }
+    Ok(())
+}

@@ -307,7 +307,7 @@ impl Protocol {
     fn end_outside(&self, now: Instant, draft: Draft, present: TimelineId) {
         let error = if draft.origin.is_named {
             Error::Recovered
-        } else if draft.origin.timeline > Some(present) {
+        } else if self.shared.token.has_ended(present) {
             Error::Forked("the replica serves a timeline from before the last recovery".into())
         } else {
             let (waited, troubles) = (now - draft.begun, self.view().troubles);
