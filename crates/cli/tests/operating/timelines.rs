@@ -96,7 +96,7 @@ async fn a_lost_payments_token_and_receipt_fail_online_even_once_its_height_is_p
 async fn a_session_whose_payment_old_disks_have_lost_stays_forked() -> Result<()> {
     let cluster = launch(3).await?;
     let restart_after = async |script| {
-        cluster.ids().for_each(|id| cluster.kill(id));
+        cluster.ids().try_for_each(|id| cluster.reboot(id))?;
         sh(&cluster.dir(), &format!("for it in replica-?; do {script}; done"))?;
         cluster.ids().try_for_each(|id| cluster.start(id))?;
         cluster.whole().await
