@@ -1,6 +1,7 @@
 //! `kestrel`: founds a cluster, runs its replicas, and speaks to it for members and the operator.
 
 mod admin;
+mod archive;
 mod backup;
 mod bootstrap;
 mod certificate;
@@ -21,7 +22,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use serde_json::json;
 
 /// Most of what a replica allocates is freed by another thread, which the system's allocator is
 /// slow at.
@@ -65,9 +65,11 @@ enum Command {
     Certificate(certificate::Args),
     /// Copy a certified snapshot and the history out of a live cluster, as the operator.
     Backup(backup::take::Args),
-    /// Replay a backup offline, and check every digest and certificate in it.
+    /// Keep a verified copy of the whole history, so that the replicas can delete their oldest blocks.
+    Archive(archive::Args),
+    /// Replay a backup or an archive offline, and check every digest and certificate in it.
     Audit(backup::audit::Args),
-    /// Verify a backup and found a new cluster on it, which the old replicas cannot join.
+    /// Verify a backup or an archive and found a new cluster on it, which the old replicas cannot join.
     Restore(backup::restore::Args),
 }
 
@@ -86,14 +88,12 @@ fn main() -> ExitCode {
         Command::Open(args) => block_on(recover::open(args, json)),
         Command::Certificate(args) => certificate::run(&args, json),
         Command::Backup(args) => block_on(backup::take::run(args, json)),
+        Command::Archive(args) => archive::run(args, json),
         Command::Audit(args) => backup::audit::run(&args, json),
         Command::Restore(args) => backup::restore::run(&args, json),
     };
     ended.unwrap_or_else(|error| {
-        if json {
-            _ = output::show(true, &json!({ "error": format!("{error:#}") }), "");
-        }
-        output::note(format_args!("error: {error:#}"));
+        output::show_error(json, &error);
         ExitCode::FAILURE
     })
 }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use kestrel_api::escape_controls;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 /// Writes a result in the form that was asked for. Unlike `println!` it does not panic when the
 /// reader of a pipe has gone. A result may quote another member, who must not command the terminal.
@@ -16,6 +16,14 @@ pub(crate) fn show(as_json: bool, json: &Value, text: impl Display) -> Result<Ex
     let output = if as_json { json.to_string() } else { text.to_string() };
     writeln!(io::stdout(), "{}", escape_controls(&output))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Says why a command has failed.
+pub(crate) fn show_error(as_json: bool, error: &anyhow::Error) {
+    if as_json {
+        _ = show(true, &json!({ "error": format!("{error:#}") }), "");
+    }
+    note(format_args!("error: {error:#}"));
 }
 
 /// Writes a line to standard error if it can. `eprintln!` would panic, and so replace the exit code

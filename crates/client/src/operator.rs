@@ -95,7 +95,7 @@ impl Client {
         from: Height,
         through: Height,
     ) -> Result<Vec<Vec<u8>>, Error> {
-        self.export_page(from, through, None).await
+        self.export_page(from, through, Default::default()).await
     }
 
     /// Likewise, but it starts at the first block that the replica which answers holds.
@@ -104,17 +104,25 @@ impl Client {
         from: Height,
         through: Height,
     ) -> Result<Vec<Vec<u8>>, Error> {
-        self.export_page(from, through, Some(true)).await
+        let flags = pb::ExportHistoryRequest { skip_missing: Some(true), ..Default::default() };
+        self.export_page(from, through, flags).await
+    }
+
+    /// For `kestrel archive`: the first page of stored blocks above a final height. It is empty if the
+    /// replica that answers has none yet, and asking adds no block.
+    pub async fn export_history_after(&self, height: Height) -> Result<Vec<Vec<u8>>, Error> {
+        let flags = pb::ExportHistoryRequest { to_newest: Some(true), ..Default::default() };
+        self.export_page(height.next(), height, flags).await
     }
 
     async fn export_page(
         &self,
         from: Height,
         through: Height,
-        skip_missing: Option<bool>,
+        flags: pb::ExportHistoryRequest,
     ) -> Result<Vec<Vec<u8>>, Error> {
         let (from_height, to_height) = (from.0, through.0);
-        let request = pb::ExportHistoryRequest { from_height, to_height, skip_missing };
+        let request = pb::ExportHistoryRequest { from_height, to_height, ..flags };
         let call = self.call(request, |to, it| async { operator(to).export_history(it).await });
         Ok(call.await?.blocks)
     }

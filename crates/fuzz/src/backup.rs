@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use kestrel_cli::Backup;
+use kestrel_archive::Backup;
 use kestrel_node::{load_snapshot, save_snapshot};
 use kestrel_store::{
     SimDisk,

@@ -5,7 +5,6 @@ pub(crate) mod audit;
 pub(crate) mod restore;
 pub(crate) mod take;
 
-use kestrel_cli::Backup;
 use kestrel_types::Height;
 
 /// Names runs of blocks, each given by its first and its last height.
@@ -18,8 +17,8 @@ fn name_missing(runs: &[(Height, Height)]) -> String {
 }
 
 /// Such a backup can still be wanted, as the only record of those payments.
-fn warn_if_given_up(backup: &Backup) {
-    if backup.is_given_up() {
+fn warn_if_given_up(is_given_up: bool) {
+    if is_given_up {
         eprintln!(
             "Warning: by this profile, the backup's last blocks are not those of the cluster's timeline. \
              If it is from before a recovery, it holds payments that the recovery gave up, and none \

@@ -16,12 +16,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_cli::Backup;
+use kestrel_archive::Backup;
 use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
 use kestrel_types::{
-    Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, Effect, FinalBlock,
+    Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, ClusterKeys, Effect, FinalBlock, Height,
     Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
     Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
 };
@@ -30,6 +30,7 @@ use serde_json::json;
 
 use super::{name_missing, warn_if_given_up};
 use crate::{
+    archive::TimelineChoice,
     init::{FIRST_KEY, Sites, ensure_empty, found, signing_keys},
     layout::{Layout, create_private_dir},
     member::session::Cluster,
@@ -38,10 +39,15 @@ use crate::{
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// What `kestrel backup` wrote, and any increments to it. They are checked against the old
-    /// cluster's --profile.
+    /// What `kestrel backup` wrote and any increments to it, or else the copies of an archive. They
+    /// are checked against the old cluster's --profile.
     #[arg(required = true)]
     backups: Vec<PathBuf>,
+    /// Of an archive, give the new replicas the history from this block on [default: the floor]
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<Height>,
+    #[command(flatten)]
+    timeline: TimelineChoice,
     /// Where to write the new cluster. It must be empty or absent.
     #[arg(long)]
     dir: PathBuf,
@@ -58,7 +64,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     if requires_certificates(&args.cluster.layout(), old.replicas.len()) {
         sites.iter_mut().for_each(|site| site.requires_member_certificates = true);
     }
-    let backup = Backup::open(&args.backups, old.keys())?;
+    let (backup, is_given_up) = open(args, old.keys())?;
     let end = backup.manifest.end.header;
     let old_tags = Vec::from_iter(
         old.timeline
@@ -84,7 +90,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 
     let (first, height) = (backup.manifest.first, backup.manifest.end.header.height);
     let dir = layout.0.display();
-    warn_if_given_up(&backup);
+    warn_if_given_up(is_given_up);
     let missing = backup.missing();
     if !missing.is_empty() {
         eprintln!(
@@ -130,6 +136,17 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          and retirement. Then let the members in, with `kestrel open --dir {dir}`."
     );
     show(json, &summary, text)
+}
+
+/// What is to be restored, and whether a recovery has given up its end.
+fn open(args: &Args, keys: ClusterKeys) -> Result<(Backup, bool)> {
+    if let Some(archive) = args.timeline.read_if_archive(&args.backups, &keys)? {
+        return Ok((archive.for_restore(args.from_height)?, archive.is_given_up()));
+    }
+    ensure!(args.from_height.is_none(), "--from-height is for an archive, and this is a backup");
+    let backup = Backup::open(&args.backups, keys)?;
+    let is_given_up = backup.is_given_up();
+    Ok((backup, is_given_up))
 }
 
 /// Whether the settings of any old replica require members' certificates. A backup does not record that.

@@ -4,7 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use kestrel_cli::{Backup, progress};
+use kestrel_archive::{Backup, progress};
 use kestrel_client::{Client, Error};
 use kestrel_store::{
     RealDisk,

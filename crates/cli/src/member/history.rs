@@ -14,7 +14,7 @@ use super::{
     session::{Connection, FIRST_MEMBER},
 };
 
-pub(super) fn place(text: &str) -> Result<Place> {
+pub(crate) fn place(text: &str) -> Result<Place> {
     let (height, index) = text.split_once(':').context("a place is HEIGHT:INDEX, such as 12:0")?;
     Ok(Place { height: height.parse()?, index: index.parse()? })
 }
@@ -29,7 +29,7 @@ fn place_text(place: impl Into<Cursor>) -> String {
     format!("{height}:{index}")
 }
 
-pub(super) fn parse_time(text: &str) -> Result<Timestamp> {
+pub(crate) fn parse_time(text: &str) -> Result<Timestamp> {
     Ok(Timestamp(text.parse::<jiff::Timestamp>()?.as_microsecond().try_into()?))
 }
 

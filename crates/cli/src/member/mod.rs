@@ -21,7 +21,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub(crate) use self::history::time;
+pub(crate) use self::{history::{parse_time, place, time}, proof::write_proof};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

@@ -40,7 +40,7 @@ pub(super) async fn receipt(args: ReceiptArgs, json: bool) -> Result<ExitCode> {
 }
 
 /// A proof is JSON with or without `--json`.
-pub(super) fn write_proof(proof: &Value) -> Result<ExitCode> {
+pub(crate) fn write_proof(proof: &Value) -> Result<ExitCode> {
     show(false, proof, format_args!("{proof:#}"))
 }
 

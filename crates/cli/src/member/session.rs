@@ -76,7 +76,7 @@ pub(crate) struct Connection {
 
 impl Connection {
     /// The directory of the profile.
-    pub(super) fn layout(&self) -> Layout {
+    pub(crate) fn layout(&self) -> Layout {
         self.cluster.layout()
     }
 
@@ -87,10 +87,16 @@ impl Connection {
 
     /// Connects with the key that was named, or else with that of `default`.
     pub(crate) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
+        let (client, _) = self.connect(&self.layout().key(default))?;
+        Ok(Session { client, json, stop: OnceCell::new() })
+    }
+
+    /// Makes a client with the key that was named, or else with the one in the file `default`.
+    pub(crate) fn connect(&self, default: &Path) -> Result<(Client, Profile)> {
         let profile = self.cluster.load()?;
         let path = match (self.acting_as, &self.key) {
-            (None, Some(path)) => path.clone(),
-            (member, _) => self.layout().key(member.unwrap_or(default)),
+            (Some(member), _) => self.layout().key(member),
+            (None, path) => path.as_deref().unwrap_or(default).to_owned(),
         };
         let key = read_key(&path).context("no key: name one with --key or --as")?;
         let deadline = Duration::from_millis(self.deadline_ms.into());
@@ -104,7 +110,7 @@ impl Connection {
                 Client::with_certificate(&profile, key, &pem, options)?
             }
         };
-        Ok(Session { client, json, stop: OnceCell::new() })
+        Ok((client, profile))
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use kestrel_api::{json, pb};
-use kestrel_cli::Backup;
+use kestrel_archive::Backup;
 use kestrel_node::Fatal;
 use kestrel_replica::{Clock, Config, Envelope, Tuning};
 use kestrel_server::Report;

@@ -1,4 +1,4 @@
-//! What `kestrel backup` reads: snapshots and final blocks, in the form in which they are stored.
+//! What `kestrel backup` and `kestrel archive` read: snapshots and final blocks, in the form in which they are stored.
 //!
 //! Every call stands alone, and any replica's chunk or block is as good as another's, so a backup goes on at
 //! another replica if its source dies.
@@ -12,8 +12,9 @@ use kestrel_types::{Header, Height, MemberKey, codec};
 
 use super::{Service, access::View, not_found};
 
-/// A page of blocks ends with the one that brings it to this size.
+/// A page of blocks ends with the one that brings it to either of these.
 const PAGE_BYTES_MAX: usize = 2 << 20;
+const PAGE_BLOCKS_MAX: usize = 2000;
 
 /// Where a replica's snapshots lie.
 #[derive(Clone)]
@@ -71,7 +72,7 @@ impl Service {
         key: &MemberKey,
         request: pb::ExportHistoryRequest,
     ) -> Result<pb::ExportHistoryResponse, Problem> {
-        let pb::ExportHistoryRequest { from_height, to_height, skip_missing } = request;
+        let pb::ExportHistoryRequest { from_height, to_height, skip_missing, to_newest } = request;
         self.view(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
         self.look_up(key, Height(to_height), move |history| {
             let (mut from, mut bytes) = (from_height.max(history.oldest_anywhere().0), 0);
@@ -81,7 +82,8 @@ impl Service {
                 from = gap.map_or(from, |gap| gap.end().next().0);
             }
             let mut blocks = Vec::new();
-            for stored in history.stored(from..=to_height) {
+            let through = if to_newest == Some(true) { history.newest().0 } else { to_height };
+            for stored in history.stored((from..=through).take(PAGE_BLOCKS_MAX)) {
                 let encoded = match stored {
                     // The next page will meet the same failure, and these blocks are not lost with it.
                     Err(_) if !blocks.is_empty() => break,

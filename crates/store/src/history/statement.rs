@@ -23,7 +23,7 @@ pub struct Movement<Text = Box<str>> {
 
 impl<'a> Movement<&'a str> {
     /// What an operation moves if it settles.
-    pub(super) fn of(operation: &'a Operation) -> impl Iterator<Item = Self> {
+    pub fn of(operation: &'a Operation) -> impl Iterator<Item = Self> {
         let payments = (0..=u8::MAX).zip(operation.payments()).map(|(leg, transfer)| Self {
             leg,
             from: Some(transfer.from),

@@ -12,10 +12,11 @@
 //! A recovery gives up blocks that have certificates, so that one must also be of the last header's timeline, or
 //! of a part of an earlier one that the profile says was kept.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_ledger::{Ledger, Options};
+use indicatif::ProgressBar;
+use kestrel_ledger::Ledger;
 use kestrel_store::{
     Disk, RealDisk,
     backup::{Hole, Manifest},
@@ -23,33 +24,64 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    Block, ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet,
+    Block, ClusterId, ClusterKeys, Digest, Executed, FinalBlock, Finality, Header, Height, RulesSet,
     Timeline, Verifier,
 };
 use rayon::prelude::*;
 
-use crate::progress;
+use crate::{ledger_options, progress};
 
 /// How much of the history is checked at once.
 const BATCH_BYTES: usize = 4 << 20;
 
 /// A finished backup and its increments, whose last headers are certified. Nothing else in them has
 /// been checked.
-pub struct Backup<D = RealDisk> {
+pub struct Backup {
     /// By their first blocks.
-    parts: Vec<Part<D>>,
+    parts: Vec<Part>,
     verifier: Box<dyn Verifier>,
     /// What they say that they hold together.
     pub manifest: Manifest,
 }
 
-/// One directory.
-struct Part<D> {
-    disk: D,
+/// One directory, or one span of an archive.
+struct Part {
+    contents: Box<dyn Contents>,
     manifest: Manifest,
     holes: Vec<Hole>,
     /// The last headers of the backups that it overlaps or adjoins.
     passes: Vec<Header>,
+}
+
+pub(crate) type Blocks<'a> = Box<dyn Iterator<Item = Result<StoredBlock>> + 'a>;
+
+/// Where a part's blocks and snapshots are read from.
+pub(crate) trait Contents {
+    /// The blocks that the manifest names, in order. After an error they mean nothing.
+    fn blocks(&self, manifest: &Manifest) -> Result<Blocks<'_>>;
+
+    /// A snapshot's state, checked against its header, and the unchecked proof of that header.
+    fn snapshot(&self, height: Height) -> Result<(Ledger, Option<Finality>)>;
+}
+
+struct Directory<D>(D);
+
+impl<D: Disk> Contents for Directory<D> {
+    fn blocks(&self, manifest: &Manifest) -> Result<Blocks<'_>> {
+        Ok(Box::new(manifest.blocks(&self.0)?.map(|block| Ok(block?))))
+    }
+
+    fn snapshot(&self, height: Height) -> Result<(Ledger, Option<Finality>)> {
+        Ok(kestrel_node::load_snapshot(&self.0, &snapshot::name(height), ledger_options())?)
+    }
+}
+
+/// A certified block that this build does not reproduce.
+#[derive(Debug, thiserror::Error)]
+#[error("executing block {} gives another result than the one recorded", ours.header.height)]
+pub(crate) struct WrongResult {
+    pub(crate) ours: Arc<Executed>,
+    pub(crate) theirs: FinalBlock,
 }
 
 /// What a sound backup comes to.
@@ -93,14 +125,19 @@ impl Backup {
     }
 }
 
-impl<D: Disk> Part<D> {
-    fn open(disk: D, cluster: ClusterId, verifier: &dyn Verifier) -> Result<Self> {
+impl Part {
+    fn open(disk: impl Disk, cluster: ClusterId, verifier: &dyn Verifier) -> Result<Self> {
         let manifest = Manifest::read(&disk).context("the backup is not sound")?;
-        Self::with(disk, manifest, cluster, verifier)
+        Self::on(disk, manifest, cluster, verifier)
+    }
+
+    fn on(disk: impl Disk, manifest: Manifest, cluster: ClusterId, verifier: &dyn Verifier) -> Result<Self> {
+        let part = Self::with(Directory(disk.clone()), manifest, cluster, verifier)?;
+        Ok(Self { holes: part.manifest.holes(&disk).context("the backup is not sound")?, ..part })
     }
 
     fn with(
-        disk: D,
+        contents: impl Contents + 'static,
         manifest: Manifest,
         cluster: ClusterId,
         verifier: &dyn Verifier,
@@ -113,8 +150,7 @@ impl<D: Disk> Part<D> {
         manifest.end.verify(verifier).context("the backup's last header is not certified")?;
         manifest.end.header.require_rules(RulesSet::KNOWN)?;
         ensure!(!manifest.snapshots.is_empty(), "the backup holds no snapshot");
-        let holes = manifest.holes(&disk).context("the backup is not sound")?;
-        Ok(Self { disk, manifest, holes, passes: Vec::new() })
+        Ok(Self { contents: Box::new(contents), manifest, holes: Vec::new(), passes: Vec::new() })
     }
 
     /// The runs of heights that it proves, lowest first.
@@ -132,15 +168,20 @@ impl<D: Disk> Part<D> {
     }
 }
 
-impl<D: Disk> Backup<D> {
+impl Backup {
     /// The backup on any disk.
-    pub fn on(disk: D, cluster: ClusterId, verifier: impl Verifier + 'static) -> Result<Self> {
+    pub fn on(disk: impl Disk, cluster: ClusterId, verifier: impl Verifier + 'static) -> Result<Self> {
         Ok(Self::of(Part::open(disk, cluster, &verifier)?, verifier))
     }
 
     /// A backup whose manifest is yet to be written.
-    pub fn unfinished(disk: D, manifest: Manifest, keys: ClusterKeys) -> Result<Self> {
-        Ok(Self::of(Part::with(disk, manifest, keys.cluster, &keys)?, keys))
+    pub fn unfinished(disk: impl Disk, manifest: Manifest, keys: ClusterKeys) -> Result<Self> {
+        Ok(Self::of(Part::on(disk, manifest, keys.cluster, &keys)?, keys))
+    }
+
+    /// A span of an archive.
+    pub(crate) fn of_contents(contents: impl Contents + 'static, manifest: Manifest, keys: ClusterKeys) -> Result<Self> {
+        Ok(Self::of(Part::with(contents, manifest, keys.cluster, &keys)?, keys))
     }
 
     fn of(part: Part<D>, verifier: impl Verifier + 'static) -> Self {
@@ -202,15 +243,17 @@ impl<D: Disk> Backup<D> {
         start: Height,
         keep: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
     ) -> Result<Verified> {
-        self.walk(start, keep).context("the backup is not sound")
+        let bar = progress("verifying", self.manifest.end.header.height.next().above(self.manifest.first));
+        self.walk(start, &bar, keep).context("the backup is not sound")
     }
 
-    fn walk(
+    pub(crate) fn walk(
         &self,
         start: Height,
+        bar: &ProgressBar,
         mut keep: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
     ) -> Result<Verified> {
-        let (Manifest { first, end, .. }, mut ledger) = (&self.manifest, None);
+        let (Manifest { end, .. }, mut ledger) = (&self.manifest, None);
         let chains = self.parts.iter().map(|part| self.pin(part, start, &mut ledger));
         let chains: Vec<_> = chains.collect::<Result<_>>()?;
         let ledger = ledger.context("it has no such snapshot")?;
@@ -218,14 +261,14 @@ impl<D: Disk> Backup<D> {
             self.parts.iter().try_for_each(|part| self.require_kept(&part.manifest.end))?;
         }
         let mut verified = Verified { ledger, requests: 0, certificates: 0 };
-        let bar = progress("verifying", end.header.height.next().above(*first));
         let mut done = Vec::<RangeInclusive<Height>>::new();
         for (part, mut chain) in self.parts.iter().zip(chains) {
-            let mut blocks = part.manifest.blocks(&part.disk)?;
+            let mut blocks = part.contents.blocks(&part.manifest)?;
             while let Some(batch) = take_batch(&mut blocks)? {
                 batch.iter().try_for_each(|block| chain.follow(&block.header))?;
+                let verifier = &*self.verifier;
                 let mut batch: Vec<_> =
-                    batch.par_iter().map(|one| self.check(one)).collect::<Result<_>>()?;
+                    batch.par_iter().map(|one| check(one, verifier)).collect::<Result<_>>()?;
                 self.retain_proven(&part.holes, &mut batch)?;
                 // Backups may overlap.
                 batch.retain(|it| !done.iter().any(|run| run.contains(&it.executed.header.height)));
@@ -250,13 +293,12 @@ impl<D: Disk> Backup<D> {
 
     /// The headers that a part's chain must pass through. Those of its snapshots are checked
     /// against their contents, and the one at `start` is kept in `chosen`.
-    fn pin(&self, part: &Part<D>, start: Height, chosen: &mut Option<Ledger>) -> Result<Chain> {
+    fn pin(&self, part: &Part, start: Height, chosen: &mut Option<Ledger>) -> Result<Chain> {
         let Manifest { snapshots, first, end } = &part.manifest;
-        let options = Options { threads: rayon::current_num_threads().min(8) };
         let mut chain = Chain { next: *first, pinned: BTreeMap::new(), holes: part.holes.clone() };
         for &height in snapshots {
             let (ledger, finality) =
-                kestrel_node::load_snapshot(&part.disk, &snapshot::name(height), options)?;
+                part.contents.snapshot(height)?;
             let is_in_reach = (first.previous()..=end.header.height).contains(&height);
             ensure!(is_in_reach, "its history does not join its snapshot at height {height}");
             if let Some(finality) = finality {
@@ -306,15 +348,16 @@ impl<D: Disk> Backup<D> {
         );
         Ok(())
     }
+}
 
-    fn check(&self, stored: &StoredBlock) -> Result<FinalBlock> {
-        let height = stored.header.height;
-        if let Some(certificate) = &stored.certificate {
-            certificate.verify(&*self.verifier).with_context(|| format!("block {height}"))?;
-        }
-        let block = stored.check(stored.header.hash());
-        block.with_context(|| format!("block {height} is not what its header commits to"))
+/// Decodes a block, if its header commits to it and any certificate that it has is valid.
+pub(crate) fn check(stored: &StoredBlock, verifier: &dyn Verifier) -> Result<FinalBlock> {
+    let height = stored.header.height;
+    if let Some(certificate) = &stored.certificate {
+        certificate.verify(verifier).with_context(|| format!("block {height}"))?;
     }
+    let block = stored.check(stored.header.hash());
+    block.with_context(|| format!("block {height} is not what its header commits to"))
 }
 
 /// Follows headers from parent to child.
@@ -346,8 +389,8 @@ impl Chain {
 }
 
 fn take_batch(
-    blocks: &mut impl Iterator<Item = io::Result<StoredBlock>>,
-) -> io::Result<Option<Vec<StoredBlock>>> {
+    blocks: &mut impl Iterator<Item = Result<StoredBlock>>,
+) -> Result<Option<Vec<StoredBlock>>> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
     while bytes < BATCH_BYTES
         && let Some(block) = blocks.next().transpose()?
@@ -359,17 +402,14 @@ fn take_batch(
 }
 
 /// Executes those of the blocks that lie above the ledger, and demands the results they record.
-fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
+pub(crate) fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
     let reached = ledger.final_header().height;
-    let recorded =
-        batch.iter().map(|block| &*block.executed).filter(|it| it.header.height > reached);
-    let blocks: Vec<Block> = recorded.clone().map(|executed| executed.block.clone()).collect();
-    for (ours, theirs) in ledger.try_execute(&blocks, RulesSet::KNOWN)?.iter().zip(recorded) {
-        ensure!(
-            ours.header == theirs.header,
-            "executing block {} gives another result than the one recorded",
-            theirs.header.height
-        );
+    let recorded = batch.iter().filter(|it| it.executed.header.height > reached);
+    let blocks: Vec<Block> = recorded.clone().map(|it| it.executed.block.clone()).collect();
+    for (ours, theirs) in ledger.try_execute(&blocks, RulesSet::KNOWN)?.into_iter().zip(recorded) {
+        if ours.header != theirs.executed.header {
+            return Err(WrongResult { ours, theirs: theirs.clone() }.into());
+        }
     }
     ledger.finalize(ledger.tip().height);
     Ok(())
@@ -378,7 +418,7 @@ fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use kestrel_ledger::{Genesis, GenesisMember};
-    use kestrel_types::{BlockId, Executed, KeyId, MemberId, Term, Timestamp};
+    use kestrel_types::{BlockId, KeyId, MemberId, Term, Timestamp};
 
     use super::*;
 

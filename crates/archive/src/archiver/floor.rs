@@ -1,0 +1,210 @@
+//! Raising the floor, below which the replicas delete their blocks.
+//!
+//! Retention only chooses a height within what the archiver has executed and stored. Those packs may have
+//! been written a month ago, so every copy of each is read once more just before the floor passes it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_types::{Header, Height, Outcome, Refusal, Timestamp};
+
+use super::Session;
+use crate::{RUNTIME, storage::Pack};
+
+/// The floor is reviewed once in this many flush intervals, since each rise adds a block.
+const REVIEW_INTERVALS: u32 = 6;
+/// The floor rises by at most this many packs at once, so that a backlog frees space as it is worked off.
+const STEP_PACKS_MAX: usize = 256;
+
+/// How much history stays on the replicas. A block may go once it is past either bound. With neither,
+/// everything stays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Retention {
+    /// By the ledger's date.
+    pub age: Option<Duration>,
+    /// The size of the newer blocks, without the replicas' indexes.
+    pub bytes: Option<u64>,
+}
+
+impl Retention {
+    /// The bounds in the units of the settings.
+    pub fn of(days: Option<u64>, mib: Option<u64>) -> Self {
+        let age = days.map(|days| Duration::from_secs(days.saturating_mul(24 * 60 * 60)));
+        Self { age, bytes: mib.map(|mib| mib.saturating_mul(1 << 20)) }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Floor {
+    /// The last floor that this session set. The archiver's own ledger shows that a little later.
+    raised_to: Height,
+    /// The packs above `counted_from` and through `counted_through` have this size.
+    counted_bytes: u64,
+    counted_from: Height,
+    counted_through: Height,
+    /// The snapshots whose copies this session has read.
+    secured: BTreeSet<Height>,
+}
+
+impl Floor {
+    pub(super) fn run(&mut self, session: &Session<'_>) -> Result<()> {
+        loop {
+            if !self.review(session) {
+                session.pause(session.options().flush_interval * REVIEW_INTERVALS)?;
+            }
+            session.pause(Duration::ZERO)?;
+        }
+    }
+
+    /// Raises the floor as far as it can go now.
+    pub(super) fn finish(&mut self, session: &Session<'_>) -> Result<()> {
+        while self.review(session) {
+            session.pause(Duration::ZERO)?;
+        }
+        Ok(())
+    }
+
+    /// Takes one step, reports what stands in the way, and says whether another is due at once.
+    fn review(&mut self, session: &Session<'_>) -> bool {
+        let stepped = self.step(session);
+        session.progress().note_floor(self.raised_to, stepped.as_ref().err());
+        stepped.unwrap_or(false)
+    }
+
+    fn step(&mut self, session: &Session<'_>) -> Result<bool> {
+        require_no_alarm(session)?;
+        let retention = retention(session)?;
+        if retention == Retention::default() {
+            return Ok(false);
+        }
+        let (archive, report) = (&session.archive, session.progress().report());
+        archive.copies.require_safe()?;
+        let executed = report.executed_height.filter(|_| report.snapshot_height.is_some());
+        let Some(executed) = executed else { return Ok(false) };
+        let first = archive.first()?.context("the archive has lost the record of its start")?;
+        let freed = report.floor.max(first).previous();
+        let packs = self.expired(session, retention, freed, (executed, report.archived_time_us))?;
+        let Some(last) = packs.last() else { return Ok(false) };
+
+        archive.records()?.iter().try_for_each(|name| archive.copies.secure(name))?;
+        self.secure_snapshots(session, freed, last.last.height)?;
+        let header = secure_packs(session, &packs)?;
+        require_no_alarm(session)?;
+        submit(session, &header)?;
+        tracing::info!(height = %header.height.next(), "raised the floor");
+        (self.raised_to, self.counted_from) = (header.height.next(), header.height);
+        self.counted_bytes = self.counted_bytes.saturating_sub(sizes(freed, &packs).sum());
+        Ok(packs.len() == STEP_PACKS_MAX)
+    }
+
+    /// The packs above `freed` that are past retention.
+    fn expired(
+        &mut self,
+        session: &Session<'_>,
+        Retention { age, bytes }: Retention,
+        freed: Height,
+        (executed, now): (Height, Timestamp),
+    ) -> Result<Vec<Pack>> {
+        let mut bytes_above = if bytes.is_some() { self.count(session, freed, executed)? } else { 0 };
+        let (mut finder, mut reached, mut packs) = (session.archive.finder(), freed, Vec::new());
+        while reached < executed && packs.len() < STEP_PACKS_MAX {
+            let pack = finder.holding(reached.next())?;
+            let pack = pack.with_context(|| format!("the archive lacks block {}", reached.next()))?;
+            bytes_above = bytes_above.saturating_sub(size_above(&pack, reached));
+            let pack_age = Duration::from_micros(now.0.saturating_sub(pack.time.0));
+            let is_expired =
+                age.is_some_and(|age| pack_age >= age) || bytes.is_some_and(|it| bytes_above >= it);
+            if !is_expired || pack.last.height > executed {
+                break;
+            }
+            reached = pack.last.height;
+            packs.push(pack);
+        }
+        Ok(packs)
+    }
+
+    /// The size of the blocks above `freed`. Each call lists only the packs that are new.
+    fn count(&mut self, session: &Session<'_>, freed: Height, executed: Height) -> Result<u64> {
+        if self.counted_from != freed || self.counted_through < freed {
+            (self.counted_bytes, self.counted_from, self.counted_through) = (0, freed, freed);
+        }
+        for pack in session.archive.packs_from(self.counted_through.next()) {
+            let pack = pack?;
+            if pack.last.height > executed {
+                break;
+            }
+            self.counted_bytes += size_above(&pack, self.counted_through);
+            self.counted_through = pack.last.height;
+        }
+        Ok(self.counted_bytes)
+    }
+
+    /// Secures the snapshots from which these blocks are audited, and the newest, which a restore needs.
+    fn secure_snapshots(&mut self, session: &Session<'_>, freed: Height, through: Height) -> Result<()> {
+        let (archive, snapshots) = (&session.archive, session.archive.snapshots()?);
+        ensure!(!snapshots.is_empty(), "the archive has lost its snapshots");
+        let lost = archive.accepted()?;
+        let below = snapshots.partition_point(|it| it.height <= freed).saturating_sub(1);
+        let audited = snapshots[below..].iter().filter(|it| it.height <= through);
+        let audited = audited.filter(|it| lost.iter().all(|alarm| alarm.height != it.height));
+        for snapshot in audited.chain(snapshots.last()) {
+            if !self.secured.contains(&snapshot.height) {
+                archive.objects_of(snapshot)?.iter().try_for_each(|it| archive.copies.secure(it))?;
+                self.secured.insert(snapshot.height);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The archiver's own bounds, or else those in the settings of the replica that it reads from.
+fn retention(session: &Session<'_>) -> Result<Retention> {
+    if session.options().retention != Retention::default() {
+        return Ok(session.options().retention);
+    }
+    let settings = RUNTIME.block_on(session.source.client().retention())?;
+    Ok(Retention::of(settings.days, settings.mib))
+}
+
+/// Lets the replicas delete the blocks up to this one.
+fn submit(session: &Session<'_>, last: &Header) -> Result<()> {
+    match RUNTIME.block_on(session.source.client().set_floor(last.height.next(), last.hash()))? {
+        Outcome::Settled | Outcome::Refused(Refusal::FloorNotHigher) => Ok(()),
+        outcome => bail!("the ledger did not raise the floor: {outcome}"),
+    }
+}
+
+fn require_no_alarm(session: &Session<'_>) -> Result<()> {
+    let alarms = session.archive.alarms()?;
+    session.progress().set_alarms(&alarms);
+    ensure!(alarms.is_empty(), "an alarm has frozen the floor");
+    Ok(())
+}
+
+/// Reads every copy of these packs, checks that they are one chain, and returns its last header.
+fn secure_packs(session: &Session<'_>, packs: &[Pack]) -> Result<Header> {
+    let mut tip = None::<Header>;
+    for pack in packs {
+        session.pause(Duration::ZERO)?;
+        session.archive.copies.secure(&pack.name)?;
+        for header in session.archive.read_pack(pack)?.into_iter().map(|it| it.header) {
+            if tip.is_none_or(|tip| header.height > tip.height) {
+                let is_child = tip.is_none_or(|tip| header.parent == tip.hash());
+                ensure!(is_child, "the archive's chain of headers breaks at {}", header.height);
+                tip = Some(header);
+            }
+        }
+    }
+    tip.context("there are no packs")
+}
+
+/// About how much of a pack lies above `height`. Packs overlap only if two archivers wrote them.
+fn size_above(pack: &Pack, height: Height) -> u64 {
+    let last = pack.last.height;
+    pack.bytes() * last.above(height) / last.next().above(pack.first)
+}
+
+/// What each of these packs adds to those before it, above `freed`.
+fn sizes(mut freed: Height, packs: &[Pack]) -> impl Iterator<Item = u64> {
+    packs.iter().map(move |pack| size_above(pack, std::mem::replace(&mut freed, pack.last.height)))
+}

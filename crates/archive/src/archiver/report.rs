@@ -1,0 +1,163 @@
+//! What the archiver says of itself, at `/status` and `/metrics`.
+
+use std::{
+    net::TcpListener,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use axum::{Json, Router, extract::State, http::header::CONTENT_TYPE, routing::get};
+use kestrel_types::{Header, Height, Timestamp};
+use parking_lot::Mutex;
+use prometheus_client::{encoding::text, metrics::gauge::ConstGauge, registry::Registry};
+use serde::{Deserialize, Serialize};
+
+use crate::{Alarm, RUNTIME, storage::Copies};
+
+/// Even an idle ledger makes a block each minute. `deploy/alerts.yml` has the same figure.
+const LAG_MAX: Duration = Duration::from_mins(5);
+
+/// How the archiver is doing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// The archive is whole up to this block.
+    pub archived_height: Height,
+    /// The time of that block.
+    pub archived_time_us: Timestamp,
+    /// How long ago that was, by the archiver's clock.
+    pub lag_seconds: u64,
+    /// The last block that it has executed and stored, unless it is not executing.
+    pub executed_height: Option<Height>,
+    /// The height of the archive's newest snapshot.
+    pub snapshot_height: Option<Height>,
+    /// The first block that the replicas must keep.
+    pub floor: Height,
+    /// Why retention cannot raise the floor, if it is set and cannot.
+    pub floor_obstacle: Option<String>,
+    /// The findings that the operator has not resolved.
+    pub alarms: Vec<String>,
+    /// What is wrong with each location whose last write failed.
+    pub failing_copies: Vec<String>,
+    /// How many copies of objects it has replaced.
+    pub repaired: u64,
+    /// The last failure, unless a pack has been stored since.
+    pub error: Option<String>,
+}
+
+impl Report {
+    /// What the operator must look into, as sentences.
+    pub fn problems(&self) -> Vec<String> {
+        let alarms = self.alarms.iter().map(|it| format!("ALARM: {it}."));
+        let lag = (self.lag_seconds > LAG_MAX.as_secs()).then(|| match self.archived_height {
+            Height(0) => "The archive holds no block yet.".into(),
+            _ => format!("The archive is {} minutes behind.", self.lag_seconds / 60),
+        });
+        let error = self.error.iter().map(|it| format!("The archiver is held up: {it}."));
+        let copies = self.failing_copies.iter().map(|it| format!("A copy is failing: {it}."));
+        let floor = self.floor_obstacle.iter().map(|it| format!("The floor cannot rise: {it}."));
+        alarms.chain(lag).chain(error).chain(copies).chain(floor).collect()
+    }
+
+    fn metrics(&self) -> String {
+        let mut registry = Registry::with_prefix("kestrel_archive");
+        for (name, help, value) in [
+            ("height", "The archive is whole up to this block", self.archived_height.0),
+            ("lag_seconds", "The age of the archive's last block", self.lag_seconds),
+            ("executing", "Whether it executes the blocks that it stores", self.executed_height.is_some().into()),
+            ("floor", "The first block that the replicas must keep", self.floor.0),
+            ("floor_blocked", "Whether retention cannot raise the floor", self.floor_obstacle.is_some().into()),
+            ("alarms", "Findings that the operator has not resolved", self.alarms.len() as u64),
+            ("failing_copies", "Locations whose last write failed", self.failing_copies.len() as u64),
+            ("repaired_objects", "Copies of objects replaced since the start", self.repaired),
+        ] {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+        let mut page = String::new();
+        text::encode(&mut page, &registry).expect("writing to memory cannot fail");
+        page
+    }
+}
+
+/// The report, as the stages keep it.
+pub(super) struct Progress {
+    pub(super) copies: Arc<Copies>,
+    report: Mutex<Report>,
+    snapshot_bytes: Mutex<u64>,
+}
+
+impl Progress {
+    pub(super) fn new(copies: Arc<Copies>) -> Self {
+        Self { copies, report: Mutex::default(), snapshot_bytes: Mutex::default() }
+    }
+
+    pub(super) fn report(&self) -> Report {
+        let report = self.report.lock().clone();
+        let archived_at = UNIX_EPOCH + Duration::from_micros(report.archived_time_us.0);
+        let lag_seconds = archived_at.elapsed().unwrap_or_default().as_secs();
+        let (failing_copies, repaired) = (self.copies.failures(), self.copies.repaired());
+        Report { lag_seconds, failing_copies, repaired, ..report }
+    }
+
+    pub(super) fn archived(&self) -> Height {
+        self.report.lock().archived_height
+    }
+
+    pub(super) fn snapshot_bytes(&self) -> u64 {
+        *self.snapshot_bytes.lock()
+    }
+
+    /// Forgets the last session's heights, which a recovery may have undone.
+    pub(super) fn resume(&self, tip: Option<Header>) {
+        let (mut report, tip) = (self.report.lock(), tip.unwrap_or_default());
+        (report.archived_height, report.archived_time_us) = (tip.height, tip.time);
+        (report.executed_height, report.snapshot_height, report.floor) = (None, None, Height(0));
+    }
+
+    pub(super) fn note_archived(&self, last: &Header) {
+        let mut report = self.report.lock();
+        (report.archived_height, report.archived_time_us, report.error) = (last.height, last.time, None);
+    }
+
+    /// Notes the last height that was executed, with the ledger's floor there.
+    pub(super) fn note_executed(&self, executed: Option<(Height, Height)>) {
+        let mut report = self.report.lock();
+        report.executed_height = executed.map(|(height, _)| height);
+        report.floor = executed.map_or(report.floor, |(_, floor)| floor.max(report.floor));
+    }
+
+    pub(super) fn note_snapshot(&self, height: Height, bytes: u64) {
+        (self.report.lock().snapshot_height, *self.snapshot_bytes.lock()) = (Some(height), bytes);
+    }
+
+    pub(super) fn note_floor(&self, floor: Height, obstacle: Option<&anyhow::Error>) {
+        let (mut report, obstacle) = (self.report.lock(), obstacle.map(|it| format!("{it:#}")));
+        if let Some(new) = obstacle.as_ref().filter(|_| obstacle != report.floor_obstacle) {
+            tracing::warn!("the floor cannot rise: {new}");
+        }
+        (report.floor, report.floor_obstacle) = (report.floor.max(floor), obstacle);
+    }
+
+    pub(super) fn set_alarms(&self, alarms: &[Alarm]) {
+        self.report.lock().alarms = alarms.iter().map(Alarm::to_string).collect();
+    }
+
+    pub(super) fn note_error(&self, error: &anyhow::Error) {
+        tracing::warn!("{error:#}. Trying again");
+        self.report.lock().error = Some(format!("{error:#}"));
+    }
+}
+
+pub(super) fn serve(progress: Arc<Progress>, listener: TcpListener) -> Result<()> {
+    type Shared = State<Arc<Progress>>;
+    let format = [(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
+    let routes = Router::new()
+        .route("/healthz", get(async || "ok\n"))
+        .route("/status", get(async |State(it): Shared| Json(it.report())))
+        .route("/metrics", get(async |State(it): Shared| (format, it.report().metrics())))
+        .with_state(progress);
+    listener.set_nonblocking(true)?;
+    let listener = RUNTIME.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    RUNTIME.spawn(axum::serve(listener, routes).into_future());
+    Ok(())
+}

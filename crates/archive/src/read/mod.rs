@@ -1,0 +1,198 @@
+//! Reading an archive with nothing but the cluster's public keys.
+//!
+//! A *span* is a snapshot with the blocks up to the next. It has the shape of a [`Backup`], and is checked
+//! as one.
+
+mod fill;
+mod statement;
+
+use std::{
+    ops::RangeInclusive,
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_ledger::Ledger;
+use kestrel_store::backup::Manifest;
+use kestrel_types::{ClusterKeys, Finality, Header, Height, Place, Receipt};
+use parking_lot::Mutex;
+
+pub use self::statement::ArchivedStatement;
+use crate::{
+    Archive, Backup, progress,
+    storage::{Snapshot, finality_of},
+    verify::{Blocks, Contents, check},
+};
+
+/// An archive as it stood when it was opened. Only its last header has been checked.
+pub struct Reader {
+    archive: Archive,
+    keys: ClusterKeys,
+    /// Lowest first. There is at least one.
+    snapshots: Vec<Snapshot>,
+    /// The height of its first block.
+    pub first: Height,
+    /// Its last header.
+    pub end: Finality,
+}
+
+/// What a sound backup or archive comes to.
+#[derive(Clone, Copy, Debug)]
+pub struct Audit {
+    /// The first block that was checked.
+    pub first: Height,
+    /// The height above which blocks were executed too.
+    pub executed_after: Height,
+    /// The last header that was checked.
+    pub end: Header,
+    /// How many requests those blocks hold.
+    pub requests: u64,
+    /// How many certificates among them were checked.
+    pub certificates: u64,
+}
+
+impl Contents for Archive {
+    fn blocks(&self, manifest: &Manifest) -> Result<Blocks<'_>> {
+        let (mut finder, mut rest) = (self.finder(), Vec::new().into_iter());
+        let heights = manifest.first.0..=manifest.end.header.height.0;
+        Ok(Box::new(heights.map(Height).map(move |height| {
+            if rest.len() == 0 {
+                let pack = finder.holding(height)?;
+                let pack = pack.with_context(|| format!("block {height} is missing"))?;
+                rest = self.read_pack(&pack)?.split_off(height.above(pack.first) as usize).into_iter();
+            }
+            Ok(rest.next().expect("the pack holds this height"))
+        })))
+    }
+
+    fn snapshot(&self, height: Height) -> Result<(Ledger, Option<Finality>)> {
+        let snapshot = self.snapshots()?.into_iter().find(|it| it.height == height);
+        let head = self.head(&snapshot.context("a snapshot has gone")?)?;
+        Ok((self.load(&head)?, head.summary.anchor.finality().cloned()))
+    }
+}
+
+impl Reader {
+    /// Finds where the archive begins and ends.
+    pub fn open(archive: Archive, keys: ClusterKeys) -> Result<Self> {
+        let snapshots = archive.snapshots()?;
+        let empty = "the archive holds no snapshot with its blocks yet: let `kestrel archive` run";
+        let (first, newest) = archive.first()?.zip(snapshots.last()).context(empty)?;
+        let mut last = archive.reach(newest.height)?;
+        while let Some(next) = archive.end_of_loss(last.next())? {
+            // The archiver may have added packs meanwhile.
+            let further = archive.reach(last)?;
+            ensure!(
+                further > last,
+                "the archive has lost blocks {} to {}: name its other copies too",
+                last.next(),
+                next.previous()
+            );
+            last = further;
+        }
+        ensure!(last >= first, empty);
+        let end = finality_of(&archive.blocks_at(last)?)?;
+        end.verify(&keys).context("the archive's last header is not certified")?;
+        Ok(Self { archive, keys, snapshots, first, end })
+    }
+
+    /// The heights of its snapshots, lowest first.
+    pub fn snapshots(&self) -> Vec<Height> {
+        self.snapshots.iter().map(|it| it.height).collect()
+    }
+
+    /// The height of its last snapshot.
+    pub fn newest_snapshot(&self) -> Height {
+        self.snapshots[self.snapshots.len() - 1].height
+    }
+
+    /// Whether the profile shows that a recovery has given up its last header.
+    pub fn is_given_up(&self) -> bool {
+        self.end.verify_kept(&self.keys).is_err()
+            && self.keys.timeline.as_ref().is_some_and(|it| !self.archive.timeline.descends_from(it.first_term))
+    }
+
+    /// The blocks at these heights, with a snapshot that lies among them or just below.
+    fn span(&self, snapshot: Height, heights: RangeInclusive<Height>) -> Result<Backup> {
+        let end = finality_of(&self.archive.blocks_at(*heights.end())?)?;
+        let manifest = Manifest { snapshots: vec![snapshot], first: *heights.start(), end };
+        Backup::of_contents(self.archive.clone(), manifest, self.keys.clone())
+    }
+
+    /// What a restore needs: the newest snapshot, and the history from `first` on. By default that is
+    /// what the replicas still held at that snapshot.
+    pub fn for_restore(&self, first: Option<Height>) -> Result<Backup> {
+        let newest = &self.snapshots[self.snapshots.len() - 1];
+        let first = first.unwrap_or(self.archive.head(newest)?.floor);
+        let first = first.min(newest.height.next()).max(self.first);
+        self.span(newest.height, first..=self.end.header.height)
+    }
+
+    /// Checks every span that holds any of these heights, `jobs` at a time. Each has a ledger in memory.
+    pub fn audit(&self, heights: RangeInclusive<Height>, jobs: usize) -> Result<Audit> {
+        let (starts, last) = (self.snapshots(), self.end.header.height);
+        let ends = starts.iter().skip(1).chain([&last]);
+        let first_of = |start: Height| if start == starts[0] { self.first } else { start.next() };
+        let spans = starts.iter().zip(ends).map(|(start, end)| (*start, first_of(*start)..=*end));
+        let spans = Vec::from_iter(spans.filter(|(_, span)| {
+            span.start().min(&last) <= heights.end() && heights.start() <= span.end().max(span.start())
+        }));
+        ensure!(!spans.is_empty(), "the archive holds only blocks {} to {last}", self.first);
+
+        let blocks = spans.iter().map(|(_, span)| span.end().next().above(*span.start())).sum();
+        let (bar, next, results) = (progress("verifying", blocks), AtomicUsize::new(0), Mutex::new(Vec::new()));
+        let work = || {
+            while let Some((start, span)) = spans.get(next.fetch_add(1, Ordering::Relaxed)) {
+                let result = self.audit_span(*start, span.clone(), &bar);
+                let name = || format!("blocks {} to {}", span.start(), span.end());
+                results.lock().push((*start, result.with_context(name)));
+            }
+        };
+        thread::scope(|scope| (0..jobs.max(1)).for_each(|_| _ = scope.spawn(work)));
+        let mut results = results.into_inner();
+        results.sort_by_key(|(start, _)| *start);
+        let flaws = results.iter().filter_map(|(_, result)| result.as_ref().err());
+        let flaws = String::from_iter(flaws.map(|flaw| format!("\n  {flaw:#}")));
+        let sum = results.into_iter().flat_map(|(_, result)| result).reduce(|sum, next| Audit {
+            end: next.end,
+            requests: sum.requests + next.requests,
+            certificates: sum.certificates + next.certificates,
+            ..sum
+        });
+        match sum {
+            Some(sum) if flaws.is_empty() => Ok(sum),
+            _ => bail!("the archive is not sound:{flaws}"),
+        }
+    }
+
+    fn audit_span(
+        &self,
+        start: Height,
+        heights: RangeInclusive<Height>,
+        bar: &indicatif::ProgressBar,
+    ) -> Result<Audit> {
+        let first = *heights.start();
+        let mut span = self.span(start, heights)?;
+        if first > self.first {
+            // The span below ends at this header, so the two are one chain.
+            span.follow(self.archive.blocks_at(start)?[0].header)?;
+        }
+        let verified = span.walk(start, bar, |_| Ok(()))?;
+        let (requests, certificates) = (verified.requests, verified.certificates);
+        let end = span.manifest.end.header;
+        Ok(Audit { first, executed_after: start, end, requests, certificates })
+    }
+
+    /// The whole receipt of the request at `place`, as its sender would get it.
+    pub fn receipt(&self, place: Place) -> Result<Receipt> {
+        let blocks = self.archive.blocks_at(place.height)?;
+        let block = check(&blocks[0], &self.keys)?;
+        let receipt = Receipt::build(&block.executed, place.index, finality_of(&blocks)?);
+        let receipt = receipt.with_context(|| {
+            format!("block {} holds only {} requests", place.height, block.executed.effects.len())
+        })?;
+        receipt.verify(&self.keys)?;
+        Ok(receipt)
+    }
+}

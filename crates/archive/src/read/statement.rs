@@ -1,0 +1,119 @@
+//! An account's statement from the archive, which has no index: every block of the period is read.
+
+use anyhow::{Context, Result, ensure};
+use kestrel_client::{Entry, Period};
+use kestrel_store::history::Movement;
+use kestrel_types::{
+    AccountId, Balance, Currency, Effect, Executed, Height, Outcome, Place, Timestamp,
+};
+
+use super::Reader;
+use crate::storage::finality_of;
+
+/// The whole statement of a period that has ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchivedStatement {
+    /// The period's first block.
+    pub from_height: Height,
+    /// The period's last block.
+    pub to_height: Height,
+    /// What its sums are in.
+    pub currency: Currency,
+    /// The balance before the period.
+    pub opening_balance: Balance,
+    /// In the order of the log.
+    pub entries: Vec<Entry>,
+    /// The balance after the period.
+    pub closing_balance: Balance,
+}
+
+impl Reader {
+    /// The statement of `account`, which is proven as an audit proves it. The archive must hold the whole
+    /// period. Where `period` has no bound, it has the archive's.
+    pub fn statement(&self, account: AccountId, period: Period) -> Result<ArchivedStatement> {
+        let (from_height, to_height) = self.bounds(period)?;
+        let end = finality_of(&self.archive.blocks_at(to_height.max(self.first))?)?;
+        ensure!(
+            !self.is_given_up() || end.verify_kept(&self.keys).is_ok(),
+            "a recovery has given up the end of that period. To read it all the same, use the \
+             profile from before the recovery"
+        );
+        // A period in which nothing moved has only the state to tell the balance.
+        let start = self.snapshots.iter().rfind(|it| it.height <= to_height);
+        let start = start.unwrap_or(&self.snapshots[0]).height;
+        let last = to_height.max(start).max(self.first);
+        let (mut opening, mut entries) = (None, Vec::new());
+        let span = self.span(start, from_height.min(start.next())..=last)?;
+        let verified = span.verify(start, |blocks| {
+            for block in blocks.iter().map(|it| &*it.executed) {
+                let found = block.openings.iter().find(|it| it.account == account);
+                if let Some(found) = found.filter(|_| block.header.height >= from_height) {
+                    opening.get_or_insert(found.balance);
+                    if block.header.height <= to_height {
+                        add_entries(&mut entries, block, account, found.balance);
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        let row = verified.ledger.final_state().account(account);
+        let row = row.with_context(|| format!("there was no account {account} at height {last}"))?;
+        let (currency, opening_balance) = (row.currency, opening.unwrap_or(row.balance));
+        let closing_balance = entries.last().map_or(opening_balance, |it| it.balance);
+        Ok(ArchivedStatement { from_height, to_height, currency, opening_balance, entries, closing_balance })
+    }
+
+    /// The first and the last height that satisfy all of a period's bounds.
+    fn bounds(&self, period: Period) -> Result<(Height, Height)> {
+        let (first, last) = (self.first, self.end.header.height);
+        let at = |time: Option<Timestamp>| time.map(|time| self.height_at(time)).transpose();
+        let from = period.from_height.max(at(period.from_time)?).unwrap_or(first).max(Height(1));
+        let ends = [period.to_height, at(period.to_time)?.map(Height::previous)];
+        let through = ends.into_iter().flatten().min().unwrap_or(last);
+        let held = format!("the archive holds only blocks {first} to {last}");
+        ensure!(from >= first, "the period may begin earlier, and {held}");
+        ensure!(through <= last, "the period may end later, and {held}");
+        ensure!(from <= through.next(), "the period begins after its end, or after the archive's");
+        Ok((from, through))
+    }
+
+    /// The first height whose time is not before `time`. If the archive cannot tell, the result lies
+    /// outside it.
+    fn height_at(&self, time: Timestamp) -> Result<Height> {
+        if time > self.end.header.time {
+            return Ok(self.end.header.height.next().next());
+        }
+        let earlier = self.snapshots.iter().rfind(|it| it.time < time);
+        for pack in self.archive.packs_from(earlier.map_or(self.first, |it| it.height.next())) {
+            let pack = pack?;
+            if pack.time >= time {
+                let before = self.archive.read_pack(&pack)?.partition_point(|it| it.header.time < time);
+                let height = Height(pack.first.0 + before as u64);
+                // Blocks from before the archive began may have that time too.
+                return Ok(if height == self.first { Height(1).max(height.previous()) } else { height });
+            }
+        }
+        anyhow::bail!("the archive has lost blocks near that time: give heights instead")
+    }
+}
+
+/// Adds what a block did to an account, whose balance before the block is given.
+fn add_entries(entries: &mut Vec<Entry>, block: &Executed, account: AccountId, mut balance: Balance) {
+    let (height, time) = (block.header.height, block.header.time);
+    let requests = (0..).zip(block.body.requests()).zip(&block.effects);
+    for ((index, (_, request)), _) in requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled)) {
+        for Movement { leg, from, to, amount, reference } in Movement::of(&request.operation) {
+            let (counterparty, change) = if to == account {
+                (from, 0i64.saturating_add_unsigned(amount.0))
+            } else if from == Some(account) {
+                (Some(to), 0i64.saturating_sub_unsigned(amount.0))
+            } else {
+                continue;
+            };
+            balance = Balance(balance.0.saturating_add(change));
+            let (place, leg, change) = (Place { height, index }, leg.into(), Balance(change));
+            let reference = reference.filter(|it| !it.is_empty()).map(String::from);
+            entries.push(Entry { place, leg, time, counterparty, change, balance, reference });
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! The same objects in several locations.
+//!
+//! An object's name ends with the hash of its bytes. So any copy can be checked alone, writing one twice
+//! is harmless, and no two writers ever give one name different contents.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use kestrel_types::codec;
+use object_store::{ObjectStoreExt, path::Path};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::location::{Location, require_safe};
+use crate::RUNTIME;
+
+/// Begins every object.
+const MAGIC: [u8; 8] = *b"KSTL-ARC";
+const VERSION: u32 = 1;
+/// A location that hangs counts as failing after this long, so that the others go on.
+const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// No location holds a sound copy of an object, although all of them answered.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is damaged or missing in every copy of the archive")]
+pub(crate) struct Lost(String);
+
+/// The contents of one directory, in all locations together.
+#[derive(Default)]
+pub(crate) struct Listing {
+    /// Each object's size in each location that holds it.
+    pub(crate) objects: BTreeMap<String, Vec<u64>>,
+    pub(crate) directories: BTreeSet<String>,
+}
+
+pub(crate) struct Copies {
+    locations: Vec<Location>,
+    /// The locations whose last write failed, and why.
+    failing: Mutex<BTreeMap<String, String>>,
+    repaired: AtomicU64,
+}
+
+fn hash(bytes: &[u8]) -> String {
+    blake3::hash(bytes).to_hex()[..32].into()
+}
+
+/// The numbers in `DIRECTORY/NUMBER-NUMBER.HASH`, if there are `N` of them.
+pub(super) fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
+    let (stem, hash) = name.rsplit('/').next()?.split_once('.')?;
+    let numbers: Option<Vec<_>> = stem.split('-').map(|it| it.parse().ok()).collect();
+    numbers.filter(|_| hash.len() == 32)?.try_into().ok()
+}
+
+async fn call<T>(
+    location: &Location,
+    call: impl Future<Output = object_store::Result<T>>,
+) -> Result<T> {
+    let result = async { anyhow::Ok(tokio::time::timeout(CALL_TIMEOUT, call).await??) };
+    // The library's errors already quote their causes.
+    result.await.map_err(|error| anyhow!("cannot use {location}: {error}"))
+}
+
+/// Returns `None` if the object is absent or damaged.
+async fn read(location: &Location, name: &str) -> Result<Option<Bytes>> {
+    let get = async {
+        match location.store.get(&name.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => found?.bytes().await.map(Some),
+        }
+    };
+    Ok(call(location, get).await?.filter(|bytes| name.ends_with(&hash(bytes))))
+}
+
+impl Copies {
+    pub(crate) fn new(locations: Vec<Location>) -> Result<Self> {
+        ensure!(!locations.is_empty(), "no archive was named");
+        Ok(Self { locations, failing: Mutex::default(), repaired: AtomicU64::new(0) })
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.locations.len()
+    }
+
+    /// What is wrong with each location whose last write failed.
+    pub(crate) fn failures(&self) -> Vec<String> {
+        self.failing.lock().values().cloned().collect()
+    }
+
+    /// How many copies of objects have been written again.
+    pub(crate) fn repaired(&self) -> u64 {
+        self.repaired.load(Ordering::Relaxed)
+    }
+
+    /// Fails unless the locations are enough to take the place of the replicas.
+    pub(crate) fn require_safe(&self) -> Result<()> {
+        require_safe(&self.locations)
+    }
+
+    async fn write(&self, location: &Location, name: &str, bytes: &Bytes) -> Result<()> {
+        let write = async {
+            call(location, location.store.put(&name.into(), bytes.clone().into())).await?;
+            let copy = read(location, name).await?;
+            copy.map(drop).with_context(|| format!("{location} did not keep {name} as written"))
+        };
+        let result = write.await;
+        match &result {
+            Ok(()) => self.failing.lock().remove(&location.name),
+            Err(error) => {
+                tracing::warn!("{error:#}");
+                self.failing.lock().insert(location.name.clone(), format!("{error:#}"))
+            }
+        };
+        result
+    }
+
+    /// Writes an object everywhere, reads it back, and returns its name. One copy is enough for success,
+    /// since the copies are counted again before anything leaves the replicas.
+    pub(crate) fn put(&self, stem: &str, value: &impl Serialize) -> Result<String> {
+        let bytes = Bytes::from(codec::encode(&(MAGIC, VERSION.to_le_bytes(), value)));
+        let name = format!("{stem}.{}", hash(&bytes));
+        let writes = self.locations.iter().map(|it| self.write(it, &name, &bytes));
+        let results = RUNTIME.block_on(join_all(writes));
+        results.into_iter().reduce(Result::or).expect("there is a location").map(|()| name)
+    }
+
+    /// Reads the first sound copy of an object.
+    pub(crate) fn get<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        let mut failure = Lost(name.into()).into();
+        for location in &self.locations {
+            match RUNTIME.block_on(read(location, name)) {
+                Ok(Some(bytes)) => return decode(name, &bytes),
+                Ok(None) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    /// Lists a directory. If it `may_skip` locations that fail, it needs only one answer.
+    pub(crate) fn list(&self, directory: &str, may_skip: bool) -> Result<Listing> {
+        let (path, mut listing) = (Path::from(directory), Listing::default());
+        let list = self.locations.iter().map(|it| call(it, it.store.list_with_delimiter(Some(&path))));
+        let mut answers = RUNTIME.block_on(join_all(list));
+        if may_skip && answers.iter().any(Result::is_ok) {
+            answers.retain(Result::is_ok);
+        }
+        for answer in answers {
+            let answer = answer?;
+            listing.directories.extend(answer.common_prefixes.into_iter().map(String::from));
+            // Other programs leave files too.
+            let is_ours = |name: &Path| name.extension().is_some_and(|hash| hash.len() == 32);
+            for object in answer.objects.into_iter().filter(|it| is_ours(&it.location)) {
+                listing.objects.entry(object.location.into()).or_default().push(object.size);
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Reads every copy of an object, and replaces those that are damaged or missing. Returns the
+    /// locations that hold it now.
+    pub(crate) fn repair(&self, name: &str) -> Result<Vec<&Location>> {
+        let copies = RUNTIME.block_on(join_all(self.locations.iter().map(|it| read(it, name))));
+        let Some(sound) = copies.iter().flatten().flatten().next().cloned() else {
+            let failure = copies.into_iter().find_map(Result::err);
+            return Err(failure.unwrap_or_else(|| Lost(name.into()).into()));
+        };
+        let mut holders = Vec::new();
+        for (location, copy) in self.locations.iter().zip(copies) {
+            if !matches!(copy, Ok(Some(_))) {
+                if RUNTIME.block_on(self.write(location, name, &sound)).is_err() {
+                    continue;
+                }
+                tracing::warn!(%location, name, "replaced a damaged or missing copy");
+                self.repaired.fetch_add(1, Ordering::Relaxed);
+            }
+            holders.push(location);
+        }
+        Ok(holders)
+    }
+
+    /// Repairs an object, and fails unless enough copies were just read for it to leave the replicas.
+    pub(crate) fn secure(&self, name: &str) -> Result<()> {
+        require_safe(self.repair(name)?)
+    }
+
+    /// Moves what is left of a lost object to `damaged/`, where readers do not look.
+    pub(crate) fn set_aside(&self, name: &str) -> Result<()> {
+        let (from, to) = (Path::from(name), Path::from(format!("damaged/{name}")));
+        self.locations.iter().try_for_each(|location| {
+            RUNTIME.block_on(call(location, async {
+                match location.store.rename(&from, &to).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(()),
+                    result => result,
+                }
+            }))
+        })
+    }
+}
+
+fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T> {
+    let rest = bytes.strip_prefix(&MAGIC).and_then(|it| it.strip_prefix(&VERSION.to_le_bytes()));
+    rest.and_then(|it| codec::decode(it).ok()).with_context(|| {
+        format!("{name} is intact, but this build cannot read it: run the release that wrote it")
+    })
+}

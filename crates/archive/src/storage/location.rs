@@ -1,0 +1,212 @@
+//! One place that holds a copy of the archive, and how many such places make the archive safe.
+
+use std::{
+    collections::BTreeSet,
+    fmt, fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_store::RealDisk;
+use object_store::{
+    ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
+    local::LocalFileSystem,
+    prefix::PrefixStore,
+};
+
+/// As many as the replicas that hold a transfer when it is acknowledged, so that any three may fail.
+const DEVICES_MIN: usize = 4;
+
+/// What a location's objects are stored on.
+#[derive(Clone, Debug)]
+pub enum Medium {
+    /// An object store, which replicates what it has acknowledged.
+    Replicated,
+    /// Whatever is mounted at this path at the time of asking.
+    Directory(PathBuf),
+    /// One device with this name.
+    Device(String),
+}
+
+/// A directory, or a prefix in a bucket.
+#[derive(Clone, Debug)]
+pub struct Location {
+    /// What the operator calls it.
+    pub name: String,
+    /// Its objects. A write must be durable once it returns.
+    pub store: Arc<dyn ObjectStore>,
+    /// What they are stored on.
+    pub medium: Medium,
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.name.fmt(f)
+    }
+}
+
+impl Location {
+    /// Opens `s3://BUCKET/PREFIX`, or a directory that exists. The `AWS_*` variables configure S3.
+    pub fn open(name: &str) -> Result<Self> {
+        match name.split_once("://") {
+            Some(("s3", path)) => Self::bucket(path, AmazonS3Builder::from_env()),
+            Some(_) => bail!("{name} is neither a directory nor s3://BUCKET/PREFIX"),
+            None => {
+                ensure!(Path::new(name).is_dir(), "there is no directory {name}");
+                let store = Arc::new(LocalFileSystem::new_with_prefix(name)?.with_fsync(true));
+                Ok(Self { name: name.into(), store, medium: Medium::Directory(name.into()) })
+            }
+        }
+    }
+
+    /// As [`Self::open`], but first creates a directory that is absent, for its owner's eyes only.
+    pub fn create(name: &str) -> Result<Self> {
+        if !name.contains("://") {
+            RealDisk::new(name)?;
+        }
+        Self::open(name)
+    }
+
+    /// Whether `name` stands for an archive, as opposed to a backup.
+    pub fn is_archive(name: &str) -> bool {
+        name.contains("://") || Path::new(name).join(super::CLUSTER).is_dir()
+    }
+
+    fn bucket(path: &str, builder: AmazonS3Builder) -> Result<Self> {
+        let (name, (bucket, prefix)) =
+            (format!("s3://{path}"), path.split_once('/').unwrap_or((path, "")));
+        ensure!(!bucket.is_empty(), "{name} names no bucket");
+        // Without any of these, the library would ask the cloud's instance-metadata address.
+        let sources: [&[Key]; 5] = [
+            &[Key::AccessKeyId, Key::SecretAccessKey],
+            &[Key::WebIdentityTokenFile, Key::RoleArn],
+            &[Key::ContainerCredentialsRelativeUri],
+            &[Key::ContainerCredentialsFullUri, Key::ContainerAuthorizationTokenFile],
+            &[Key::MetadataEndpoint],
+        ];
+        let is_set = |key| builder.get_config_value(key).is_some_and(|it| !it.is_empty());
+        ensure!(
+            sources.iter().any(|keys| keys.iter().all(is_set)),
+            "there are no credentials for {name}: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
+             or set AWS_METADATA_ENDPOINT to use this machine's role"
+        );
+        _ = rustls::crypto::ring::default_provider().install_default();
+        // The archiver retries by itself, and reports the error meanwhile.
+        let retry_timeout = Duration::from_secs(30);
+        let retry = RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() };
+        let bucket = builder.with_bucket_name(bucket).with_retry(retry).build();
+        let bucket = bucket.with_context(|| format!("cannot use {name}"))?;
+        let store = Arc::new(PrefixStore::new(bucket, prefix));
+        Ok(Self { name, store, medium: Medium::Replicated })
+    }
+}
+
+/// Fails, with the reason, unless an object that these locations hold may leave the replicas.
+pub(super) fn require_safe<'a>(holders: impl IntoIterator<Item = &'a Location>) -> Result<()> {
+    let (mut seen, mut separate) = (BTreeSet::new(), 0);
+    for location in holders {
+        let devices = match &location.medium {
+            Medium::Replicated => return Ok(()),
+            Medium::Directory(path) => devices_under(path).unwrap_or_default(),
+            Medium::Device(name) => [name.clone()].into(),
+        };
+        if !devices.is_empty() && seen.is_disjoint(&devices) {
+            seen.extend(devices);
+            separate += 1;
+        }
+    }
+    ensure!(
+        separate >= DEVICES_MIN,
+        "this archive is a backup, and frees nothing on the replicas. That takes an object store, or \
+         sound copies on {DEVICES_MIN} separate devices, and it has {separate}"
+    );
+    Ok(())
+}
+
+/// The disks that hold a directory. There are none if it is in memory.
+#[cfg(target_os = "linux")]
+fn devices_under(directory: &Path) -> io::Result<BTreeSet<String>> {
+    use rustix::fs::{major, minor, statfs};
+    const TMPFS: u32 = 0x0102_1994;
+    const RAMFS: u32 = 0x8584_58f6;
+
+    let (device, kind) = (fs::metadata(directory)?.dev(), statfs(directory)?.f_type as u32);
+    let entry = PathBuf::from(format!("/sys/dev/block/{}:{}", major(device), minor(device)));
+    match kind {
+        TMPFS | RAMFS => Ok(BTreeSet::new()),
+        _ if entry.exists() => disks_of(&entry),
+        // Subvolumes of one pool and exports of one server have different numbers, and fail together.
+        _ => Ok([format!("file systems of type {kind:x}")].into()),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn devices_under(directory: &Path) -> io::Result<BTreeSet<String>> {
+    Ok([fs::metadata(directory)?.dev().to_string()].into())
+}
+
+/// Follows a block device's entry in sysfs through partitions and logical volumes to whole disks.
+#[cfg(target_os = "linux")]
+fn disks_of(entry: &Path) -> io::Result<BTreeSet<String>> {
+    let (entry, mut disks) = (fs::canonicalize(entry)?, BTreeSet::new());
+    if entry.join("partition").exists() {
+        return disks_of(&entry.join(".."));
+    }
+    for lower in fs::read_dir(entry.join("slaves")).into_iter().flatten() {
+        disks.extend(disks_of(&lower?.path())?);
+    }
+    Ok(if disks.is_empty() { [entry.display().to_string()].into() } else { disks })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Opening a bucket sends nothing, so this test reaches no address even if it fails.
+    #[test]
+    fn a_bucket_without_credentials_is_refused() {
+        let open = |keys: &[Key]| {
+            let builder = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:1");
+            let builder = keys.iter().fold(builder, |it, key| it.with_config(*key, "set"));
+            Location::bucket("bucket/prefix", builder)
+        };
+        for keys in [
+            &[][..],
+            &[Key::AccessKeyId],
+            &[Key::RoleArn],
+            &[Key::ContainerAuthorizationTokenFile],
+        ] {
+            assert!(open(keys).unwrap_err().to_string().contains("no credentials"), "{keys:?}");
+        }
+        require_safe([&open(&[Key::AccessKeyId, Key::SecretAccessKey]).unwrap()]).unwrap();
+    }
+
+    #[test]
+    fn only_four_separate_devices_are_safe() {
+        let home = tempfile::tempdir().unwrap();
+        let create = |name| Location::create(home.path().join(name).to_str().unwrap()).unwrap();
+        let together = require_safe(&["a", "b", "c", "d"].map(create)).unwrap_err();
+        assert!(together.to_string().contains("frees nothing"));
+        let on = |name| Location { medium: Medium::Device(String::from(name)), ..create(name) };
+        assert!(require_safe(&["a", "b", "c", "c"].map(on)).is_err());
+        require_safe(&["a", "b", "c", "d"].map(on)).unwrap();
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn memory_is_no_device_and_a_volume_on_a_partition_is_its_disk() -> io::Result<()> {
+        assert!(devices_under(tempfile::tempdir_in("/dev/shm")?.path())?.is_empty());
+        let sysfs = tempfile::tempdir()?;
+        let at = |path| sysfs.path().join(path);
+        fs::create_dir_all(at("sda/sda1"))?;
+        fs::write(at("sda/sda1/partition"), "1")?;
+        fs::create_dir_all(at("dm-0/slaves"))?;
+        std::os::unix::fs::symlink(at("sda/sda1"), at("dm-0/slaves/sda1"))?;
+        assert_eq!(disks_of(&at("dm-0"))?, disks_of(&at("sda"))?);
+        Ok(())
+    }
+}

@@ -1,0 +1,132 @@
+//! The archive: immutable objects, none of which is ever deleted.
+//!
+//! ```text
+//! cluster/ID.HASH                                  whose archive it is
+//! start/HEIGHT.HASH                                its first block
+//! timelines/N.HASH                                 the timeline that its Nth recovery began
+//! blocks/A/B/FIRST-LAST-TERM-TIME-AFTER.HASH       a pack: consecutive blocks that end at a certificate
+//! snapshots/HEIGHT-TERM-TIME.HASH                  a snapshot's summary, and the names of its parts
+//! state/HEIGHT/N.HASH                              one part of a snapshot
+//! alarms/HEIGHT.HASH, resolved/HEIGHT.HASH         what went wrong, and the operator's answer
+//!
+//! object = "KSTL-ARC", version u32 LE, contents    HASH is the start of its BLAKE3 hash
+//! ```
+//!
+//! There is no manifest and no lock. Names say what each object holds, and packs may overlap, so a crash
+//! or a second archiver can leave spare objects but never a wrong one. A recovery removes nothing
+//! either: each name has a term, which shows whether a timeline has kept the object's blocks.
+
+mod alarms;
+mod copies;
+mod location;
+mod packs;
+mod scrub;
+mod snapshots;
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use kestrel_types::{ClusterId, Timeline};
+
+pub use self::{
+    alarms::{Alarm, AlarmKind},
+    location::{Location, Medium},
+    scrub::Scrubbed,
+};
+pub(crate) use self::{
+    copies::{Copies, Listing, Lost},
+    packs::{PACK_BLOCKS, Pack, finality_of},
+    scrub::{Depth, Loss},
+    snapshots::{Snapshot, assemble},
+};
+
+const CLUSTER: &str = "cluster";
+const START: &str = "start";
+const TIMELINES: &str = "timelines";
+
+/// The archive and the cluster do not belong together, so trying again would not help.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unsuitable(pub(crate) String);
+
+/// One cluster's archive, as seen from one of its timelines.
+#[derive(Clone)]
+pub struct Archive {
+    pub(crate) copies: Arc<Copies>,
+    pub(crate) cluster: ClusterId,
+    pub(crate) timeline: Timeline,
+    /// Whether listings go on without a location that fails. A reader must not, since the archive could
+    /// then seem shorter than it is.
+    pub(crate) may_skip: bool,
+}
+
+impl Archive {
+    /// Opens the archive of which these locations hold copies, in its newest timeline.
+    pub fn open(locations: Vec<Location>, cluster: ClusterId) -> Result<Self> {
+        let names = Vec::from_iter(locations.iter().map(Location::to_string)).join(" or ");
+        let archive = Self::on(Arc::new(Copies::new(locations)?), cluster)?;
+        ensure!(!archive.list(CLUSTER)?.objects.is_empty(), "there is no archive in {names}");
+        Ok(archive)
+    }
+
+    /// Opens the archive, or starts one.
+    pub(crate) fn create(copies: Arc<Copies>, cluster: ClusterId) -> Result<Self> {
+        Self::on(copies.clone(), cluster)?;
+        copies.put(&format!("{CLUSTER}/{}", cluster.0), &cluster)?;
+        // Another cluster's archiver may have found the location empty too.
+        Self::on(copies, cluster)
+    }
+
+    fn on(copies: Arc<Copies>, cluster: ClusterId) -> Result<Self> {
+        let mut archive = Self { copies, cluster, timeline: Timeline::default(), may_skip: false };
+        for name in archive.list(CLUSTER)?.objects.keys() {
+            let (found, own) = (&name[CLUSTER.len() + 1..], cluster.0.to_string());
+            ensure!(
+                found.starts_with(&own),
+                Unsuitable(format!(
+                    "the archive is of cluster {found:.12}, and the profile of {own:.12}. Each \
+                     cluster needs an archive of its own, and so does one that was restored"
+                ))
+            );
+        }
+        archive.timeline = archive.timelines()?.pop().unwrap_or_default();
+        Ok(archive)
+    }
+
+    fn list(&self, directory: &str) -> Result<Listing> {
+        self.copies.list(directory, self.may_skip)
+    }
+
+    /// Every timeline that the archive has followed, in that order.
+    pub fn timelines(&self) -> Result<Vec<Timeline>> {
+        let names = self.list(TIMELINES)?.objects.into_keys();
+        [Ok(Timeline::default())].into_iter().chain(names.map(|it| self.copies.get(&it))).collect()
+    }
+
+    /// The same archive, as an earlier timeline left it. That includes what a recovery gave up.
+    #[must_use]
+    pub fn in_timeline(self, timeline: Timeline) -> Self {
+        Self { timeline, ..self }
+    }
+
+    /// Goes on in the timeline that a recovery has begun.
+    pub(crate) fn enter(&mut self, timeline: Timeline) -> Result<()> {
+        let earlier = self.timelines()?;
+        ensure!(
+            !earlier.contains(&timeline),
+            "the replica that answered is in a timeline that a recovery has ended: stop it"
+        );
+        self.copies.put(&format!("{TIMELINES}/{:06}", earlier.len()), &timeline)?;
+        self.timeline = timeline;
+        Ok(())
+    }
+
+    /// The names of the small objects that say how to read the others.
+    pub(crate) fn records(&self) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for directory in [CLUSTER, START, TIMELINES, alarms::ALARMS, alarms::RESOLVED] {
+            names.extend(self.list(directory)?.objects.into_keys());
+        }
+        Ok(names)
+    }
+}

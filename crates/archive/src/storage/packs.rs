@@ -1,0 +1,161 @@
+//! The archive's blocks. They lie in directories by height, so no reader has to list them all.
+
+use std::{collections::BTreeMap, iter};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_store::history::StoredBlock;
+use kestrel_types::{BlockId, Finality, Height, Term, Timestamp};
+
+use super::{Archive, copies::numbers};
+
+/// A directory holds the packs that begin within so many heights. No pack is longer, so a block is in
+/// the directory of its own height or in the one before.
+const DIRECTORY_BLOCKS: u64 = 10_000;
+/// A pack ends at the first opportunity once it has this many blocks.
+pub(crate) const PACK_BLOCKS: usize = 4000;
+const BLOCKS: &str = "blocks";
+
+/// What a pack's name says.
+#[derive(Clone, Debug)]
+pub(crate) struct Pack {
+    pub(crate) name: String,
+    /// Its size in each location that holds it.
+    pub(crate) sizes: Vec<u64>,
+    pub(crate) first: Height,
+    pub(crate) last: BlockId,
+    /// That of its last block.
+    pub(crate) time: Timestamp,
+    /// The archive was whole up to here when the pack was written. Packs are written several at a time,
+    /// so a gap above this height may be a write that was cut short. One at or below it is a loss.
+    pub(crate) after: Height,
+}
+
+impl Pack {
+    fn parse((name, sizes): (String, Vec<u64>)) -> Option<Self> {
+        let [first, last, term, time, after] = numbers(&name)?;
+        let last = BlockId { term: Term(term), height: Height(last) };
+        Some(Self { name, sizes, first: Height(first), last, time: Timestamp(time), after: Height(after) })
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.sizes.iter().copied().max().unwrap_or_default()
+    }
+}
+
+/// The proof of the first of these consecutive blocks, by the first certificate among them.
+pub(crate) fn finality_of(blocks: &[StoredBlock]) -> Result<Finality> {
+    let mut certified = (0..).zip(blocks).filter_map(|(at, it)| Some((at, it.certificate.clone()?)));
+    let (at, certificate) = certified.next().context("a pack does not end at a certificate")?;
+    let descendants = blocks[1..=at].iter().map(|it| it.header).collect();
+    Ok(Finality { header: blocks[0].header, descendants, certificate })
+}
+
+fn directory(number: u64) -> String {
+    format!("{BLOCKS}/{:06}/{number:09}", number / 1000)
+}
+
+/// Finds packs by height. It remembers the last two directories, so it does not see newer packs in those.
+pub(crate) struct Finder<'a> {
+    archive: &'a Archive,
+    listed: BTreeMap<u64, Vec<Pack>>,
+}
+
+impl Finder<'_> {
+    /// Of the packs that hold this block, the one that reaches furthest.
+    pub(crate) fn holding(&mut self, height: Height) -> Result<Option<Pack>> {
+        let own = height.0 / DIRECTORY_BLOCKS;
+        let numbers = own.saturating_sub(1)..=own;
+        self.listed.retain(|number, _| numbers.contains(number));
+        for number in numbers {
+            if !self.listed.contains_key(&number) {
+                let packs = self.archive.packs_in(&directory(number))?;
+                self.listed.extend([(number, packs)]);
+            }
+        }
+        let holds = |it: &&Pack| (it.first..=it.last.height).contains(&height);
+        Ok(self.listed.values().flatten().filter(holds).max_by_key(|it| it.last.height).cloned())
+    }
+}
+
+impl Archive {
+    /// Stores consecutive blocks, of which the last has a certificate. See [`Pack::after`].
+    pub(crate) fn write_pack(&self, blocks: &[StoredBlock], after: Height) -> Result<()> {
+        let (first, last) = (blocks[0].header.height.0, blocks[blocks.len() - 1].header);
+        ensure!(
+            blocks.len() as u64 <= DIRECTORY_BLOCKS,
+            "the certificates of blocks {first} to {} are too far apart",
+            last.height
+        );
+        // The terms of blocks from before a restore mean nothing to this cluster's timelines.
+        let term = if last.cluster == self.cluster { last.term } else { Term(0) };
+        let (directory, height, time) = (directory(first / DIRECTORY_BLOCKS), last.height, last.time);
+        let stem = format!("{directory}/{first:013}-{height:013}-{term}-{time}-{after}");
+        self.copies.put(&stem, &blocks).map(drop)
+    }
+
+    /// The blocks of a pack. They have the heights that its name gives, and are not yet proven.
+    pub(crate) fn read_pack(&self, pack: &Pack) -> Result<Vec<StoredBlock>> {
+        let blocks: Vec<StoredBlock> = self.copies.get(&pack.name)?;
+        let heights = blocks.iter().map(|it| it.header.height.0);
+        ensure!(heights.eq(pack.first.0..=pack.last.height.0), "{} holds other blocks", pack.name);
+        Ok(blocks)
+    }
+
+    /// The block at this height, and those that follow it in its pack.
+    pub(crate) fn blocks_at(&self, height: Height) -> Result<Vec<StoredBlock>> {
+        let pack = self.finder().holding(height)?;
+        let pack = pack.with_context(|| format!("the archive does not hold block {height}"))?;
+        Ok(self.read_pack(&pack)?.split_off(height.above(pack.first) as usize))
+    }
+
+    pub(crate) fn finder(&self) -> Finder<'_> {
+        Finder { archive: self, listed: BTreeMap::new() }
+    }
+
+    /// Packs that hold every block from `next` up to the first that is missing. They may overlap.
+    pub(crate) fn packs_from(&self, mut next: Height) -> impl Iterator<Item = Result<Pack>> {
+        let mut finder = self.finder();
+        iter::from_fn(move || {
+            Some(finder.holding(next).transpose()?.inspect(|it| next = it.last.height.next()))
+        })
+    }
+
+    /// The last height of the unbroken run of blocks that follows `height`.
+    pub(crate) fn reach(&self, height: Height) -> Result<Height> {
+        self.packs_from(height.next()).try_fold(height, |_, pack| Ok(pack?.last.height))
+    }
+
+    /// The height of the archive's first block.
+    pub(crate) fn first(&self) -> Result<Option<Height>> {
+        let starts = self.list(super::START)?.objects.into_keys();
+        Ok(starts.filter_map(|name| numbers(&name)).map(|[height]| Height(height)).min())
+    }
+
+    /// Records where the archive begins, so that the loss of its first packs cannot go unnoticed.
+    pub(crate) fn begin_at(&self, height: Height) -> Result<()> {
+        self.copies.put(&format!("{}/{height:013}", super::START), &height).map(drop)
+    }
+
+    /// If the archive once held the block at `missing`, the next height that it still holds.
+    pub(crate) fn end_of_loss(&self, missing: Height) -> Result<Option<Height>> {
+        let (own, mut next) = (directory(missing.0 / DIRECTORY_BLOCKS), None);
+        let parents = self.list(BLOCKS)?.directories.into_iter();
+        for parent in parents.filter(|it| *it > own || own.starts_with(it)) {
+            for directory in self.list(&parent)?.directories.into_iter().filter(|it| *it >= own) {
+                for pack in self.packs_in(&directory)?.into_iter().filter(|it| it.first > missing) {
+                    next = next.or(Some(pack.first));
+                    if pack.after >= missing {
+                        return Ok(next);
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The packs of a directory that this timeline has kept, by their first heights.
+    fn packs_in(&self, directory: &str) -> Result<Vec<Pack>> {
+        let packs = self.list(directory)?.objects.into_iter().filter_map(Pack::parse);
+        Ok(packs.filter(|pack| self.timeline.admits(pack.last)).collect())
+    }
+}

@@ -1,0 +1,112 @@
+//! The archive's snapshots. Each is published only once every block up to it is in the archive.
+
+use std::mem;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use kestrel_ledger::{Checkpoint, Ledger, Restore};
+use kestrel_store::snapshot::{Anchor, Summary};
+use kestrel_types::{BlockId, Header, Height, RulesSet, Term, Timestamp, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Archive, copies::numbers};
+use crate::ledger_options;
+
+const SNAPSHOTS: &str = "snapshots";
+/// A part ends with the chunk that brings it to this size.
+const PART_BYTES: usize = 16 << 20;
+
+/// What a snapshot's name says.
+#[derive(Clone, Debug)]
+pub(crate) struct Snapshot {
+    pub(crate) name: String,
+    pub(crate) height: Height,
+    pub(crate) time: Timestamp,
+}
+
+/// All of a snapshot but its chunks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub(crate) summary: Summary,
+    /// The ledger's floor in this state.
+    pub(crate) floor: Height,
+    /// The size of all its chunks.
+    pub(crate) bytes: u64,
+    /// The objects that hold them, in order.
+    pub(crate) parts: Vec<String>,
+}
+
+/// Makes a ledger of a snapshot's chunks, which come in order, and checks it against its header.
+pub(crate) fn assemble(
+    summary: &Summary,
+    parts: impl Iterator<Item = Result<Vec<Bytes>>>,
+) -> Result<Ledger> {
+    let header = *summary.anchor.header();
+    header.require_rules(RulesSet::KNOWN)?;
+    let unsound = || format!("this build computes another digest of snapshot {}", header.height);
+    let manifest = codec::decode(&summary.manifest).with_context(unsound)?;
+    let mut restore = Restore::new(header, manifest, ledger_options()).with_context(unsound)?;
+    let mut first = 0;
+    for chunks in parts {
+        let chunks = chunks?;
+        let indices = first..first + chunks.len();
+        restore.add_many(indices, |index| chunks.get(index - first)).with_context(unsound)?;
+        first += chunks.len();
+    }
+    restore.finish().with_context(unsound)
+}
+
+impl Archive {
+    /// The snapshots that this timeline has kept, one for each height, lowest first.
+    pub(crate) fn snapshots(&self) -> Result<Vec<Snapshot>> {
+        let parse = |name: String| {
+            let [height, term, time] = numbers(&name)?;
+            let (height, time) = (Height(height), Timestamp(time));
+            let is_kept = self.timeline.admits(BlockId { term: Term(term), height });
+            is_kept.then_some(Snapshot { name, height, time })
+        };
+        let mut snapshots = Vec::from_iter(self.list(SNAPSHOTS)?.objects.into_keys().filter_map(parse));
+        snapshots.dedup_by_key(|it| it.height);
+        Ok(snapshots)
+    }
+
+    pub(crate) fn head(&self, snapshot: &Snapshot) -> Result<Head> {
+        self.copies.get(&snapshot.name)
+    }
+
+    /// The names of all the objects of a snapshot.
+    pub(crate) fn objects_of(&self, snapshot: &Snapshot) -> Result<Vec<String>> {
+        Ok([vec![snapshot.name.clone()], self.head(snapshot)?.parts].concat())
+    }
+
+    /// The state in a snapshot. The proof of its header is the caller's to check.
+    pub(crate) fn load(&self, head: &Head) -> Result<Ledger> {
+        assemble(&head.summary, head.parts.iter().map(|name| self.copies.get(name)))
+    }
+
+    /// Stores a state, and returns its size.
+    pub(crate) fn write_snapshot(
+        &self,
+        checkpoint: &Checkpoint,
+        anchor: Anchor,
+    ) -> Result<u64> {
+        let Header { height, term, time, .. } = *checkpoint.header();
+        let (count, mut parts) = (checkpoint.manifest().chunks(), Vec::new());
+        let (mut chunks, mut part_bytes, mut bytes) = (Vec::new(), 0, 0);
+        for index in 0..count {
+            let chunk = Bytes::from(checkpoint.chunk(index));
+            part_bytes += chunk.len();
+            chunks.push(chunk);
+            if part_bytes >= PART_BYTES || index + 1 == count {
+                let stem = format!("state/{height:013}/{:06}", parts.len());
+                parts.push(self.copies.put(&stem, &mem::take(&mut chunks))?);
+                bytes += mem::take(&mut part_bytes) as u64;
+            }
+        }
+        let manifest = codec::encode(checkpoint.manifest()).into();
+        let summary = Summary { anchor, manifest, chunks: count as u32 };
+        let floor = checkpoint.manifest().globals().floor;
+        let stem = format!("{SNAPSHOTS}/{height:013}-{term}-{time}");
+        self.copies.put(&stem, &Head { summary, floor, bytes, parts }).map(|_| bytes)
+    }
+}

@@ -1,0 +1,113 @@
+//! `kestrel archive --to`: the archiver, in the foreground.
+
+use std::{
+    net::{SocketAddr, TcpListener},
+    num::NonZero,
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use kestrel_archive::{Alarm, Archiver, Location, Options, Report, Retention, Unsuitable};
+use serde_json::{Value, json};
+
+use crate::{
+    admin::agent,
+    member::session::Connection,
+    output::{show, show_error},
+};
+
+/// The codes with which a replica says that it has diverged, and that its settings are wrong.
+const ALARM: u8 = 65;
+const UNSUITABLE: u8 = 78;
+
+#[derive(clap::Args)]
+pub(super) struct FollowArgs {
+    /// A directory or s3://BUCKET/PREFIX to hold the archive. Repeat it for each copy. The replicas
+    /// delete nothing unless one is a bucket, or four are on separate devices.
+    #[arg(long, required = true, value_name = "LOCATION")]
+    to: Vec<String>,
+    /// Let the replicas delete archived blocks that are older than this [default: their
+    /// storage.retention_days, unless --keep-mib is given]
+    #[arg(long, value_name = "DAYS")]
+    keep_days: Option<u64>,
+    /// Let the replicas delete archived blocks that this much history follows [default: their
+    /// storage.retention_mib, unless --keep-days is given]
+    #[arg(long, value_name = "MIB")]
+    keep_mib: Option<u64>,
+    /// Archive all that is final now, raise the floor, and exit.
+    #[arg(long)]
+    once: bool,
+    /// Serve /metrics, /status and /healthz here.
+    #[arg(long, value_name = "IP:PORT")]
+    admin: Option<SocketAddr>,
+    /// The longest that a block waits before it is written.
+    #[arg(long, default_value = "10000", value_name = "MS")]
+    flush_ms: NonZero<u16>,
+    /// The longest time between two snapshots.
+    #[arg(long, default_value_t = 86_400, value_name = "SECONDS")]
+    snapshot_seconds: u64,
+    /// How fast each copy is read again in search of decay.
+    #[arg(long, default_value = "16", value_name = "MIB")]
+    scrub_mib_per_second: NonZero<u32>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(super) fn run(args: FollowArgs, json: bool) -> Result<ExitCode> {
+    crate::logging::start(json);
+    let (error, code) = match prepare(args).map(|archiver| (archiver.run(), archiver.report())) {
+        Ok((Ok(()), report)) => {
+            crate::logging::flush();
+            show(json, &json!(report), describe(&report))?;
+            let is_well = report.failing_copies.is_empty() && report.floor_obstacle.is_none();
+            return Ok(if report.alarms.is_empty() { u8::from(!is_well) } else { ALARM }.into());
+        }
+        Ok((Err(error), _)) if error.is::<Alarm>() => (error, ALARM),
+        Ok((Err(error), _)) if !error.is::<Unsuitable>() => (error, 1),
+        Ok((Err(error), _)) | Err(error) => (error, UNSUITABLE),
+    };
+    crate::logging::flush();
+    show_error(json, &error);
+    Ok(code.into())
+}
+
+fn prepare(args: FollowArgs) -> Result<Archiver> {
+    let options = Options {
+        retention: Retention::of(args.keep_days, args.keep_mib),
+        flush_interval: Duration::from_millis(args.flush_ms.get().into()),
+        snapshot_interval: Duration::from_secs(args.snapshot_seconds),
+        scrub_bytes_per_second: u64::from(args.scrub_mib_per_second.get()) << 20,
+        once: args.once,
+    };
+    let locations = args.to.iter().map(|it| Location::create(it)).collect::<Result<_>>()?;
+    let connection = args.connection;
+    let connect = move || connection.connect(&connection.layout().archiver_key());
+    let archiver = Archiver::new(locations, Box::new(connect), options)?;
+    if let Some(address) = args.admin {
+        let listener = TcpListener::bind(address);
+        archiver.serve(listener.with_context(|| format!("cannot listen at --admin {address}"))?)?;
+    }
+    Ok(archiver)
+}
+
+fn describe(report: &Report) -> String {
+    let Report { archived_height, floor, .. } = report;
+    let summary = format!("The archive reaches height {archived_height}, and the floor is at {floor}.");
+    [vec![summary], report.problems()].concat().join("\n")
+}
+
+/// What `kestrel status` shows of the archiver at this address, for programs and for people.
+pub(crate) fn ask_archiver(address: &str) -> (Value, String) {
+    let ask = || {
+        let request = agent(Duration::from_secs(2)).get(format!("http://{address}/status"));
+        anyhow::Ok::<Report>(serde_json::from_reader(request.call()?.into_body().into_reader())?)
+    };
+    match ask() {
+        Ok(report) => (json!({ "problems": report.problems(), "report": report }), describe(&report)),
+        Err(error) => {
+            let text = format!("No archiver answers at {address} ({error}), so nothing is being archived or freed.");
+            (json!({ "problems": [text], "report": null }), text)
+        }
+    }
+}

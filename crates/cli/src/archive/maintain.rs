@@ -1,0 +1,95 @@
+//! `kestrel archive status`, `fill`, `scrub` and `resolve`.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use kestrel_archive::{Alarm, Reader, Scrubbed};
+use kestrel_types::Height;
+use serde_json::json;
+
+use super::{Copies, open};
+use crate::{member::time, output::show, start::Settings};
+
+fn exit_code(is_well: bool) -> ExitCode {
+    if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+pub(super) fn status(args: &Copies, json: bool) -> Result<ExitCode> {
+    let (archive, keys) = args.open()?;
+    let (alarms, recoveries) = (archive.alarms()?, archive.timelines()?.len() - 1);
+    let line = |it: &Alarm| format!("\nALARM at height {}, raised {}: {it}.", it.height, time(it.raised_at));
+    let lines = String::from_iter(alarms.iter().map(line));
+    let reader = Reader::open(archive, keys).map_err(|error| anyhow::anyhow!("{error:#}{lines}"))?;
+    let (first, end, snapshots) = (reader.first, reader.end.header, reader.snapshots());
+    let describe = |it: &Alarm| json!({ "kind": it.kind, "height": it.height, "summary": it.summary });
+    let summary = json!({
+        "first_height": first,
+        "height": end.height,
+        "time_us": end.time,
+        "snapshots": snapshots,
+        "recoveries": recoveries,
+        "alarms": Vec::from_iter(alarms.iter().map(describe)),
+    });
+    let text = format!(
+        "blocks      {first} to {}, the last of {}\nsnapshots   {}, the last at height {}\n\
+         recoveries  {recoveries}{lines}",
+        end.height,
+        time(end.time),
+        snapshots.len(),
+        reader.newest_snapshot(),
+    );
+    show(json, &summary, text).map(|_| exit_code(alarms.is_empty()))
+}
+
+pub(super) fn scrub(args: &Copies, json: bool) -> Result<ExitCode> {
+    let Scrubbed { repaired, problems } = args.open()?.0.scrub()?;
+    let lines = String::from_iter(problems.iter().map(|it| format!("\nNOT REPAIRED: {it}.")));
+    let text = format!("Replaced {repaired} damaged or missing copies of objects.{lines}");
+    show(json, &json!({ "repaired": repaired, "problems": problems }), text)?;
+    Ok(exit_code(problems.is_empty()))
+}
+
+#[derive(clap::Args)]
+pub(super) struct ResolveArgs {
+    /// The alarm's height, from `kestrel archive status`. The archiver checks again, and raises a new
+    /// alarm if it finds the same.
+    height: Height,
+    /// Let the finding stand instead. After a wrong result, the archiver goes on from the cluster's
+    /// newest snapshot, and does not execute the blocks before that.
+    #[arg(long)]
+    accept: bool,
+    #[command(flatten)]
+    copies: Copies,
+}
+
+pub(super) fn resolve(args: &ResolveArgs, json: bool) -> Result<ExitCode> {
+    args.copies.open()?.0.resolve(args.height, args.accept)?;
+    let text = format!("Resolved the alarm at height {}. Its evidence stays in the archive.", args.height);
+    show(json, &json!({ "resolved": args.height, "accepted": args.accept }), text)
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Let the replica catch up, stop it, and run this as its owner. It can be \
+    interrupted and run again. The exit code is 0 only if the history is then whole.")]
+pub(super) struct FillArgs {
+    /// A directory or s3://BUCKET/PREFIX that holds the archive. Repeat it for each copy.
+    #[arg(long, required = true, value_name = "LOCATION")]
+    from: Vec<String>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+pub(super) fn fill(args: &FillArgs, json: bool) -> Result<ExitCode> {
+    let config = args.settings.load()?;
+    let archive = Reader::open(open(&args.from, config.cluster)?, config.keys())?;
+    let (filled, missing) = kestrel_server::with_history(&config, |history, timeline| {
+        anyhow::Ok((archive.fill(history, timeline)?, history.reader().extent().missing_blocks))
+    })??;
+    let rest = match missing {
+        0 => "Its history is whole".into(),
+        _ => format!("It still lacks {missing}, which the archive does not hold"),
+    };
+    let text = format!("Gave the replica {filled} blocks. {rest}. Start it again.");
+    show(json, &json!({ "filled_blocks": filled, "missing_blocks": missing }), text)?;
+    Ok(exit_code(missing == 0))
+}

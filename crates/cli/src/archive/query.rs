@@ -1,0 +1,82 @@
+//! `kestrel archive receipt` and `statement`, for what the replicas call too old.
+
+use std::{io, process::ExitCode};
+
+use anyhow::Result;
+use kestrel_api::{StatementCsv, json, pb};
+use kestrel_archive::Reader;
+use kestrel_client::Period;
+use kestrel_types::{AccountId, Height, Place, Timestamp};
+use serde_json::json;
+
+use super::{Copies, TimelineChoice};
+use crate::{
+    member::{parse_time, place, write_proof},
+    output::{note, show},
+};
+
+#[derive(clap::Args)]
+pub(super) struct ReceiptArgs {
+    /// The request's place, from its answer or a statement.
+    #[arg(value_name = "HEIGHT:INDEX", value_parser = place)]
+    place: Place,
+    #[command(flatten)]
+    timeline: TimelineChoice,
+    #[command(flatten)]
+    copies: Copies,
+}
+
+fn read(copies: &Copies, timeline: &TimelineChoice) -> Result<Reader> {
+    let (archive, keys) = copies.open()?;
+    timeline.read(archive, keys)
+}
+
+pub(super) fn receipt(args: &ReceiptArgs) -> Result<ExitCode> {
+    let receipt = read(&args.copies, &args.timeline)?.receipt(args.place)?;
+    write_proof(&json::encode(&pb::Receipt::from(&receipt)))
+}
+
+#[derive(clap::Args)]
+pub(super) struct StatementArgs {
+    /// The account.
+    account: AccountId,
+    /// The first block [default: the archive's first]
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<Height>,
+    /// The last block, included [default: the archive's last]
+    #[arg(long, value_name = "HEIGHT")]
+    to_height: Option<Height>,
+    /// The earliest time, such as 2027-01-31T00:00:00Z.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<Timestamp>,
+    /// The end, excluded.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Timestamp>,
+    #[command(flatten)]
+    timeline: TimelineChoice,
+    #[command(flatten)]
+    copies: Copies,
+}
+
+pub(super) fn statement(args: &StatementArgs, json: bool) -> Result<ExitCode> {
+    let StatementArgs { from_height, to_height, since: from_time, until: to_time, .. } = *args;
+    let period = Period { from_height, to_height, from_time, to_time, ..Period::default() };
+    let statement = read(&args.copies, &args.timeline)?.statement(args.account, period)?;
+    let currency = statement.currency.to_string();
+    if json {
+        let whole = json!({
+            "currency": currency,
+            "from_height": statement.from_height,
+            "to_height": statement.to_height,
+            "opening_balance": statement.opening_balance,
+            "entries": statement.entries,
+            "closing_balance": statement.closing_balance,
+        });
+        return show(true, &whole, "");
+    }
+    note(format_args!("This covers blocks {} to {}.", statement.from_height, statement.to_height));
+    let mut csv = StatementCsv::open(io::stdout(), currency, statement.opening_balance.0)?;
+    statement.entries.iter().try_for_each(|entry| csv.entry(&entry.into()))?;
+    csv.close(statement.closing_balance.0)?;
+    Ok(ExitCode::SUCCESS)
+}
