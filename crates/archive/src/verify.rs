@@ -24,8 +24,8 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    Block, ClusterId, ClusterKeys, Digest, Executed, FinalBlock, Finality, Header, Height, RulesSet,
-    Timeline, Verifier,
+    Block, ClusterId, ClusterKeys, Digest, Executed, FinalBlock, Finality, Header, Height,
+    RulesSet, Timeline, Verifier,
 };
 use rayon::prelude::*;
 
@@ -131,7 +131,12 @@ impl Part {
         Self::on(disk, manifest, cluster, verifier)
     }
 
-    fn on(disk: impl Disk, manifest: Manifest, cluster: ClusterId, verifier: &dyn Verifier) -> Result<Self> {
+    fn on(
+        disk: impl Disk,
+        manifest: Manifest,
+        cluster: ClusterId,
+        verifier: &dyn Verifier,
+    ) -> Result<Self> {
         let part = Self::with(Directory(disk.clone()), manifest, cluster, verifier)?;
         Ok(Self { holes: part.manifest.holes(&disk).context("the backup is not sound")?, ..part })
     }
@@ -170,7 +175,11 @@ impl Part {
 
 impl Backup {
     /// The backup on any disk.
-    pub fn on(disk: impl Disk, cluster: ClusterId, verifier: impl Verifier + 'static) -> Result<Self> {
+    pub fn on(
+        disk: impl Disk,
+        cluster: ClusterId,
+        verifier: impl Verifier + 'static,
+    ) -> Result<Self> {
         Ok(Self::of(Part::open(disk, cluster, &verifier)?, verifier))
     }
 
@@ -180,11 +189,15 @@ impl Backup {
     }
 
     /// A span of an archive.
-    pub(crate) fn of_contents(contents: impl Contents + 'static, manifest: Manifest, keys: ClusterKeys) -> Result<Self> {
+    pub(crate) fn of_contents(
+        contents: impl Contents + 'static,
+        manifest: Manifest,
+        keys: ClusterKeys,
+    ) -> Result<Self> {
         Ok(Self::of(Part::with(contents, manifest, keys.cluster, &keys)?, keys))
     }
 
-    fn of(part: Part<D>, verifier: impl Verifier + 'static) -> Self {
+    fn of(part: Part, verifier: impl Verifier + 'static) -> Self {
         Self { manifest: part.manifest.clone(), parts: vec![part], verifier: Box::new(verifier) }
     }
 
@@ -243,7 +256,10 @@ impl Backup {
         start: Height,
         keep: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
     ) -> Result<Verified> {
-        let bar = progress("verifying", self.manifest.end.header.height.next().above(self.manifest.first));
+        let bar = progress(
+            "verifying",
+            self.manifest.end.header.height.next().above(self.manifest.first),
+        );
         self.walk(start, &bar, keep).context("the backup is not sound")
     }
 
@@ -297,8 +313,7 @@ impl Backup {
         let Manifest { snapshots, first, end } = &part.manifest;
         let mut chain = Chain { next: *first, pinned: BTreeMap::new(), holes: part.holes.clone() };
         for &height in snapshots {
-            let (ledger, finality) =
-                part.contents.snapshot(height)?;
+            let (ledger, finality) = part.contents.snapshot(height)?;
             let is_in_reach = (first.previous()..=end.header.height).contains(&height);
             ensure!(is_in_reach, "its history does not join its snapshot at height {height}");
             if let Some(finality) = finality {
@@ -416,13 +431,13 @@ pub(crate) fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use kestrel_ledger::{Genesis, GenesisMember};
     use kestrel_types::{BlockId, KeyId, MemberId, Term, Timestamp};
 
     use super::*;
 
-    fn genesis() -> Ledger {
+    pub(crate) fn genesis() -> Ledger {
         let keys = vec![(KeyId(0), Digest([1; 32]))];
         let genesis = Genesis {
             cluster: ClusterId::default(),

@@ -56,7 +56,9 @@ impl Executor {
         let (archive, mut executor) = (&session.archive, Self::default());
         let first = match archive.first()? {
             Some(first) => first,
-            None => session.source.first_height().and_then(|it| archive.begin_at(it).map(|()| it))?,
+            None => {
+                session.source.first_height().and_then(|it| archive.begin_at(it).map(|()| it))?
+            }
         };
         let newest = archive.snapshots()?.last().map(|it| archive.head(it)).transpose()?;
         let base = newest.as_ref().map(|head| *head.summary.anchor.header());
@@ -127,7 +129,10 @@ impl Executor {
         }
         let last = run.stored[run.stored.len() - 1].header;
         let is_inherited = last.cluster != session.archive.cluster;
-        ensure!(is_inherited || session.archive.timeline.admits(last.id()), "the cluster was recovered");
+        ensure!(
+            is_inherited || session.archive.timeline.admits(last.id()),
+            "the cluster was recovered"
+        );
         if let Some(imported) = self.imported.as_ref().map(|job| job.anchor.header()) {
             let same_height = run.stored.iter().find(|it| it.header.height == imported.height);
             ensure!(
@@ -186,10 +191,14 @@ impl Executor {
         let finality = finality_of(&pack[pack.len() - 1..])?;
         let age_us = finality.header.time.0.saturating_sub(self.span_began.0);
         let is_due = u128::from(age_us) >= session.options().snapshot_interval.as_micros()
-            || self.span_bytes >= SPAN_BYTES.max(SPAN_SNAPSHOTS * session.progress().snapshot_bytes());
+            || self.span_bytes
+                >= SPAN_BYTES.max(SPAN_SNAPSHOTS * session.progress().snapshot_bytes());
         let Some(ledger) = self.ledger.as_mut().filter(|_| is_due) else { return Ok(None) };
         (self.span_began, self.span_bytes) = (finality.header.time, 0);
-        Ok(Some(SnapshotJob { checkpoint: ledger.checkpoint(), anchor: Anchor::Certified(finality) }))
+        Ok(Some(SnapshotJob {
+            checkpoint: ledger.checkpoint(),
+            anchor: Anchor::Certified(finality),
+        }))
     }
 }
 
@@ -212,7 +221,9 @@ fn wrong_result(wrong @ WrongResult { ours, theirs }: &WrongResult) -> Alarm {
     let mut effects = (0..).zip(theirs.executed.effects.iter().zip(&ours.effects));
     let summary = match effects.find(|(_, (theirs, ours))| theirs != ours) {
         Some((index, (theirs, ours))) => {
-            format!("{wrong}: request {index} was certified as {theirs:?}, and this build says {ours:?}")
+            format!(
+                "{wrong}: request {index} was certified as {theirs:?}, and this build says {ours:?}"
+            )
         }
         None => format!("{wrong}: the verdicts agree, but the digests do not"),
     };

@@ -105,11 +105,13 @@ impl Floor {
         freed: Height,
         (executed, now): (Height, Timestamp),
     ) -> Result<Vec<Pack>> {
-        let mut bytes_above = if bytes.is_some() { self.count(session, freed, executed)? } else { 0 };
+        let mut bytes_above =
+            if bytes.is_some() { self.count(session, freed, executed)? } else { 0 };
         let (mut finder, mut reached, mut packs) = (session.archive.finder(), freed, Vec::new());
         while reached < executed && packs.len() < STEP_PACKS_MAX {
             let pack = finder.holding(reached.next())?;
-            let pack = pack.with_context(|| format!("the archive lacks block {}", reached.next()))?;
+            let pack =
+                pack.with_context(|| format!("the archive lacks block {}", reached.next()))?;
             bytes_above = bytes_above.saturating_sub(size_above(&pack, reached));
             let pack_age = Duration::from_micros(now.0.saturating_sub(pack.time.0));
             let is_expired =
@@ -140,7 +142,12 @@ impl Floor {
     }
 
     /// Secures the snapshots from which these blocks are audited, and the newest, which a restore needs.
-    fn secure_snapshots(&mut self, session: &Session<'_>, freed: Height, through: Height) -> Result<()> {
+    fn secure_snapshots(
+        &mut self,
+        session: &Session<'_>,
+        freed: Height,
+        through: Height,
+    ) -> Result<()> {
         let (archive, snapshots) = (&session.archive, session.archive.snapshots()?);
         ensure!(!snapshots.is_empty(), "the archive has lost its snapshots");
         let lost = archive.accepted()?;
@@ -149,7 +156,10 @@ impl Floor {
         let audited = audited.filter(|it| lost.iter().all(|alarm| alarm.height != it.height));
         for snapshot in audited.chain(snapshots.last()) {
             if !self.secured.contains(&snapshot.height) {
-                archive.objects_of(snapshot)?.iter().try_for_each(|it| archive.copies.secure(it))?;
+                archive
+                    .objects_of(snapshot)?
+                    .iter()
+                    .try_for_each(|it| archive.copies.secure(it))?;
                 self.secured.insert(snapshot.height);
             }
         }

@@ -198,7 +198,8 @@ impl Session<'_> {
     /// Runs one stage. If it fails or panics, the others end too.
     fn stage(&self, work: impl FnOnce() -> Result<()>) {
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
-        if let Err(error) = result.unwrap_or_else(|_| Err(anyhow::anyhow!("a stage has panicked"))) {
+        if let Err(error) = result.unwrap_or_else(|_| Err(anyhow::anyhow!("a stage has panicked")))
+        {
             self.failure.lock().get_or_insert(error);
         }
     }

@@ -94,7 +94,11 @@ fn fetch(
     Ok(())
 }
 
-fn check(session: &Session<'_>, fetched: &Receiver<Vec<StoredBlock>>, next: &Sender<Run>) -> Result<()> {
+fn check(
+    session: &Session<'_>,
+    fetched: &Receiver<Vec<StoredBlock>>,
+    next: &Sender<Run>,
+) -> Result<()> {
     for blocks in fetched {
         if next.send(session.source.check(blocks)?).is_err() {
             break;
@@ -127,13 +131,15 @@ fn execute<'scope>(
             Err(RecvTimeoutError::Timeout) => None,
             Err(RecvTimeoutError::Disconnected) => Some(Ok(())),
         };
-        if ended.is_none() && Instant::now() < due && bytes < PACK_BYTES && pack.len() < PACK_BLOCKS {
+        if ended.is_none() && Instant::now() < due && bytes < PACK_BYTES && pack.len() < PACK_BLOCKS
+        {
             continue;
         }
         if let Some(last) = pack.last().map(|it| it.header) {
             let snapshot = executor.snapshot(session, &pack)?;
             let (pack, after) = (mem::take(&mut pack), session.progress().archived());
-            let thread = scope.spawn(move || session.persist(|| session.archive.write_pack(&pack, after)));
+            let thread =
+                scope.spawn(move || session.persist(|| session.archive.write_pack(&pack, after)));
             if next.send(Write { thread, last, floor: executor.floor(), snapshot }).is_err() {
                 return Ok(());
             }
@@ -143,7 +149,10 @@ fn execute<'scope>(
         }
         (bytes, due) = (0, Instant::now() + interval);
         let is_waiting = executor.is_idle() && !session.options().once;
-        ensure!(!is_waiting || !may_execute_again(session).unwrap_or(false), "execution can begin again");
+        ensure!(
+            !is_waiting || !may_execute_again(session).unwrap_or(false),
+            "execution can begin again"
+        );
     }
 }
 
@@ -161,7 +170,11 @@ fn may_execute_again(session: &Session<'_>) -> Result<bool> {
 }
 
 /// Waits for the writes in order, so that progress is reported only for an unbroken run of blocks.
-fn confirm(session: &Session<'_>, writes: &Receiver<Write<'_>>, next: &Sender<SnapshotJob>) -> Result<()> {
+fn confirm(
+    session: &Session<'_>,
+    writes: &Receiver<Write<'_>>,
+    next: &Sender<SnapshotJob>,
+) -> Result<()> {
     for Write { thread, last, floor, snapshot } in writes {
         thread.join().map_err(|_| anyhow!("a write has panicked"))??;
         session.progress().note_archived(&last);

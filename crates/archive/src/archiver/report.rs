@@ -64,11 +64,23 @@ impl Report {
         for (name, help, value) in [
             ("height", "The archive is whole up to this block", self.archived_height.0),
             ("lag_seconds", "The age of the archive's last block", self.lag_seconds),
-            ("executing", "Whether it executes the blocks that it stores", self.executed_height.is_some().into()),
+            (
+                "executing",
+                "Whether it executes the blocks that it stores",
+                self.executed_height.is_some().into(),
+            ),
             ("floor", "The first block that the replicas must keep", self.floor.0),
-            ("floor_blocked", "Whether retention cannot raise the floor", self.floor_obstacle.is_some().into()),
+            (
+                "floor_blocked",
+                "Whether retention cannot raise the floor",
+                self.floor_obstacle.is_some().into(),
+            ),
             ("alarms", "Findings that the operator has not resolved", self.alarms.len() as u64),
-            ("failing_copies", "Locations whose last write failed", self.failing_copies.len() as u64),
+            (
+                "failing_copies",
+                "Locations whose last write failed",
+                self.failing_copies.len() as u64,
+            ),
             ("repaired_objects", "Copies of objects replaced since the start", self.repaired),
         ] {
             registry.register(name, help, ConstGauge::new(value));
@@ -116,7 +128,8 @@ impl Progress {
 
     pub(super) fn note_archived(&self, last: &Header) {
         let mut report = self.report.lock();
-        (report.archived_height, report.archived_time_us, report.error) = (last.height, last.time, None);
+        (report.archived_height, report.archived_time_us, report.error) =
+            (last.height, last.time, None);
     }
 
     /// Notes the last height that was executed, with the ledger's floor there.

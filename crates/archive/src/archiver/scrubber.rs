@@ -46,7 +46,9 @@ fn pass(session: &Session<'_>, from: Height, depth: Depth) {
     let mut on_loss = |loss: Loss| match &loss {
         Loss::Blocks(heights, pack) => match fetch_again(session, heights) {
             Err(error) if error.is::<Unsuitable>() => session.raise(&loss.alarm()),
-            fetched => fetched.and_then(|()| pack.as_ref().map_or(Ok(()), |it| retire(session, it))),
+            fetched => {
+                fetched.and_then(|()| pack.as_ref().map_or(Ok(()), |it| retire(session, it)))
+            }
         },
         Loss::Snapshot(_) => session.raise(&loss.alarm()),
     };

@@ -139,7 +139,8 @@ fn best_copy(
     copy_at: impl Fn(ReplicaId) -> Result<Vec<StoredBlock>>,
     keys: &ClusterKeys,
 ) -> Result<Run> {
-    let (height, is_whole) = (first[0].header.height, |run: &Run| run.decoded.len() == run.stored.len());
+    let (height, is_whole) =
+        (first[0].header.height, |run: &Run| run.decoded.len() == run.stored.len());
     first.iter().try_for_each(|it| it.header.require_rules(RulesSet::KNOWN))?;
     if let Some(run) = prove(first, keys).ok().filter(is_whole) {
         return Ok(run);
@@ -209,4 +210,46 @@ pub(super) fn fork(tip: &Header, conflicting: Finality) -> Alarm {
         conflicting.header.height, tip.height
     );
     Alarm { conflicting: Some(conflicting), ..Alarm::new(AlarmKind::Fork, tip.height, summary) }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::{
+        Block, BlockId, Certificate, ClusterId, Executed, SigningKey, Term, Timestamp,
+    };
+
+    use super::*;
+    use crate::verify::tests::genesis;
+
+    /// V4: a copy that passes its checksum is still only one replica's word.
+    #[test]
+    fn a_bad_copy_of_a_block_is_no_wrong_result() {
+        let signers = [1, 2, 3].map(|seed| SigningKey::from_bytes(&[seed; 32]));
+        let (cluster, keys) = (ClusterId::default(), signers.iter().map(SigningKey::verifying_key));
+        let keys = ClusterKeys { cluster, keys: keys.collect(), timeline: None };
+        let id = BlockId { term: Term(1), height: Height(1) };
+        let block = |salt| Block { id, bytes: Block::pack(Timestamp(1), &[salt; 32], &[]) };
+        let executed = genesis().execute(&[block(0)]).remove(0);
+        let claim = Claim::of(&executed.header);
+        let copy = |salt, signatures| {
+            let signers = (0..signatures).map(ReplicaId).zip(&signers);
+            let signatures = signers.map(|(id, key)| (id, claim.sign(cluster, key))).collect();
+            let executed = Executed { block: block(salt), ..(*executed).clone() }.into();
+            vec![StoredBlock::new(&FinalBlock {
+                executed,
+                certificate: Some(Certificate { claim, signatures }),
+            })]
+        };
+        let (sound, altered, unsigned) = (copy(0, 2), copy(1, 2), copy(0, 1));
+        let decoded = |copies: &[&Vec<StoredBlock>]| {
+            let copy_at =
+                |id: ReplicaId| copies.get(id.index()).copied().cloned().context("it is down");
+            best_copy(copies[0].clone(), copy_at, &keys).ok().map(|run| run.decoded.len())
+        };
+        assert_eq!(decoded(&[&altered, &altered, &sound]), Some(1));
+        assert_eq!(decoded(&[&unsigned, &sound]), Some(1));
+        assert_eq!(decoded(&[&altered]), None, "a minority's word is not enough for an alarm");
+        assert_eq!(decoded(&[&unsigned; 3]), None, "what is not certified is never stored");
+        assert_eq!(decoded(&[&altered, &altered]), Some(0));
+    }
 }

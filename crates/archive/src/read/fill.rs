@@ -16,7 +16,8 @@ impl Reader {
     pub fn fill(&self, history: &mut History<impl Disk>, timeline: Timeline) -> Result<u64> {
         let archive = self.archive.clone().in_timeline(timeline);
         let (mut finder, reader) = (archive.finder(), history.reader());
-        let lacking = || -> u64 { reader.gaps().iter().map(|it| it.end().next().above(*it.start())).sum() };
+        let lacking =
+            || -> u64 { reader.gaps().iter().map(|it| it.end().next().above(*it.start())).sum() };
         let before = lacking();
         let bar = progress("history", before);
         for gap in reader.gaps().into_iter().rev() {

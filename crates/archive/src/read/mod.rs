@@ -60,7 +60,8 @@ impl Contents for Archive {
             if rest.len() == 0 {
                 let pack = finder.holding(height)?;
                 let pack = pack.with_context(|| format!("block {height} is missing"))?;
-                rest = self.read_pack(&pack)?.split_off(height.above(pack.first) as usize).into_iter();
+                rest =
+                    self.read_pack(&pack)?.split_off(height.above(pack.first) as usize).into_iter();
             }
             Ok(rest.next().expect("the pack holds this height"))
         })))
@@ -110,7 +111,11 @@ impl Reader {
     /// Whether the profile shows that a recovery has given up its last header.
     pub fn is_given_up(&self) -> bool {
         self.end.verify_kept(&self.keys).is_err()
-            && self.keys.timeline.as_ref().is_some_and(|it| !self.archive.timeline.descends_from(it.first_term))
+            && self
+                .keys
+                .timeline
+                .as_ref()
+                .is_some_and(|it| !self.archive.timeline.descends_from(it.first_term))
     }
 
     /// The blocks at these heights, with a snapshot that lies among them or just below.
@@ -136,12 +141,14 @@ impl Reader {
         let first_of = |start: Height| if start == starts[0] { self.first } else { start.next() };
         let spans = starts.iter().zip(ends).map(|(start, end)| (*start, first_of(*start)..=*end));
         let spans = Vec::from_iter(spans.filter(|(_, span)| {
-            span.start().min(&last) <= heights.end() && heights.start() <= span.end().max(span.start())
+            span.start().min(&last) <= heights.end()
+                && heights.start() <= span.end().max(span.start())
         }));
         ensure!(!spans.is_empty(), "the archive holds only blocks {} to {last}", self.first);
 
         let blocks = spans.iter().map(|(_, span)| span.end().next().above(*span.start())).sum();
-        let (bar, next, results) = (progress("verifying", blocks), AtomicUsize::new(0), Mutex::new(Vec::new()));
+        let (bar, next, results) =
+            (progress("verifying", blocks), AtomicUsize::new(0), Mutex::new(Vec::new()));
         let work = || {
             while let Some((start, span)) = spans.get(next.fetch_add(1, Ordering::Relaxed)) {
                 let result = self.audit_span(*start, span.clone(), &bar);

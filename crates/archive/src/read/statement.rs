@@ -57,10 +57,18 @@ impl Reader {
             Ok(())
         })?;
         let row = verified.ledger.final_state().account(account);
-        let row = row.with_context(|| format!("there was no account {account} at height {last}"))?;
+        let row =
+            row.with_context(|| format!("there was no account {account} at height {last}"))?;
         let (currency, opening_balance) = (row.currency, opening.unwrap_or(row.balance));
         let closing_balance = entries.last().map_or(opening_balance, |it| it.balance);
-        Ok(ArchivedStatement { from_height, to_height, currency, opening_balance, entries, closing_balance })
+        Ok(ArchivedStatement {
+            from_height,
+            to_height,
+            currency,
+            opening_balance,
+            entries,
+            closing_balance,
+        })
     }
 
     /// The first and the last height that satisfy all of a period's bounds.
@@ -87,10 +95,15 @@ impl Reader {
         for pack in self.archive.packs_from(earlier.map_or(self.first, |it| it.height.next())) {
             let pack = pack?;
             if pack.time >= time {
-                let before = self.archive.read_pack(&pack)?.partition_point(|it| it.header.time < time);
+                let before =
+                    self.archive.read_pack(&pack)?.partition_point(|it| it.header.time < time);
                 let height = Height(pack.first.0 + before as u64);
                 // Blocks from before the archive began may have that time too.
-                return Ok(if height == self.first { Height(1).max(height.previous()) } else { height });
+                return Ok(if height == self.first {
+                    Height(1).max(height.previous())
+                } else {
+                    height
+                });
             }
         }
         anyhow::bail!("the archive has lost blocks near that time: give heights instead")
@@ -98,10 +111,17 @@ impl Reader {
 }
 
 /// Adds what a block did to an account, whose balance before the block is given.
-fn add_entries(entries: &mut Vec<Entry>, block: &Executed, account: AccountId, mut balance: Balance) {
+fn add_entries(
+    entries: &mut Vec<Entry>,
+    block: &Executed,
+    account: AccountId,
+    mut balance: Balance,
+) {
     let (height, time) = (block.header.height, block.header.time);
     let requests = (0..).zip(block.body.requests()).zip(&block.effects);
-    for ((index, (_, request)), _) in requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled)) {
+    for ((index, (_, request)), _) in
+        requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled))
+    {
         for Movement { leg, from, to, amount, reference } in Movement::of(&request.operation) {
             let (counterparty, change) = if to == account {
                 (from, 0i64.saturating_add_unsigned(amount.0))

@@ -145,7 +145,8 @@ impl Copies {
     /// Lists a directory. If it `may_skip` locations that fail, it needs only one answer.
     pub(crate) fn list(&self, directory: &str, may_skip: bool) -> Result<Listing> {
         let (path, mut listing) = (Path::from(directory), Listing::default());
-        let list = self.locations.iter().map(|it| call(it, it.store.list_with_delimiter(Some(&path))));
+        let list =
+            self.locations.iter().map(|it| call(it, it.store.list_with_delimiter(Some(&path))));
         let mut answers = RUNTIME.block_on(join_all(list));
         if may_skip && answers.iter().any(Result::is_ok) {
             answers.retain(Result::is_ok);

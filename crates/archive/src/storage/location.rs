@@ -94,7 +94,9 @@ impl Location {
             "there are no credentials for {name}: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
              or set AWS_METADATA_ENDPOINT to use this machine's role"
         );
-        _ = rustls::crypto::ring::default_provider().install_default();
+        #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+        let provider = rustls::crypto::ring::default_provider();
+        _ = provider.install_default();
         // The archiver retries by itself, and reports the error meanwhile.
         let retry_timeout = Duration::from_secs(30);
         let retry = RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() };
@@ -174,12 +176,9 @@ mod tests {
             let builder = keys.iter().fold(builder, |it, key| it.with_config(*key, "set"));
             Location::bucket("bucket/prefix", builder)
         };
-        for keys in [
-            &[][..],
-            &[Key::AccessKeyId],
-            &[Key::RoleArn],
-            &[Key::ContainerAuthorizationTokenFile],
-        ] {
+        for keys in
+            [&[][..], &[Key::AccessKeyId], &[Key::RoleArn], &[Key::ContainerAuthorizationTokenFile]]
+        {
             assert!(open(keys).unwrap_err().to_string().contains("no credentials"), "{keys:?}");
         }
         require_safe([&open(&[Key::AccessKeyId, Key::SecretAccessKey]).unwrap()]).unwrap();

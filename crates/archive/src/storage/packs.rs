@@ -34,7 +34,14 @@ impl Pack {
     fn parse((name, sizes): (String, Vec<u64>)) -> Option<Self> {
         let [first, last, term, time, after] = numbers(&name)?;
         let last = BlockId { term: Term(term), height: Height(last) };
-        Some(Self { name, sizes, first: Height(first), last, time: Timestamp(time), after: Height(after) })
+        Some(Self {
+            name,
+            sizes,
+            first: Height(first),
+            last,
+            time: Timestamp(time),
+            after: Height(after),
+        })
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -44,7 +51,8 @@ impl Pack {
 
 /// The proof of the first of these consecutive blocks, by the first certificate among them.
 pub(crate) fn finality_of(blocks: &[StoredBlock]) -> Result<Finality> {
-    let mut certified = (0..).zip(blocks).filter_map(|(at, it)| Some((at, it.certificate.clone()?)));
+    let mut certified =
+        (0..).zip(blocks).filter_map(|(at, it)| Some((at, it.certificate.clone()?)));
     let (at, certificate) = certified.next().context("a pack does not end at a certificate")?;
     let descendants = blocks[1..=at].iter().map(|it| it.header).collect();
     Ok(Finality { header: blocks[0].header, descendants, certificate })
@@ -88,7 +96,8 @@ impl Archive {
         );
         // The terms of blocks from before a restore mean nothing to this cluster's timelines.
         let term = if last.cluster == self.cluster { last.term } else { Term(0) };
-        let (directory, height, time) = (directory(first / DIRECTORY_BLOCKS), last.height, last.time);
+        let (directory, height, time) =
+            (directory(first / DIRECTORY_BLOCKS), last.height, last.time);
         let stem = format!("{directory}/{first:013}-{height:013}-{term}-{time}-{after}");
         self.copies.put(&stem, &blocks).map(drop)
     }

@@ -65,7 +65,8 @@ impl Archive {
             let is_kept = self.timeline.admits(BlockId { term: Term(term), height });
             is_kept.then_some(Snapshot { name, height, time })
         };
-        let mut snapshots = Vec::from_iter(self.list(SNAPSHOTS)?.objects.into_keys().filter_map(parse));
+        let mut snapshots =
+            Vec::from_iter(self.list(SNAPSHOTS)?.objects.into_keys().filter_map(parse));
         snapshots.dedup_by_key(|it| it.height);
         Ok(snapshots)
     }
@@ -85,11 +86,7 @@ impl Archive {
     }
 
     /// Stores a state, and returns its size.
-    pub(crate) fn write_snapshot(
-        &self,
-        checkpoint: &Checkpoint,
-        anchor: Anchor,
-    ) -> Result<u64> {
+    pub(crate) fn write_snapshot(&self, checkpoint: &Checkpoint, anchor: Anchor) -> Result<u64> {
         let Header { height, term, time, .. } = *checkpoint.header();
         let (count, mut parts) = (checkpoint.manifest().chunks(), Vec::new());
         let (mut chunks, mut part_bytes, mut bytes) = (Vec::new(), 0, 0);

@@ -93,7 +93,8 @@ fn prepare(args: FollowArgs) -> Result<Archiver> {
 
 fn describe(report: &Report) -> String {
     let Report { archived_height, floor, .. } = report;
-    let summary = format!("The archive reaches height {archived_height}, and the floor is at {floor}.");
+    let summary =
+        format!("The archive reaches height {archived_height}, and the floor is at {floor}.");
     [vec![summary], report.problems()].concat().join("\n")
 }
 
@@ -104,9 +105,13 @@ pub(crate) fn ask_archiver(address: &str) -> (Value, String) {
         anyhow::Ok::<Report>(serde_json::from_reader(request.call()?.into_body().into_reader())?)
     };
     match ask() {
-        Ok(report) => (json!({ "problems": report.problems(), "report": report }), describe(&report)),
+        Ok(report) => {
+            (json!({ "problems": report.problems(), "report": report }), describe(&report))
+        }
         Err(error) => {
-            let text = format!("No archiver answers at {address} ({error}), so nothing is being archived or freed.");
+            let text = format!(
+                "No archiver answers at {address} ({error}), so nothing is being archived or freed."
+            );
             (json!({ "problems": [text], "report": null }), text)
         }
     }

@@ -17,11 +17,15 @@ fn exit_code(is_well: bool) -> ExitCode {
 pub(super) fn status(args: &Copies, json: bool) -> Result<ExitCode> {
     let (archive, keys) = args.open()?;
     let (alarms, recoveries) = (archive.alarms()?, archive.timelines()?.len() - 1);
-    let line = |it: &Alarm| format!("\nALARM at height {}, raised {}: {it}.", it.height, time(it.raised_at));
+    let line = |it: &Alarm| {
+        format!("\nALARM at height {}, raised {}: {it}.", it.height, time(it.raised_at))
+    };
     let lines = String::from_iter(alarms.iter().map(line));
-    let reader = Reader::open(archive, keys).map_err(|error| anyhow::anyhow!("{error:#}{lines}"))?;
+    let reader =
+        Reader::open(archive, keys).map_err(|error| anyhow::anyhow!("{error:#}{lines}"))?;
     let (first, end, snapshots) = (reader.first, reader.end.header, reader.snapshots());
-    let describe = |it: &Alarm| json!({ "kind": it.kind, "height": it.height, "summary": it.summary });
+    let describe =
+        |it: &Alarm| json!({ "kind": it.kind, "height": it.height, "summary": it.summary });
     let summary = json!({
         "first_height": first,
         "height": end.height,
@@ -64,7 +68,8 @@ pub(super) struct ResolveArgs {
 
 pub(super) fn resolve(args: &ResolveArgs, json: bool) -> Result<ExitCode> {
     args.copies.open()?.0.resolve(args.height, args.accept)?;
-    let text = format!("Resolved the alarm at height {}. Its evidence stays in the archive.", args.height);
+    let text =
+        format!("Resolved the alarm at height {}. Its evidence stays in the archive.", args.height);
     show(json, &json!({ "resolved": args.height, "accepted": args.accept }), text)
 }
 

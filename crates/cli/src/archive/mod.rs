@@ -82,7 +82,8 @@ impl TimelineChoice {
     fn read(&self, mut archive: Archive, keys: ClusterKeys) -> Result<Reader> {
         if let Some(nth) = self.timeline {
             let timeline = archive.timelines()?.into_iter().nth(nth);
-            archive = archive.in_timeline(timeline.context("the archive has seen fewer recoveries")?);
+            archive =
+                archive.in_timeline(timeline.context("the archive has seen fewer recoveries")?);
         }
         for alarm in archive.alarms()? {
             note(format_args!("Warning: an alarm stands in this archive: {alarm}."));
@@ -91,7 +92,11 @@ impl TimelineChoice {
     }
 
     /// Opens what `audit` or `restore` was given, unless those are backups.
-    pub(crate) fn read_if_archive(&self, paths: &[PathBuf], keys: &ClusterKeys) -> Result<Option<Reader>> {
+    pub(crate) fn read_if_archive(
+        &self,
+        paths: &[PathBuf],
+        keys: &ClusterKeys,
+    ) -> Result<Option<Reader>> {
         let names = Vec::from_iter(paths.iter().map(|it| it.to_string_lossy().into_owned()));
         if !names.iter().any(|it| Location::is_archive(it)) {
             ensure!(self.timeline.is_none(), "--timeline is for an archive, and this is a backup");

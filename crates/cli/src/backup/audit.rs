@@ -78,7 +78,9 @@ fn audit_archive(args: &Args, archive: &Reader) -> Result<Findings> {
     let from = args.from_height.unwrap_or(archive.first);
     let audit = match args.from_snapshot {
         true => execute(&archive.for_restore(Some(from))?, archive.newest_snapshot())?,
-        false => archive.audit(from..=args.to_height.unwrap_or(Height(u64::MAX)), args.jobs.get())?,
+        false => {
+            archive.audit(from..=args.to_height.unwrap_or(Height(u64::MAX)), args.jobs.get())?
+        }
     };
     let is_all = audit.first == archive.first && audit.end == archive.end.header;
     let what = if is_all { "archive" } else { "chosen part of the archive" };

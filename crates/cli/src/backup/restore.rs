@@ -21,9 +21,9 @@ use kestrel_ledger::Ledger;
 use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
 use kestrel_store::{Disk, History, HistoryOptions, Keeper, RealDisk, Salt};
 use kestrel_types::{
-    Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, ClusterKeys, Effect, FinalBlock, Height,
-    Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome, Parcel, ReplicaId,
-    Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
+    Admin, Batch, Block, BlockId, BlockTime, Certificate, ClientId, ClusterId, ClusterKeys, Effect,
+    FinalBlock, Height, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation, Outcome,
+    Parcel, ReplicaId, Request, RulesSet, Seq, SigningKey, Term, Ticket, Timestamp, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;

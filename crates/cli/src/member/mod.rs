@@ -21,7 +21,10 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub(crate) use self::{history::{parse_time, place, time}, proof::write_proof};
+pub(crate) use self::{
+    history::{parse_time, place, time},
+    proof::write_proof,
+};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {

@@ -1,0 +1,112 @@
+//! What lets the floor rise, and what holds it.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_the_replicas_call_too_old_is_in_every_copy_although_two_archivers_race() -> Result<()>
+{
+    let cluster = Cluster::launch(spec(3)).await?;
+    let archivers =
+        [Embedded::start(&cluster, KEEP_NOTHING)?, Embedded::start(&cluster, KEEP_NOTHING)?];
+    let last = pay(&cluster, 1..=60).await?[59];
+    archivers[0].until(|it| it.floor > last.height).await?;
+    until_too_old(&cluster, last).await?;
+    drop(archivers);
+    assert_holds(&cluster, &COPIES, 60).await?;
+
+    // A restore begins at the floor, unless it is told otherwise. Either way it repeats no payment.
+    let genesis = Genesis::Backup(vec![cluster.dir().join("d")], cluster.dir());
+    let new = Cluster::launch(Spec { genesis, ..spec(3) }).await?;
+    assert_eq!(bank(&new)?.submit(1, Seq(1), payment(1)).await, Err(Error::TooOld));
+    assert_eq!(balance(&new).await?, FUNDS - (1..=60).sum::<i64>());
+    new.whole().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_device_holds_the_floor_until_its_replacement_is_filled() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    let (archiver, device) = (Embedded::start(&cluster, KEEP_NOTHING)?, cluster.dir().join("a"));
+    let early = pay(&cluster, 1..=10).await?[9];
+    archiver.until(|it| it.floor > early.height).await?;
+    // The archiver creates a missing directory again, so a file takes its place in one step.
+    let dead = cluster.dir().join("dead");
+    fs::write(&dead, "")?;
+    let (cwd, swap) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+    rustix::fs::renameat_with(cwd, &dead, cwd, &device, swap)?;
+
+    let late = pay(&cluster, 11..=20).await?;
+    archiver
+        .until(|it| it.archived_height >= late[9].height && it.failing_copies.len() == 1)
+        .await?;
+    archiver.until_floor_says("and it has 3").await?;
+    assert!(floor(&cluster).await? <= late[0].height);
+
+    fs::remove_file(&device)?;
+    archiver.until(|it| it.floor > late[9].height && it.problems().is_empty()).await?;
+    let is_filled =
+        || async { kestrel(&cluster, "audit a").await.ok().filter(|it| it["executed_after"] == 0) };
+    eventually(is_filled).await.context("the new device is not filled")?;
+    drop(archiver);
+    assert_holds(&cluster, &["a"], 20).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn age_frees_only_the_blocks_that_are_that_old() -> Result<()> {
+    let (cluster, age) = (Cluster::launch(spec(1)).await?, Duration::from_secs(2));
+    let archiver = Embedded::start(&cluster, Retention { age: Some(age), bytes: None })?;
+    let (bank, height) = (bank(&cluster)?, pay(&cluster, 1..=1).await?[0].height);
+    let paid_at = bank.header(Some(height)).await?.0.time;
+    // Each look at the floor adds a block, and so moves the ledger's date on.
+    let has_passed = || async { floor(&cluster).await.ok().filter(|it| *it > height) };
+    eventually(has_passed).await.context("the floor never rises")?;
+    assert!(archiver.archiver.report().archived_time_us.0 >= paid_at.0 + age.as_micros() as u64);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_replicas_setting_for_size_keeps_at_least_that_much() -> Result<()> {
+    let cluster = Cluster::launch(spec(1).set("storage.retention_mib=1")).await?;
+    let (archiver, bank) = (Embedded::start(&cluster, Retention::default())?, bank(&cluster)?);
+    let reference = Some("x".repeat(64).into());
+    let large = Operation::Transfer(Transfer {
+        reference,
+        ..Transfer::new(PAYER, AccountId(20), Amount(1))
+    });
+    // A thousand of these take between 70 and 100 KB.
+    let mut heights = Vec::new();
+    for thousand in 0..25 {
+        let send = |nth| bank.submit(1, Seq(thousand * 1000 + nth), large.clone());
+        let height =
+            futures_util::future::try_join_all((1..=1000).map(send)).await?[999].place.height;
+        archiver.until(|it| it.archived_height >= height).await?;
+        heights.push(height);
+    }
+    archiver.until(|it| it.floor > heights[7]).await?;
+    drop(archiver);
+    assert!(floor(&cluster).await? <= heights[14]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_begins_late_says_so_and_one_that_the_floor_has_passed_stops() -> Result<()>
+{
+    let cluster = Cluster::launch(spec(1)).await?;
+    kestrel(&cluster, &once("--to overtaken")).await?;
+    let gone = pay(&cluster, 1..=50).await?[49];
+    Embedded::start(&cluster, KEEP_NOTHING)?.until(|it| it.floor > gone.height).await?;
+    until_too_old(&cluster, gone).await?;
+    run(&cluster, "archive --to overtaken").await?.assert_says(78, "the replicas no longer keep");
+
+    let (first, disk) = (floor(&cluster).await?, RealDisk::new(cluster.data_dir(ReplicaId(0)))?);
+    pay(&cluster, 51..=80).await?;
+    let saved = || async { snapshot::heights(&disk).ok()?.pop().filter(|it| *it > first) };
+    eventually(saved).await.context("it saves no snapshot")?;
+    kestrel(&cluster, &once("--to late")).await?;
+    assert_eq!(kestrel(&cluster, "audit late").await?["first_height"], first.0);
+    assert_eq!(changes(&cluster, "--from late").await?, Vec::from_iter(51..=80));
+    for start in ["--from-height 1", "--since 2020-01-01T00:00:00Z"] {
+        let ended = run(&cluster, &format!("archive statement 20 --from late {start}")).await?;
+        ended.assert_says(1, "the period may begin earlier");
+    }
+    Ok(())
+}
