@@ -137,3 +137,42 @@ tests:
           - { labels: '{alertname="KestrelNothingToSpare"}', value: 1 }
           - { labels: '{alertname="KestrelSlowDisk"}', value: 1 }
           - { labels: '{alertname="KestrelMemberCertificateExpiring"}', value: 1 }
+
+  - name: the archiver loses a copy at 10m, lags from 80m, raises an alarm at 100m, and dies at 110m
+    interval: 1m
+    input_series:
+      - { series: 'up{job="kestrel-archive", instance="z"}', values: 1x109 0x20 }
+      - { series: 'kestrel_archive_failing_copies{instance="z"}', values: 0x9 1x99 stale }
+      - { series: 'kestrel_archive_floor_blocked{instance="z"}', values: 0x9 1x99 stale }
+      - { series: 'kestrel_archive_executing{instance="z"}', values: 1x109 stale }
+      - { series: 'kestrel_archive_lag_seconds{instance="z"}', values: 70x79 70+60x29 stale }
+      - { series: 'kestrel_archive_alarms{instance="z"}', values: 0x99 1x9 stale }
+    promql_expr_test:
+      - { eval_time: 9m, expr: *firing }
+      - eval_time: 16m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelArchiveCopyFailing"}', value: 1 }
+      - eval_time: 101m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelArchiveCopyFailing"}', value: 1 }
+          - { labels: '{alertname="KestrelArchiveFreesNothing"}', value: 1 }
+          - { labels: '{alertname="KestrelArchiveLagging"}', value: 1 }
+          - { labels: '{alertname="KestrelArchiveAlarm"}', value: 1 }
+      - eval_time: 116m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelArchiverDown"}', value: 1 }
+
+  - name: the archiver repairs an object at 10m
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_archive_repaired_objects{instance="z"}', values: 0x9 1x80 }
+    promql_expr_test:
+      - { eval_time: 9m, expr: *firing }
+      - eval_time: 16m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelArchiveCopyFailing"}', value: 1 }
+      - { eval_time: 80m, expr: *firing }

@@ -1,4 +1,5 @@
 # Prometheus alert rules for one cluster, whose admin ports are scraped as the job `kestrel`.
+# Its archiver's is scraped as the job `kestrel-archive`.
 # Each alert has a runbook of its own name in docs/runbooks.md.
 groups:
   - name: kestrel
@@ -147,3 +148,39 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} found bytes in a block that its rules cannot read."
+
+  - name: kestrel-archive
+    rules:
+      - alert: KestrelArchiveAlarm
+        expr: kestrel_archive_alarms > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The archiver has found a wrong result, a fork or a loss, and has frozen the floor."
+
+      - alert: KestrelArchiverDown
+        expr: up{job="kestrel-archive"} == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The archiver at {{ $labels.instance }} is down, so nothing is archived or freed."
+
+      - alert: KestrelArchiveLagging
+        expr: kestrel_archive_lag_seconds > 300
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "The archive is over five minutes behind the ledger."
+
+      - alert: KestrelArchiveCopyFailing
+        expr: kestrel_archive_failing_copies > 0 or delta(kestrel_archive_repaired_objects[1h]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A copy of the archive cannot be written, or has had to be repaired."
+
+      - alert: KestrelArchiveFreesNothing
+        expr: kestrel_archive_floor_blocked == 1 or kestrel_archive_executing == 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The archiver cannot raise the floor, so the replicas' disks are filling."

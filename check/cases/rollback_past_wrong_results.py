@@ -1,14 +1,13 @@
 """A faulty release runs on all replicas and certifies other results. It is rolled back after a snapshot has passed the
 last of those.
 
-Promised (docs/runbooks.md, "A replica that diverged"): if it "computed other results on four or more ... the old
-release exits with 65, or signs nothing".
-What happens: a start checks nothing below its snapshot, so the old release serves, and adds results of its own. From
-then on neither release can take a whole backup, and the guide's advice to put the faulty release back stops every
-replica.
+Promised (docs/archive.md, "Alarms"): the archiver names the block, keeps the evidence and freezes the floor, both while
+the faulty release runs and after the rollback.
+What would be wrong: the old release goes on from results that it cannot reproduce, and nobody is told.
 The faulty release is this build with one letter of one hash's name changed.
 """
 
+import json
 import sys
 import time
 
@@ -32,21 +31,25 @@ def has_passed_it(i):
     return any(int(it.name.split("-")[-1]) >= 40 for it in cluster.data(i).glob("snapshot-*[0-9]"))
 
 
+def archive(name):
+    """The sound archiver's exit code, and the heights of the alarms that stand afterwards."""
+    code, _ = cluster.cli("archive", "--once", "--to", cluster.home / name)
+    status = json.loads(cluster.cli("archive", "status", "--json", "--from", cluster.home / name)[1])
+    return code, [it["height"] for it in status["alarms"]]
+
+
+assert archive("early") == (0, [])
 assert install(faulty)
-assert cluster.pay(0, 1, 777)["verdict"] == "settled"
+payment = cluster.pay(0, 1, 777)
+assert payment["verdict"] == "settled"
+found = {"while it runs": archive("early")}
 deadline = time.time() + 120
 while not all(map(has_passed_it, ALL)):
     assert time.time() < deadline, "no snapshot is saved"
     cluster.balance(0)  # It makes an empty block, on which both releases agree.
-serves = install(KESTREL)
-print("rolled back:", "it serves" if serves else cluster.exits(*ALL))
-if serves:
-    assert cluster.pay(0, 2, 888)["verdict"] == "settled"
-    print("a retry of the first payment:", cluster.pay(0, 1, 777))
-    for name, program in ("sound", KESTREL), ("faulty", faulty):
-        code, said = cluster.cli("backup", "--out", cluster.home / name, program=program)
-        print(f"a backup with the {name} release exits with {code}:", said.splitlines()[-1][-120:])
-    print("status:", cluster.status()["summary"])
-    print("the faulty release again:", "it serves" if install(faulty) else cluster.exits(*ALL))
-print("BUG: the old release goes on from results that it cannot reproduce" if serves else "holds")
-sys.exit(serves)
+assert install(KESTREL)
+found |= {"after the rollback": archive("early"), "by a new archive": archive("late")}
+print(found)
+holds = all(it == (65, [int(payment["height"])]) for it in found.values())
+print("holds" if holds else "BUG: results that the old release cannot reproduce go unnoticed")
+sys.exit(not holds)

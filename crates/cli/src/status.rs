@@ -40,10 +40,14 @@ pub(crate) struct Args {
     /// Ask the replicas of this directory, which `init` or `dev` made.
     #[arg(long, default_value = DEV_DIR)]
     dir: PathBuf,
+    /// Also ask the archiver whose --admin is this.
+    #[arg(long, env = "KESTREL_ARCHIVER", value_name = "HOST:PORT")]
+    archiver: Option<String>,
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let (Overview { cluster, reports }, diagnosis) = examine(&args.ports()?)?;
+    let (Overview { cluster, reports }, mut diagnosis) = examine(&args.ports()?)?;
+    let archiver = args.archiver.as_ref().map(|it| crate::archive::diagnose(it, &mut diagnosis));
     let Diagnosis { health, summary, advice } = diagnosis;
     let status = json!({
         "cluster": cluster,
@@ -51,6 +55,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "summary": summary,
         "advice": advice,
         "replicas": reports,
+        "archiver": archiver,
     });
     let (word, exit) = match health {
         Health::Healthy => ("healthy", ExitCode::SUCCESS),

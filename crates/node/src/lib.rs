@@ -38,7 +38,7 @@ use kestrel_replica::{
 use kestrel_store::{Disk, HistoryOptions, HistoryReader, LogOptions};
 use kestrel_types::ClusterId;
 pub use log::{LogWork, LogWorker};
-pub use salvage::salvage;
+pub use salvage::{open_history, salvage};
 pub use snapshots::{
     Schedule, SnapshotOptions, SnapshotReader, SnapshotWork, SnapshotWorker, load_snapshot,
     save_snapshot,

@@ -53,7 +53,7 @@ pub use gate::{gate_order, mark_closed};
 pub use gateway::{Gateway, Submitted};
 pub use host::{DirectoryLock, sync_parent, write_secret};
 pub use peers::Transcript;
-pub use process::{embed, run, salvage};
+pub use process::{embed, run, salvage, with_history};
 pub use report::{Counters, Happening, LinkDown, Report, Versions};
 pub use restored::{list_restored_history, restored_history_dir};
 pub use tls::{Authority, Credentials, is_certified_by};

@@ -154,16 +154,34 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     Ok(())
 }
 
-/// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`]. With `give_up`,
-/// it then sets aside the blocks that are out of reach all the same.
-pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::Header>, Failure> {
-    let (disk, options) = (RealDisk::new(&config.data_dir)?, node_options(config));
+/// Takes a stopped replica's data directory, for a command that writes to it.
+fn lock_stopped(config: &Config) -> Result<(RealDisk, DirectoryLock), Failure> {
+    let disk = RealDisk::new(&config.data_dir)?;
     if std::fs::metadata(disk.path())?.uid() != rustix::process::geteuid().as_raw() {
         let message =
             "run this as the owner of `data_dir`, or the replica could not read the result";
         return Err(kestrel_node::Fatal::Unusable(message.into()).into());
     }
-    let (_lock, (home, name)) = (DirectoryLock::take(disk.path())?, config.genesis_file()?);
+    let lock = DirectoryLock::take(disk.path())?;
+    Ok((disk, lock))
+}
+
+/// Lends `work` a stopped replica's history, and tells it the replica's timeline.
+pub fn with_history<T>(
+    config: &Config,
+    work: impl FnOnce(&mut kestrel_store::History<RealDisk>, kestrel_types::Timeline) -> T,
+) -> Result<T, Failure> {
+    let ((disk, _lock), salt) = (lock_stopped(config)?, Salt(rand::random()));
+    let (mut history, timeline) =
+        kestrel_node::open_history(&disk, &node_options(config), config.id, salt, &config.keys())?;
+    Ok(work(&mut history, timeline))
+}
+
+/// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`]. With `give_up`,
+/// it then sets aside the blocks that are out of reach all the same.
+pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::Header>, Failure> {
+    let ((disk, _lock), options) = (lock_stopped(config)?, node_options(config));
+    let (home, name) = config.genesis_file()?;
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, options.ledger_at_boot)?.0);
     let salt = Salt(rand::random());
     let saved = kestrel_node::salvage(&disk, &options, config.id, salt, &config.keys(), genesis)?;

@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use kestrel_archive::{Alarm, Archiver, Location, Options, Report, Retention, Unsuitable};
-use serde_json::{Value, json};
+use kestrel_server::{Diagnosis, Health};
+use serde_json::json;
 
 use crate::{
     admin::agent,
@@ -59,7 +60,11 @@ pub(super) fn run(args: FollowArgs, json: bool) -> Result<ExitCode> {
     let (error, code) = match prepare(args).map(|archiver| (archiver.run(), archiver.report())) {
         Ok((Ok(()), report)) => {
             crate::logging::flush();
-            show(json, &json!(report), describe(&report))?;
+            show(
+                json,
+                &json!(report),
+                [vec![summarize(&report)], report.problems()].concat().join("\n"),
+            )?;
             let is_well = report.failing_copies.is_empty() && report.floor_obstacle.is_none();
             return Ok(if report.alarms.is_empty() { u8::from(!is_well) } else { ALARM }.into());
         }
@@ -91,28 +96,29 @@ fn prepare(args: FollowArgs) -> Result<Archiver> {
     Ok(archiver)
 }
 
-fn describe(report: &Report) -> String {
-    let Report { archived_height, floor, .. } = report;
-    let summary =
-        format!("The archive reaches height {archived_height}, and the floor is at {floor}.");
-    [vec![summary], report.problems()].concat().join("\n")
+fn summarize(Report { archived_height, floor, .. }: &Report) -> String {
+    format!("The archive reaches height {archived_height}, and the floor is at {floor}.")
 }
 
-/// What `kestrel status` shows of the archiver at this address, for programs and for people.
-pub(crate) fn ask_archiver(address: &str) -> (Value, String) {
+/// For `kestrel status`: asks the archiver at this address, and adds what it says to the diagnosis.
+pub(crate) fn diagnose(address: &str, diagnosis: &mut Diagnosis) -> Option<Report> {
     let ask = || {
         let request = agent(Duration::from_secs(2)).get(format!("http://{address}/status"));
         anyhow::Ok::<Report>(serde_json::from_reader(request.call()?.into_body().into_reader())?)
     };
-    match ask() {
+    let report = ask();
+    let problems = match &report {
         Ok(report) => {
-            (json!({ "problems": report.problems(), "report": report }), describe(&report))
+            diagnosis.summary += &format!(" {}", summarize(report));
+            report.problems()
         }
-        Err(error) => {
-            let text = format!(
-                "No archiver answers at {address} ({error}), so nothing is being archived or freed."
-            );
-            (json!({ "problems": [text], "report": null }), text)
-        }
+        Err(error) => vec![format!(
+            "No archiver answers at {address} ({error}), so nothing is archived or freed. Start it."
+        )],
+    };
+    if diagnosis.health == Health::Healthy && !problems.is_empty() {
+        diagnosis.health = Health::Degraded;
     }
+    diagnosis.advice.extend(problems);
+    report.ok()
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_archive::{Archive, Location, Reader};
 use kestrel_types::{ClusterId, ClusterKeys};
 
-pub(crate) use self::follow::ask_archiver;
+pub(crate) use self::follow::diagnose;
 use crate::{member::session::Cluster, output::note};
 
 #[derive(clap::Args)]

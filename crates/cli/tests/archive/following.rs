@@ -81,9 +81,7 @@ async fn it_has_the_metrics_of_its_alerts_and_status_says_when_it_is_dead() -> R
     let mut archiver = spawn(command(&cluster, &format!("{FOLLOW} --admin {address}"))?)?;
     let (height, words) =
         (pay(&cluster, 1..=1).await?[0].height, format!("status --dir . --archiver {address}"));
-    let is_well = |it: &Value| {
-        it["report"]["executed_height"].as_u64() >= Some(height.0) && it["problems"] == json!([])
-    };
+    let is_well = |it: &Value| it["executed_height"].as_u64() >= Some(height.0);
     let well =
         || async { kestrel(&cluster, &words).await.ok().filter(|it| is_well(&it["archiver"])) };
     assert_eq!(eventually(well).await.context("it never catches up")?["health"], "healthy");

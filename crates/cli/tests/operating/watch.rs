@@ -26,7 +26,10 @@ async fn every_alert_has_its_metrics_and_a_runbook() -> Result<()> {
     let reference = document("docs/reference.md")?;
     let words = || alerts.split(|c: char| !c.is_alphanumeric() && c != '_');
     // This one has no series until somebody is refused, as in `abuse`.
-    let is_expected = |word: &&str| *word != "kestrel_most_refused_per_second";
+    // The archiver's own metrics are checked in the tests of the archive.
+    let is_expected = |word: &&str| {
+        *word != "kestrel_most_refused_per_second" && !word.starts_with("kestrel_archive_")
+    };
     for metric in words().filter(|word| word.starts_with("kestrel_")).filter(is_expected) {
         assert!(metrics.lines().any(|line| line.starts_with(metric)), "{metric} is not exported");
     }
