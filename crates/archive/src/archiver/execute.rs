@@ -10,8 +10,8 @@ use super::{
     source::{Run, fork},
 };
 use crate::{
-    Alarm, AlarmKind,
-    storage::finality_of,
+    Alarm, AlarmKind, Archive,
+    storage::{Loss, Lost, finality_of},
     verify::{WrongResult, replay},
 };
 
@@ -60,27 +60,23 @@ impl Executor {
                 session.source.first_height().and_then(|it| archive.begin_at(it).map(|()| it))?
             }
         };
-        let newest = archive.snapshots()?.last().map(|it| archive.head(it)).transpose()?;
-        let base = newest.as_ref().map(|head| *head.summary.anchor.header());
+        let newest = newest_state(archive)?;
+        let base = newest.as_ref().map(|(ledger, _)| *ledger.final_header());
         executor.height = archive.reach(base.map_or(first.previous(), |it| it.height))?;
         executor.tip = match base.filter(|it| it.height == executor.height) {
             None if executor.height >= first => Some(archive.blocks_at(executor.height)?[0].header),
             base => base,
         };
         session.progress().resume(executor.tip);
+        if let Some((ledger, bytes)) = &newest {
+            session.progress().note_snapshot(ledger.final_header().height, *bytes);
+        }
         session.source.require_reached(executor.tip, &session.head.header)?;
 
-        let is_wrong = |it: &Alarm| it.kind == AlarmKind::WrongResult;
-        let accepted = archive.accepted()?.into_iter().filter(is_wrong).map(|it| it.height).max();
-        if archive.alarms()?.iter().any(is_wrong) {
-            return Ok(executor);
-        }
-        match newest.zip(base).filter(|(_, base)| Some(base.height) >= accepted) {
-            Some((head, base)) => {
-                executor.ledger = Some(archive.load(&head)?);
-                session.progress().note_snapshot(base.height, head.bytes);
-            }
-            None => executor.import(session, accepted.unwrap_or(first.previous()))?,
+        let Some(height_min) = start_min(archive)? else { return Ok(executor) };
+        match newest.filter(|(ledger, _)| ledger.final_header().height >= height_min) {
+            Some((ledger, _)) => executor.ledger = Some(ledger),
+            None => executor.import(session, height_min)?,
         }
         executor.catch_up(session)?;
         session.progress().note_executed(executor.floor().map(|floor| (executor.height, floor)));
@@ -200,6 +196,39 @@ impl Executor {
             anchor: Anchor::Certified(finality),
         }))
     }
+}
+
+/// The ledger in the archive's newest snapshot that is not lost, and that snapshot's size.
+fn newest_state(archive: &Archive) -> Result<Option<(Ledger, u64)>> {
+    for snapshot in archive.snapshots()?.iter().rev() {
+        match archive.head(snapshot).and_then(|head| Ok((archive.load(&head)?, head.bytes))) {
+            Err(error) if error.is::<Lost>() => {
+                archive.raise(&Loss::Snapshot(snapshot.height).alarm())?;
+                archive.copies.set_aside(&snapshot.name)?;
+            }
+            loaded => return loaded.map(Some),
+        }
+    }
+    Ok(None)
+}
+
+/// The lowest state that execution may start from. There is none while a wrong result stands, and it lies
+/// at or above any that the operator has accepted.
+fn start_min(archive: &Archive) -> Result<Option<Height>> {
+    let last = |alarms: Vec<Alarm>| {
+        alarms.iter().filter(|it| it.kind == AlarmKind::WrongResult).map(|it| it.height).max()
+    };
+    if last(archive.alarms()?).is_some() {
+        return Ok(None);
+    }
+    Ok(last(archive.accepted()?).max(archive.first()?.map(Height::previous)))
+}
+
+/// Whether a new session would get a ledger.
+pub(super) fn may_execute_again(session: &Session<'_>) -> Result<bool> {
+    let Some(height_min) = start_min(&session.archive)? else { return Ok(false) };
+    let newest = session.source.summary(session.progress().archived())?;
+    Ok(newest.anchor.header().height >= height_min)
 }
 
 /// Whether the block lies between a wrong result that the operator accepted and the state taken after it.

@@ -8,8 +8,11 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_types::{Header, Height, Outcome, Refusal, Timestamp};
 
-use super::Session;
-use crate::{RUNTIME, storage::Pack};
+use super::{Session, scrubber};
+use crate::{
+    RUNTIME,
+    storage::{Loss, Lost, Pack},
+};
 
 /// The floor is reviewed once in this many flush intervals, since each rise adds a block.
 const REVIEW_INTERVALS: u32 = 6;
@@ -150,10 +153,8 @@ impl Floor {
     ) -> Result<()> {
         let (archive, snapshots) = (&session.archive, session.archive.snapshots()?);
         ensure!(!snapshots.is_empty(), "the archive has lost its snapshots");
-        let lost = archive.accepted()?;
         let below = snapshots.partition_point(|it| it.height <= freed).saturating_sub(1);
         let audited = snapshots[below..].iter().filter(|it| it.height <= through);
-        let audited = audited.filter(|it| lost.iter().all(|alarm| alarm.height != it.height));
         for snapshot in audited.chain(snapshots.last()) {
             if !self.secured.contains(&snapshot.height) {
                 archive
@@ -196,7 +197,12 @@ fn secure_packs(session: &Session<'_>, packs: &[Pack]) -> Result<Header> {
     let mut tip = None::<Header>;
     for pack in packs {
         session.pause(Duration::ZERO)?;
-        session.archive.copies.secure(&pack.name)?;
+        let secured = session.archive.copies.secure(&pack.name);
+        if secured.as_ref().is_err_and(|error| error.is::<Lost>()) {
+            let heights = pack.first..=pack.last.height;
+            scrubber::replace(session, &Loss::Blocks(heights, Some(pack.name.clone())))?;
+        }
+        secured?;
         for header in session.archive.read_pack(pack)?.into_iter().map(|it| it.header) {
             if tip.is_none_or(|tip| header.height > tip.height) {
                 let is_child = tip.is_none_or(|tip| header.parent == tip.hash());

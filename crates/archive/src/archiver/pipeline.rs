@@ -15,10 +15,10 @@ use kestrel_types::{Header, Height};
 
 use super::{
     RETRY_PAUSE, Session,
-    execute::{Executor, SnapshotJob},
+    execute::{Executor, SnapshotJob, may_execute_again},
     source::Run,
 };
-use crate::{AlarmKind, storage::PACK_BLOCKS};
+use crate::storage::PACK_BLOCKS;
 
 /// A pack ends with the run that brings it to this size.
 const PACK_BYTES: usize = 16 << 20;
@@ -154,19 +154,6 @@ fn execute<'scope>(
             "execution can begin again"
         );
     }
-}
-
-/// Whether a new session would get a ledger: the operator has resolved every wrong result, and the cluster
-/// has a snapshot above those that were accepted.
-fn may_execute_again(session: &Session<'_>) -> Result<bool> {
-    let last = |alarms: Vec<crate::Alarm>| {
-        alarms.iter().filter(|it| it.kind == AlarmKind::WrongResult).map(|it| it.height).max()
-    };
-    if last(session.archive.alarms()?).is_some() {
-        return Ok(false);
-    }
-    let newest = session.source.summary(session.progress().archived())?.anchor.header().height;
-    Ok(Some(newest) >= last(session.archive.accepted()?))
 }
 
 /// Waits for the writes in order, so that progress is reported only for an unbroken run of blocks.

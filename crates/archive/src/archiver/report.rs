@@ -56,7 +56,10 @@ impl Report {
         let error = self.error.iter().map(|it| format!("The archiver is held up: {it}."));
         let copies = self.failing_copies.iter().map(|it| format!("A copy is failing: {it}."));
         let floor = self.floor_obstacle.iter().map(|it| format!("The floor cannot rise: {it}."));
-        alarms.chain(lag).chain(error).chain(copies).chain(floor).collect()
+        let state = self.snapshot_height.is_none().then(|| {
+            "The archive has no snapshot yet, so it cannot be audited or restored.".into()
+        });
+        alarms.chain(lag).chain(state).chain(error).chain(copies).chain(floor).collect()
     }
 
     fn metrics(&self) -> String {

@@ -3,7 +3,8 @@
 use std::{
     hash::{BuildHasher, RandomState},
     ops::RangeInclusive,
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, ensure};
@@ -12,30 +13,32 @@ use kestrel_types::Height;
 use super::Session;
 use crate::{
     Unsuitable,
-    storage::{Depth, Loss},
+    storage::{Depth, Loss, Lost},
 };
 
-/// The rest between two passes, in flush intervals. By default that is ten minutes.
-const REST_INTERVALS: u32 = 60;
+/// The rests between two passes, in flush intervals. By default they are ten minutes and a day.
+const NAMES_REST: u32 = 60;
+const CONTENTS_REST: u32 = 8640;
 
 pub(super) fn run(session: &Session<'_>) -> Result<()> {
-    // Reading everything may take weeks. If each start began at the bottom, the top might never be read.
-    let mut from = Height(RandomState::new().hash_one(()) % session.progress().archived().next().0);
-    let rest = session.options().flush_interval * REST_INTERVALS;
-    std::thread::scope(|scope| {
+    let interval = session.options().flush_interval;
+    thread::scope(|scope| {
         // A location that was replaced must not wait for the slow pass.
         scope.spawn(|| {
             session.stage(|| {
                 loop {
-                    let begun = std::time::Instant::now();
+                    let begun = Instant::now();
                     pass(session, Height(0), Depth::Names);
-                    session.pause(rest.max(10 * begun.elapsed()))?;
+                    session.pause((interval * NAMES_REST).max(10 * begun.elapsed()))?;
                 }
             });
         });
+        // Reading everything may take weeks. If each start began at the bottom, the top might never be read.
+        let from = RandomState::new().hash_one(()) % session.progress().archived().next().0;
+        pass(session, Height(from), Depth::Contents);
         loop {
-            pass(session, std::mem::take(&mut from), Depth::Contents);
-            session.pause(rest)?;
+            pass(session, Height(0), Depth::Contents);
+            session.pause(interval * CONTENTS_REST)?;
         }
     })
 }
@@ -43,18 +46,19 @@ pub(super) fn run(session: &Session<'_>) -> Result<()> {
 fn pass(session: &Session<'_>, from: Height, depth: Depth) {
     let rate = session.options().scrub_bytes_per_second as f64;
     let pace = |bytes| session.pause(Duration::from_secs_f64(bytes as f64 / rate));
-    let mut on_loss = |loss: Loss| match &loss {
-        Loss::Blocks(heights, pack) => match fetch_again(session, heights) {
-            Err(error) if error.is::<Unsuitable>() => session.raise(&loss.alarm()),
-            fetched => {
-                fetched.and_then(|()| pack.as_ref().map_or(Ok(()), |it| retire(session, it)))
-            }
-        },
-        Loss::Snapshot(_) => session.raise(&loss.alarm()),
-    };
-    let scrubbed = session.archive.scrub_from(from, depth, &pace, &mut on_loss);
+    let scrubbed =
+        session.archive.scrub_from(from, depth, &pace, &mut |loss| replace(session, &loss));
     if let (Err(error), Ok(())) = (scrubbed, session.pause(Duration::ZERO)) {
         tracing::warn!("the scrub was cut short: {error:#}");
+    }
+}
+
+/// Replaces what is lost from the cluster, or else raises an alarm.
+pub(super) fn replace(session: &Session<'_>, loss: &Loss) -> Result<()> {
+    let Loss::Blocks(heights, pack) = loss else { return session.raise(&loss.alarm()) };
+    match fetch_again(session, heights) {
+        Err(error) if error.is::<Unsuitable>() => session.raise(&loss.alarm()),
+        fetched => fetched.and_then(|()| pack.iter().try_for_each(|it| retire(session, it))),
     }
 }
 
@@ -75,7 +79,7 @@ fn fetch_again(session: &Session<'_>, heights: &RangeInclusive<Height>) -> Resul
 /// Sets a damaged pack aside, unless the blocks that were fetched again came out the same and replaced it.
 fn retire(session: &Session<'_>, pack: &str) -> Result<()> {
     match session.archive.copies.repair(pack) {
-        Err(error) if error.is::<crate::storage::Lost>() => session.archive.copies.set_aside(pack),
+        Err(error) if error.is::<Lost>() => session.archive.copies.set_aside(pack),
         result => result.map(drop),
     }
 }

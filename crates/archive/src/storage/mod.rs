@@ -130,3 +130,35 @@ impl Archive {
         Ok(names)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_store::snapshot::{Anchor, Summary};
+    use kestrel_types::{Header, Height, Timestamp, codec};
+    use object_store::memory::InMemory;
+
+    use super::{snapshots::Head, *};
+
+    /// Later builds must read these bytes. The golden backup pins those of blocks and summaries.
+    #[test]
+    fn the_archives_own_records_keep_their_bytes() -> Result<()> {
+        let (store, medium) = (Arc::new(InMemory::new()), Medium::Replicated);
+        let copies = Copies::new(vec![Location { name: "memory".into(), store, medium }])?;
+        let archive = Archive::create(Arc::new(copies), ClusterId::default())?;
+        let alarm = Alarm::new(AlarmKind::Loss, Height(9), "lost".into());
+        archive.begin_at(Height(7))?;
+        archive.raise(&Alarm { raised_at: Timestamp(5), ..alarm })?;
+        archive.resolve(Height(9), true)?;
+        assert_eq!(archive.records()?[1..], ["PIN"]);
+
+        let summary =
+            Summary { anchor: Anchor::Genesis(Header::default()), manifest: "".into(), chunks: 0 };
+        let head =
+            Head { summary: summary.clone(), floor: Height(7), bytes: 8, parts: vec!["a".into()] };
+        assert_eq!(
+            codec::encode(&head),
+            [codec::encode(&summary), vec![7, 8, 1, 1, b'a']].concat()
+        );
+        Ok(())
+    }
+}

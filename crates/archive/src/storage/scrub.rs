@@ -139,6 +139,8 @@ impl Archive {
             };
             if is_lost(scrub())? {
                 on_loss(Loss::Snapshot(snapshot.height))?;
+                // Readers then execute from the snapshot before.
+                self.copies.set_aside(&snapshot.name)?;
             }
         }
         Ok(())

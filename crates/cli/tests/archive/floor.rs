@@ -74,8 +74,8 @@ async fn the_replicas_setting_for_size_keeps_at_least_that_much() -> Result<()> 
     });
     // A thousand of these take between 70 and 100 KB.
     let mut heights = Vec::new();
-    for thousand in 0..25 {
-        let send = |nth| bank.submit(1, Seq(thousand * 1000 + nth), large.clone());
+    for thousand in 0..25u64 {
+        let send = |nth: u64| bank.submit(1, Seq(thousand * 1000 + nth), large.clone());
         let height =
             futures_util::future::try_join_all((1..=1000).map(send)).await?[999].place.height;
         archiver.until(|it| it.archived_height >= height).await?;

@@ -86,7 +86,7 @@ async fn a_bucket_lets_the_floor_rise_and_serves_receipts_audits_and_a_restore()
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert!(floor(&cluster).await? <= unarchived[0].height);
     server.signal(rustix::process::Signal::CONT)?;
-    until_too_old(&cluster, unarchived[59]).await?;
+    until_too_old(&cluster, unarchived[29]).await?;
     archiver.kill().await?;
 
     let receipt = kestrel(format!("archive receipt {}:0 --from {ARCHIVE}", first.height)).await?;

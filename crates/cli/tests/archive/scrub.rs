@@ -61,3 +61,18 @@ async fn a_pack_lost_everywhere_is_fetched_again_above_the_floor_and_is_an_alarm
     let later = pay(&cluster, 5..=5).await?[0];
     archiver.until(|it| it.floor > later.height && it.alarms.is_empty()).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_lost_everywhere_gives_way_to_the_one_before() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    for (amount, words, code) in [(1, "archive scrub --from a".into(), 1), (2, once("--to a"), 65)]
+    {
+        pay(&cluster, amount..=amount).await?;
+        kestrel(&cluster, &once("--to a --snapshot-seconds 0")).await?;
+        damage(files(&cluster.dir().join("a/state")).last().context("it has no snapshot")?)?;
+        run(&cluster, &words).await?.assert_says(code, "has lost the snapshot");
+        assert_holds(&cluster, &["a"], amount as i64).await?;
+        kestrel(&cluster, &format!("restore a --dir new-{amount}")).await?;
+    }
+    Ok(())
+}
