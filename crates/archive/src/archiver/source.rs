@@ -119,7 +119,8 @@ impl<'a> Source<'a> {
         let (after, count) = (stored[0].header.height.previous(), stored.len());
         let certificate = stored[count - 1].certificate.clone();
         let copy_at = |id| {
-            let (client, mut blocks) = (self.client().pinned(id), Vec::new());
+            let client = RUNTIME.block_on(async { self.client().pinned(id) });
+            let mut blocks = Vec::new();
             while blocks.len() < count {
                 let page = page(&client, Height(after.0 + blocks.len() as u64))?;
                 ensure!(!page.is_empty(), "replica {id} is behind");
