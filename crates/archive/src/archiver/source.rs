@@ -81,7 +81,9 @@ impl<'a> Source<'a> {
     pub(super) fn first_height(&self) -> Result<Height> {
         let page = RUNTIME.block_on(self.client().export_history_after(Height(0)))?;
         let first = page.first().context("the cluster holds no block yet")?;
-        Ok(decode::<StoredBlock>(first)?.header.height)
+        // A replica may still hold blocks below the floor, but may delete them at any moment.
+        let floor = RUNTIME.block_on(self.client().retention())?.floor;
+        Ok(decode::<StoredBlock>(first)?.header.height.max(floor))
     }
 
     /// The summary of the newest snapshot that is not above `height`, or else that of the genesis.

@@ -14,6 +14,14 @@ async fn what_the_replicas_call_too_old_is_in_every_copy_although_two_archivers_
     drop(archivers);
     assert_holds(&cluster, &COPIES, 60).await?;
 
+    let rebuilt = ReplicaId(2);
+    cluster.wipe(rebuilt)?;
+    cluster.start(rebuilt)?;
+    cluster.whole().await?;
+    cluster.terminate(rebuilt).await?;
+    let filled = kestrel(&cluster, "archive fill --config replica-2/replica.toml --from a").await?;
+    assert_eq!(filled["filled_blocks"], 0, "nothing below the floor is filled");
+
     // A restore begins at the floor, unless it is told otherwise. Either way it repeats no payment.
     let genesis = Genesis::Backup(vec![cluster.dir().join("d")], cluster.dir());
     let new = Cluster::launch(Spec { genesis, ..spec(3) }).await?;
