@@ -1,11 +1,9 @@
 //! Submitting requests under numbers that the caller gives: with a callback, or with futures.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use kestrel_api::pb;
-use kestrel_types::{Operation, Request, Seq};
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use kestrel_types::{Operation, Request, Seq, TimelineId};
 
 use crate::{
     Client, Error,
@@ -49,6 +47,7 @@ impl Client {
 
     /// Sends `operation` as number `seq` of the member's client `number`, and waits for the
     /// decision. Calling it again with the same arguments is always safe.
+    /// The call is bound to the timeline in which it is first sent, and is unknown if a recovery ends that.
     ///
     /// The request is queued by this call, not by the first poll, and dropping the future does not
     /// take it back.
@@ -61,7 +60,20 @@ impl Client {
         self.submit_from(number.into(), seq, operation)
     }
 
-    /// Likewise, but it is [`Error::Invalid`] once a recovery has ended the timeline of `origin`.
+    /// Likewise, but it is [`Error::Recovered`] once a recovery or a restore has ended `timeline`.
+    ///
+    /// A recovery may forget that a request was refused. An application that may repeat a request after
+    /// it has replaced it should save the [`timeline`](Self::timeline) with the number, and call this.
+    pub fn submit_in(
+        &self,
+        timeline: TimelineId,
+        number: u64,
+        seq: Seq,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        self.submit_from(Origin::named(number, timeline, 0), seq, operation)
+    }
+
     pub(crate) fn submit_from(
         &self,
         origin: Origin,
@@ -98,38 +110,4 @@ fn check(request: &Request) -> Result<(), Error> {
     }
     let checked = Request::try_from(pb::Request::from(request));
     checked.map(drop).map_err(|invalid| Error::Invalid(invalid.0.into()))
-}
-
-type Waiter = oneshot::Sender<Result<Decision, Error>>;
-
-/// The futures of [`Client::submit`]. They share one sink, and so share batches.
-pub(crate) struct Waiters {
-    sink: Sink,
-    /// The next tag, and who waits for each of the earlier ones.
-    tags: Arc<Mutex<(u64, HashMap<u64, Waiter>)>>,
-}
-
-impl Waiters {
-    pub(crate) fn new() -> Self {
-        let tags = Arc::new(Mutex::new((0, HashMap::<u64, Waiter>::new())));
-        let waiting = tags.clone();
-        let sink = move |completions: &[Completion]| {
-            let (_, waiting) = &mut *waiting.lock();
-            for Completion { tag, result } in completions {
-                if let Some(waiter) = waiting.remove(tag) {
-                    // The caller may have stopped waiting.
-                    let _ = waiter.send(result.clone());
-                }
-            }
-        };
-        Self { sink: Arc::new(sink), tags }
-    }
-
-    fn add(&self) -> (u64, oneshot::Receiver<Result<Decision, Error>>) {
-        let (waiter, result) = oneshot::channel();
-        let (tag, waiting) = &mut *self.tags.lock();
-        *tag += 1;
-        waiting.insert(*tag, waiter);
-        (*tag, result)
-    }
 }

@@ -33,6 +33,8 @@ numbers! {
     Height(u64);
     /// A Raft term. At most one leader cuts blocks in each.
     Term(u64);
+    /// The name by which members know a [`Timeline`](crate::Timeline) of one cluster.
+    TimelineId(u64);
     /// A replica's place in the cluster, from 0.
     ReplicaId(u8);
     /// One life of a replica's process, drawn at random when it starts.
@@ -114,6 +116,27 @@ pub struct Place {
     pub height: Height,
     /// The request's position among all those of the block, from 0.
     pub index: u32,
+}
+
+/// A block as Raft knows it. By Raft's log matching, it names the whole log up to there.
+///
+/// Ordered as Raft ranks logs: by term, then by height.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct BlockId {
+    /// The term of the leader that cut it.
+    pub term: Term,
+    /// Its place in the log.
+    pub height: Height,
+}
+
+/// The most replicas in a cluster.
+pub const REPLICAS_MAX: usize = 7;
+
+/// How many of `replicas` make a majority.
+pub fn quorum(replicas: usize) -> usize {
+    replicas / 2 + 1
 }
 
 /// An ISO 4217 code: three capital letters.
