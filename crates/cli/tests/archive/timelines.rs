@@ -16,6 +16,20 @@ async fn with_old_disks() -> Result<(Cluster, Place)> {
     Ok((cluster, last))
 }
 
+/// Goes on from one old disk.
+async fn recover(cluster: &Cluster) -> Result<()> {
+    cluster.restore_disk(ReplicaId(0))?;
+    cluster.ids().skip(1).try_for_each(|id| cluster.wipe(id))?;
+    cluster.start_all()?;
+    let advice = || async {
+        let Ended { out, error, .. } = run(&cluster, "recover --dir .").await.ok()?;
+        Some((out + &error).split_once("--continue-from ")?.1.split_whitespace().next()?.to_owned())
+    };
+    let height = eventually(advice).await.context("it advises no recovery")?;
+    kestrel(&cluster, &format!("recover --dir . --continue-from {height}")).await?;
+    cluster.open().await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fork_raises_an_alarm_freezes_the_floor_and_keeps_both_sides() -> Result<()> {
     // The other branch is first shorter than the archive's, and then longer.
@@ -43,16 +57,7 @@ async fn a_fork_raises_an_alarm_freezes_the_floor_and_keeps_both_sides() -> Resu
 async fn the_archive_follows_a_recovery_and_keeps_what_that_gave_up() -> Result<()> {
     let (cluster, given_up) = with_old_disks().await?;
     fs::copy(cluster.dir().join("cluster.toml"), cluster.dir().join("old.toml"))?;
-    cluster.restore_disk(ReplicaId(0))?;
-    cluster.ids().skip(1).try_for_each(|id| cluster.wipe(id))?;
-    cluster.start_all()?;
-    let advice = || async {
-        let Ended { out, error, .. } = run(&cluster, "recover --dir .").await.ok()?;
-        Some((out + &error).split_once("--continue-from ")?.1.split_whitespace().next()?.to_owned())
-    };
-    let height = eventually(advice).await.context("it advises no recovery")?;
-    kestrel(&cluster, &format!("recover --dir . --continue-from {height}")).await?;
-    cluster.open().await?;
+    recover(&cluster).await?;
     assert_eq!(kestrel(&cluster, "audit a").await?["given_up"], true);
     run(&cluster, "archive statement 20 --from a").await?.assert_says(1, "a recovery has given up");
     run(&cluster, &once("--to a --profile old.toml")).await?.assert_says(1, "the new profile");
@@ -69,4 +74,31 @@ async fn the_archive_follows_a_recovery_and_keeps_what_that_gave_up() -> Result<
     let before = "--from a --timeline 0 --profile old.toml";
     assert_eq!(changes(&cluster, before).await?, Vec::from_iter(1..=20));
     kestrel(&cluster, &format!("archive receipt {}:0 {before}", given_up.height)).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archiver_that_runs_throughout_tells_a_recovery_from_a_fork() -> Result<()> {
+    for is_recovered in [true, false] {
+        let (cluster, last) = with_old_disks().await?;
+        cluster.start_all()?;
+        let archiver = Embedded::start(&cluster, Retention::default())?;
+        archiver.until(|it| it.executed_height > Some(last.height)).await?;
+        cluster.ids().try_for_each(|id| cluster.reboot(id))?;
+        if is_recovered {
+            recover(&cluster).await?;
+            let last = pay(&cluster, 101..=160).await?[59];
+            archiver
+                .until(|it| it.executed_height >= Some(last.height) && it.problems().is_empty())
+                .await?;
+            assert_eq!(
+                changes(&cluster, "--from a").await?,
+                Vec::from_iter((1..=10).chain(101..=160))
+            );
+        } else {
+            cluster.ids().try_for_each(|id| cluster.restore_disk(id))?;
+            cluster.start_all()?;
+            archiver.until(|it| it.alarms.iter().any(|it| it.contains("has forked"))).await?;
+        }
+    }
+    Ok(())
 }

@@ -54,6 +54,7 @@ impl Service {
         key: &MemberKey,
         request: pb::FeedRequest,
     ) -> Result<Feed, Problem> {
+        super::access::refuse_archiver(key)?;
         let pass = self.issue_pass(key).await?;
         let from = request.cursor.map(place_of);
         let look = move |view: View<'_>| Ok((view.caller.subject(request.member)?, view.height()));

@@ -5,20 +5,24 @@
 
 use kestrel_api::{Invalid, Problem, pb};
 use kestrel_store::history::Unavailable;
-use kestrel_types::{Batch, Digest, Height, MemberId, MemberKey};
+use kestrel_types::{Batch, Digest, Height, Identity, MemberId, MemberKey};
 
 use super::{History, Service, access::beyond_an_archiver};
 
-/// A stream cannot wait for the disk, so it does not take the command.
+/// A stream cannot wait for the disk, so it does not take the command. An archiver key may only ping on one,
+/// which is how its client chooses a replica.
 pub(super) fn refuse_on_stream(
-    sender: MemberId,
+    sender: Identity,
     message: &pb::SubmitRequest,
 ) -> Result<(), Problem> {
     let sets_floor = |request: &pb::Request| {
         let Some(pb::request::Operation::Admin(admin)) = &request.operation else { return false };
         matches!(admin.command, Some(pb::admin::Command::SetFloor(_)))
     };
-    if sender == MemberId::OPERATOR
+    if sender.is_archiver() && !message.batches.is_empty() {
+        return Err(beyond_an_archiver());
+    }
+    if sender.member == MemberId::OPERATOR
         && message.batches.iter().flat_map(|batch| &batch.requests).any(sets_floor)
     {
         return Err(Invalid("send `set_floor` with `SubmitBatch`, and not on a stream").into());

@@ -83,7 +83,6 @@ pub(super) struct Pass {
 
 impl Service {
     pub(super) async fn issue_pass(&self, key: &MemberKey) -> Result<Pass, Problem> {
-        super::access::refuse_archiver(key)?;
         let revoked = self.screen(key).await?;
         let quota = self.gateway.open(key.identity.member, Quota::Stream)?;
         self.authenticate(key).await?;

@@ -240,7 +240,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         let requests = message.batches.iter().map(|batch| batch.requests.len() as u64).sum();
         gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
         self.arrived_at = arrival::current();
-        if let Err(problem) = super::floor::refuse_on_stream(self.sender.member, &message) {
+        if let Err(problem) = super::floor::refuse_on_stream(self.sender, &message) {
             self.ending = Some(Err(problem));
             return;
         }
