@@ -52,6 +52,11 @@ impl Server {
         let (process, address) = (spawn(command)?, ports.addresses(ReplicaId(0)).clients);
         let listens = || async { tokio::net::TcpStream::connect(address).await.ok() };
         eventually(listens).await.context("SeaweedFS does not listen")?;
+        // A bucket is a directory of the filer's.
+        let bucket = format!("http://{}/buckets/ledger/", ports.addresses(ReplicaId(3)).clients);
+        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        let created = || async { agent.post(&bucket).send_empty().ok() };
+        eventually(created).await.context("SeaweedFS creates no bucket")?;
         Ok(Some(Self { endpoint: format!("http://{address}"), process, _ports: ports }))
     }
 
