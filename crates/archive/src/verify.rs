@@ -12,11 +12,11 @@
 //! A recovery gives up blocks that have certificates, so that one must also be of the last header's timeline, or
 //! of a part of an earlier one that the profile says was kept.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use kestrel_ledger::Ledger;
+use kestrel_format1::AnyLedger;
 use kestrel_store::{
     Disk, RealDisk,
     backup::{Hole, Manifest},
@@ -24,8 +24,8 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    Block, ClusterId, ClusterKeys, Digest, Executed, FinalBlock, Finality, Header, Height,
-    RulesSet, Timeline, Verifier,
+    ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet, Timeline,
+    Verifier,
 };
 use rayon::prelude::*;
 
@@ -61,7 +61,7 @@ pub(crate) trait Contents {
     fn blocks(&self, manifest: &Manifest) -> Result<Blocks<'_>>;
 
     /// A snapshot's state, checked against its header, and the unchecked proof of that header.
-    fn snapshot(&self, height: Height) -> Result<(Ledger, Option<Finality>)>;
+    fn snapshot(&self, height: Height) -> Result<(AnyLedger, Option<Finality>)>;
 }
 
 struct Directory<D>(D);
@@ -71,23 +71,15 @@ impl<D: Disk> Contents for Directory<D> {
         Ok(Box::new(manifest.blocks(&self.0)?.map(|block| Ok(block?))))
     }
 
-    fn snapshot(&self, height: Height) -> Result<(Ledger, Option<Finality>)> {
-        Ok(kestrel_node::load_snapshot(&self.0, &snapshot::name(height), ledger_options())?)
+    fn snapshot(&self, height: Height) -> Result<(AnyLedger, Option<Finality>)> {
+        AnyLedger::load(&self.0, &snapshot::name(height), ledger_options())
     }
-}
-
-/// A certified block that this build does not reproduce.
-#[derive(Debug, thiserror::Error)]
-#[error("executing block {} gives another result than the one recorded", ours.header.height)]
-pub(crate) struct WrongResult {
-    pub(crate) ours: Arc<Executed>,
-    pub(crate) theirs: FinalBlock,
 }
 
 /// What a sound backup comes to.
 pub struct Verified {
     /// The state at its last header.
-    pub ledger: Ledger,
+    pub ledger: AnyLedger,
     /// How many requests its history holds.
     pub requests: u64,
     /// How many certificates in it were checked.
@@ -288,7 +280,7 @@ impl Backup {
                 self.retain_proven(&part.holes, &mut batch)?;
                 // Backups may overlap.
                 batch.retain(|it| !done.iter().any(|run| run.contains(&it.executed.header.height)));
-                replay(&mut verified.ledger, &batch)?;
+                verified.ledger = verified.ledger.replay(&batch)?;
                 for block in &batch {
                     verified.requests += block.executed.effects.len() as u64;
                     verified.certificates += u64::from(block.certificate.is_some());
@@ -309,7 +301,7 @@ impl Backup {
 
     /// The headers that a part's chain must pass through. Those of its snapshots are checked
     /// against their contents, and the one at `start` is kept in `chosen`.
-    fn pin(&self, part: &Part, start: Height, chosen: &mut Option<Ledger>) -> Result<Chain> {
+    fn pin(&self, part: &Part, start: Height, chosen: &mut Option<AnyLedger>) -> Result<Chain> {
         let Manifest { snapshots, first, end } = &part.manifest;
         let mut chain = Chain { next: *first, pinned: BTreeMap::new(), holes: part.holes.clone() };
         for &height in snapshots {
@@ -416,24 +408,10 @@ fn take_batch(
     Ok(Some(batch).filter(|batch| !batch.is_empty()))
 }
 
-/// Executes those of the blocks that lie above the ledger, and demands the results they record.
-pub(crate) fn replay(ledger: &mut Ledger, batch: &[FinalBlock]) -> Result<()> {
-    let reached = ledger.final_header().height;
-    let recorded = batch.iter().filter(|it| it.executed.header.height > reached);
-    let blocks: Vec<Block> = recorded.clone().map(|it| it.executed.block.clone()).collect();
-    for (ours, theirs) in ledger.try_execute(&blocks, RulesSet::KNOWN)?.into_iter().zip(recorded) {
-        if ours.header != theirs.executed.header {
-            return Err(WrongResult { ours, theirs: theirs.clone() }.into());
-        }
-    }
-    ledger.finalize(ledger.tip().height);
-    Ok(())
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
-    use kestrel_ledger::{Genesis, GenesisMember};
-    use kestrel_types::{BlockId, KeyId, MemberId, Term, Timestamp};
+    use kestrel_ledger::{Genesis, GenesisMember, Ledger};
+    use kestrel_types::{Block, BlockId, Executed, KeyId, MemberId, Term, Timestamp};
 
     use super::*;
 
@@ -458,8 +436,11 @@ pub(crate) mod tests {
         let sound = genesis().execute(&[block]).remove(0);
         let header = Header { state: Digest([1; 32]), ..sound.header };
         let wrong = Executed { header, ..(*sound).clone() }.into();
-        let [sound, wrong] = [sound, wrong]
-            .map(|executed| replay(&mut genesis(), &[FinalBlock { executed, certificate: None }]));
+        let [sound, wrong] = [sound, wrong].map(|executed| {
+            AnyLedger::from(genesis())
+                .replay(&[FinalBlock { executed, certificate: None }])
+                .map(drop)
+        });
         sound.unwrap();
         assert!(wrong.unwrap_err().to_string().contains("gives another result"));
     }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde_json::json;
 
-use crate::{output::show, start::Settings};
+use crate::{old_files::refuse_old_files, output::show, start::Settings};
 
 #[derive(clap::Args)]
 #[command(
@@ -23,7 +23,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let saved = kestrel_server::salvage(&args.settings.load()?, args.give_up_unreachable)?;
+    let config = args.settings.load()?;
+    refuse_old_files(&config)?;
+    let saved = kestrel_server::salvage(&config, args.give_up_unreachable)?;
     let height = saved.map(|header| header.height);
     let mut text = match height {
         Some(height) => format!("Saved a snapshot at height {height}. Start the replica again."),

@@ -41,7 +41,7 @@ pub(crate) fn audit(bytes: &[u8]) {
             kept.extend(blocks);
             Ok(())
         };
-        Ok(backup.verify(start, keep)?.ledger)
+        Ok(backup.verify(start, keep)?.ledger.into_current()?.0)
     });
     let ledger = match verified {
         Ok(verified) => verified,

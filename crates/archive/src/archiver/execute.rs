@@ -1,7 +1,7 @@
 //! The archiver's own ledger, on which it executes each block again.
 
 use anyhow::{Result, ensure};
-use kestrel_ledger::{Checkpoint, Ledger};
+use kestrel_ledger::{Checkpoint, Ledger, WrongResult};
 use kestrel_store::{history::StoredBlock, snapshot::Anchor};
 use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timestamp};
 
@@ -12,7 +12,6 @@ use super::{
 use crate::{
     Alarm, AlarmKind, Archive,
     storage::{Loss, Lost, finality_of},
-    verify::{WrongResult, replay},
 };
 
 /// A restart executes the blocks since the last snapshot, so a snapshot follows this many bytes of them.
@@ -145,7 +144,7 @@ impl Executor {
     fn execute(&mut self, session: &Session<'_>, run: &Run) -> Result<()> {
         self.span_bytes += run.stored.iter().map(|it| it.size() as u64).sum::<u64>();
         let Some(ledger) = &mut self.ledger else { return Ok(()) };
-        let alarm = match (replay(ledger, &run.decoded), run.stored.get(run.decoded.len())) {
+        let alarm = match (ledger.replay(&run.decoded)?, run.stored.get(run.decoded.len())) {
             (Ok(()), None) => return Ok(()),
             (Ok(()), Some(block)) if is_accepted(session, block, ledger.final_header())? => {
                 let state = ledger.final_header().height;
@@ -153,7 +152,7 @@ impl Executor {
                 return self.execute(session, &Run::decode(above.cloned().collect()));
             }
             (Ok(()), Some(block)) => irreconcilable(block),
-            (Err(error), _) => wrong_result(&error.downcast()?),
+            (Err(wrong), _) => wrong_result(&wrong),
         };
         self.ledger = None;
         session.progress().note_executed(None);

@@ -126,7 +126,7 @@ impl Progress {
     pub(super) fn resume(&self, tip: Option<Header>) {
         let (mut report, tip) = (self.report.lock(), tip.unwrap_or_default());
         (report.archived_height, report.archived_time_us) = (tip.height, tip.time);
-        (report.executed_height, report.snapshot_height, report.floor) = (None, None, Height(0));
+        (report.executed_height, report.snapshot_height, report.floor) = (None, None, Height(1));
     }
 
     pub(super) fn note_archived(&self, last: &Header) {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_ledger::Ledger;
+use kestrel_format1::AnyLedger;
 use kestrel_store::backup::Manifest;
 use kestrel_types::{ClusterKeys, Finality, Header, Height, Place, Receipt};
 use parking_lot::Mutex;
@@ -67,10 +67,10 @@ impl Contents for Archive {
         })))
     }
 
-    fn snapshot(&self, height: Height) -> Result<(Ledger, Option<Finality>)> {
+    fn snapshot(&self, height: Height) -> Result<(AnyLedger, Option<Finality>)> {
         let snapshot = self.snapshots()?.into_iter().find(|it| it.height == height);
         let head = self.head(&snapshot.context("a snapshot has gone")?)?;
-        Ok((self.load(&head)?, head.summary.anchor.finality().cloned()))
+        Ok((self.load(&head)?.into(), head.summary.anchor.finality().cloned()))
     }
 }
 
