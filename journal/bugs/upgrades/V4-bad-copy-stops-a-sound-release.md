@@ -1,6 +1,8 @@
 # V4: A bad copy of an old block stops a sound release
 
-**Status:** open.
+**Status:** fixed.
+
+A start no longer reads old blocks, and [the archiver](../../decisions/archive.md) asks the other replicas when one sends a bad copy.
 
 ## How it showed
 

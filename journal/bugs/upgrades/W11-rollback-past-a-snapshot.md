@@ -1,6 +1,8 @@
 # W11: a release that was rolled back served on results that it could not reproduce
 
-**Status:** partly fixed.
+**Status:** fixed.
+
+The check at a first start is deleted. [The archiver](../../decisions/archive.md) executes every block before the floor may pass it, and raises an alarm. The release still serves.
 
 ## How it showed
 

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 const MIGRATE: &str = "migrate --dir .";
 
-/// Checks the old answers, and then that the ledger goes on, and can be backed up and audited.
+/// Checks the old answers, and then that the ledger goes on, and can be backed up, archived and audited.
 fn check_ledger(fixture: &Fixture) -> Result<()> {
     fixture.wait_until_healthy()?;
     fixture.check_answers()?;
@@ -24,6 +24,11 @@ fn check_ledger(fixture: &Fixture) -> Result<()> {
     fixture.run("backup --out ../after --as 0")?;
     let audit = fixture.run("audit ../after")?;
     assert_eq!((&audit["first_height"], &audit["missing"]), (&json!(1), &json!([])));
+    fixture.run("member keys add 0 --archiver")?;
+    fixture.run("archive --once --to ../archive")?;
+    assert_eq!(fixture.run("audit ../archive")?["first_height"], 1);
+    let archived = fixture.run("archive statement 20 --from ../archive")?;
+    assert_eq!(archived["closing_balance"], fixture.run("balance 20 --as 0")?["balance"]);
     Ok(())
 }
 
