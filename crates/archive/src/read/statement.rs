@@ -56,7 +56,7 @@ impl Reader {
             }
             Ok(())
         })?;
-        let row = verified.ledger.final_state().account(account);
+        let row = verified.ledger.into_current()?.0.final_state().account(account);
         let row =
             row.with_context(|| format!("there was no account {account} at height {last}"))?;
         let (currency, opening_balance) = (row.currency, opening.unwrap_or(row.balance));
