@@ -6,7 +6,7 @@
 //! written changes that.
 
 mod administer;
-mod fact;
+mod describe;
 mod floor;
 mod history;
 mod limits;
@@ -23,7 +23,8 @@ use anyhow::Result;
 use clap::Subcommand;
 
 pub(crate) use self::{
-    history::{parse_time, place, time},
+    describe::time,
+    history::{parse_time, place},
     proof::write_proof,
 };
 
