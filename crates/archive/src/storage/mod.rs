@@ -149,7 +149,14 @@ mod tests {
         archive.begin_at(Height(7))?;
         archive.raise(&Alarm { raised_at: Timestamp(5), ..alarm })?;
         archive.resolve(Height(9), true)?;
-        assert_eq!(archive.records()?[1..], ["PIN"]);
+        assert_eq!(
+            archive.records()?[1..],
+            [
+                "start/0000000000007.cd795a135f30e8535664774aa43cc37f",
+                "alarms/0000000000009.55f7ed98cb907edbaa60347453efd598",
+                "resolved/0000000000009.985e3957d41a9b308a73761b7c6554e5"
+            ]
+        );
 
         let summary =
             Summary { anchor: Anchor::Genesis(Header::default()), manifest: "".into(), chunks: 0 };
