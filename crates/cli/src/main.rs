@@ -18,6 +18,7 @@ mod recover;
 mod salvage;
 mod start;
 mod status;
+mod stragglers;
 mod totals;
 mod vouch;
 

@@ -6,6 +6,7 @@
 //! written changes that.
 
 mod administer;
+mod date;
 mod describe;
 mod floor;
 mod history;
@@ -23,7 +24,7 @@ use anyhow::Result;
 use clap::Subcommand;
 
 pub(crate) use self::{
-    describe::time,
+    describe::{describe_request, time},
     history::{parse_time, place},
     proof::write_proof,
 };
@@ -54,6 +55,8 @@ pub(crate) enum Command {
     Rules(rules::Args),
     /// Show the first height that the replicas retain, or raise it by hand, as the operator.
     Floor(floor::Args),
+    /// Show the ledger's date, or confirm a jump of over a day, as the operator.
+    Date(date::Args),
 }
 
 pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
@@ -70,5 +73,6 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Member(args) => administer::member(args, json).await,
         Command::Floor(args) => floor::run(args, json).await,
         Command::Rules(args) => rules::run(args, json).await,
+        Command::Date(args) => date::run(args, json).await,
     }
 }

@@ -22,11 +22,11 @@ async fn recover(cluster: &Cluster) -> Result<()> {
     cluster.ids().skip(1).try_for_each(|id| cluster.wipe(id))?;
     cluster.start_all()?;
     let advice = || async {
-        let Ended { out, error, .. } = run(&cluster, "recover --dir .").await.ok()?;
+        let Ended { out, error, .. } = run(cluster, "recover --dir .").await.ok()?;
         Some((out + &error).split_once("--continue-from ")?.1.split_whitespace().next()?.to_owned())
     };
     let height = eventually(advice).await.context("it advises no recovery")?;
-    kestrel(&cluster, &format!("recover --dir . --continue-from {height}")).await?;
+    kestrel(cluster, &format!("recover --dir . --continue-from {height}")).await?;
     cluster.open().await
 }
 

@@ -90,7 +90,7 @@ impl Machine {
                 }
                 Command::Log(LogJob::Trust(id)) => self.unsynced.push_back((done, id, Vec::new())),
                 Command::Execute(ExecutionJob::Execute(block)) => {
-                    let executed = Event::Executed(self.execute(block));
+                    let executed = Event::Executed(self.execute(block), TimeState::default());
                     self.replica.handle(clock, executed);
                 }
                 Command::Archive(ArchiveJob::Append(blocks)) => {
@@ -120,7 +120,8 @@ impl Machine {
         let BlockId { term, height } = block.id;
         self.headers.truncate(height.0 as usize);
         let parent = self.headers[height.0 as usize - 1];
-        let header = Header { term, height, parent: parent.hash(), ..parent };
+        let time = parent.time.max(block.times().unwrap_or_default().time);
+        let header = Header { term, height, time, parent: parent.hash(), ..parent };
         self.headers.push(header);
         let (body, (effects, currencies, openings)) =
             (block.open(parent.rules), Default::default());
@@ -157,7 +158,7 @@ impl Cluster {
     }
 
     fn clock(&self) -> Clock {
-        Clock { monotonic: self.now, wall: Timestamp(self.now.as_micros() as u64) }
+        Clock::at(self.now)
     }
 
     fn tell(&mut self, id: usize, event: Event) {
@@ -200,6 +201,7 @@ fn order(timeline: &Timeline) -> Event {
         RecoveryOrder {
             timeline: timeline.clone(),
             incarnations: [1, 2, 3].map(Incarnation).into(),
+            ..RecoveryOrder::default()
         }
         .into(),
     )
@@ -286,6 +288,7 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
     let of_other_lives = RecoveryOrder {
         timeline: timeline.clone(),
         incarnations: [9, 2, 3].map(Incarnation).into(),
+        ..RecoveryOrder::default()
     };
     (0..3).for_each(|id| cluster.tell(id, Event::Recover(of_other_lives.clone().into())));
     cluster.run(5 * SECOND);
@@ -299,6 +302,44 @@ fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_
     let [Status { ordered_term: term, ordered: height, .. }, ..] = cluster.statuses();
     cluster.tell(0, order(&timeline.branch(BlockId { term, height }, term, 0).unwrap()));
     assert_eq!(cluster.statuses()[0].timeline, timeline, "a cluster that serves stays where it is");
+}
+
+/// The best log has three blocks of term 1 and three of term 3. The second log is a part of that, or a
+/// deposed leader's.
+#[test]
+fn a_cut_replaces_the_end_of_every_log_and_keeps_all_before_it() {
+    let log = |terms: &[u64]| {
+        let block = |(height, term): (u64, &u64)| Block {
+            id: super::block(*term, height),
+            bytes: Default::default(),
+        };
+        let hard_state = HardState { term: Term(3), voted_for: None };
+        Recovered { hard_state, blocks: (1..).zip(terms).map(block).collect(), ..disk(Stale) }
+    };
+    let cut_through = |height| {
+        Event::Recover(Box::new(RecoveryOrder {
+            timeline: Timeline::default().branch(super::block(3, 4), Term(3), 0).unwrap(),
+            incarnations: [1, 2, 3].map(Incarnation).into(),
+            cut_through: Some(super::block(3, height)),
+            read_after: None,
+        }))
+    };
+    for second in [&[1, 1][..], &[1, 1, 1, 3], &[1, 1, 1, 3, 3, 3], &[1, 1, 1, 2, 2, 2, 2]] {
+        let best = Recovered { disk_state: Unknown, ..log(&[1, 1, 1, 3, 3, 3]) };
+        let mut cluster = Cluster::new([best, log(second), disk(Stale)]);
+        cluster.run(SECOND);
+        cluster.tell(0, cut_through(5));
+        assert_eq!(cluster.statuses()[0].ordered, Height(6), "its log has grown since");
+        for _ in 0..2 {
+            (0..3).for_each(|id| cluster.tell(id, cut_through(6)));
+            cluster.run(3 * SECOND);
+        }
+        assert_eq!(cluster.serving(), [true; 3], "{second:?}");
+        for machine in &cluster.machines {
+            assert_eq!(machine.headers[4].term, Term(3), "{second:?}");
+            assert!(machine.headers[5].term.timeline() > Term(0), "{second:?}");
+        }
+    }
 }
 
 #[test]
