@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Ledger, Options};
 use kestrel_store::Disk;
-use kestrel_types::{FinalBlock, Finality, Header, RulesSet};
+use kestrel_types::{FinalBlock, Finality, Header};
 
 use crate::{
     Migration, OldLedger,
@@ -69,12 +69,7 @@ impl AnyLedger {
                     }
                 },
                 Self::Current(mut ledger) => {
-                    let blocks = Vec::from_iter(recorded.clone().map(|it| it.block.clone()));
-                    let executed = ledger.try_execute(&blocks, RulesSet::KNOWN)?;
-                    for (ours, theirs) in executed.iter().zip(recorded) {
-                        require_same(&ours.header, &theirs.header)?;
-                    }
-                    ledger.finalize(ledger.tip().height);
+                    ledger.replay(blocks)??;
                     return Ok(Self::Current(ledger));
                 }
             };

@@ -4,7 +4,11 @@
 
 mod fixture;
 
-use std::fs;
+use std::{
+    fs,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use fixture::{Fixture, config, start};
@@ -15,7 +19,7 @@ use serde_json::{Value, json};
 
 const MIGRATE: &str = "migrate --dir .";
 
-/// Checks the old answers, and then that the ledger goes on, and can be backed up and audited.
+/// Checks the old answers, and then that the ledger goes on, and can be backed up, archived and audited.
 fn check_ledger(fixture: &Fixture) -> Result<()> {
     fixture.wait_until_healthy()?;
     fixture.check_answers()?;
@@ -25,6 +29,11 @@ fn check_ledger(fixture: &Fixture) -> Result<()> {
     fixture.run("backup --out ../after --as 0")?;
     let audit = fixture.run("audit ../after")?;
     assert_eq!((&audit["first_height"], &audit["missing"]), (&json!(1), &json!([])));
+    fixture.run("member keys add 0 --archiver")?;
+    fixture.run("archive --once --to ../archive")?;
+    assert_eq!(fixture.run("audit ../archive")?["first_height"], 1);
+    let archived = fixture.run("archive statement 20 --from ../archive")?;
+    assert_eq!(archived["closing_balance"], fixture.run("balance 20 --as 0")?["balance"]);
     Ok(())
 }
 
@@ -60,6 +69,22 @@ fn a_stopped_cluster_gives_the_same_answers_and_goes_on() -> Result<()> {
     fixture.start(0..3)?;
     fixture.wait_until_healthy()?;
     assert_eq!(fixture.run("balance 20 --as 2")?["balance"], balance);
+    Ok(())
+}
+
+/// The fixture's last block placed this hold for five seconds, long ago by the date.
+#[test]
+fn a_hold_lasts_for_all_the_time_that_it_had_left() -> Result<()> {
+    let mut fixture = Fixture::unpack("stopped")?;
+    fixture.run(MIGRATE)?;
+    let started = Instant::now();
+    fixture.start(0..3)?;
+    fixture.wait_until_healthy()?;
+    while fixture.run("balance 30 --as 3")?["held"] == 1 {
+        assert!(started.elapsed() < Duration::from_secs(120), "the hold never ends");
+        sleep(Duration::from_millis(100));
+    }
+    assert!(started.elapsed() >= Duration::from_secs(5), "the hold ended early");
     Ok(())
 }
 

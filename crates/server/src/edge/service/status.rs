@@ -5,16 +5,26 @@ use std::time::Duration;
 use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
-use kestrel_types::{DiskState, Incarnation, MemberKey, RecoveryOrder, Signature, Support};
+use kestrel_types::{
+    Block, DiskState, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Support,
+};
 use tokio::sync::watch;
 
 use super::Service;
 use crate::{Versions, setup::lockout::MemberLockout};
 
+/// An answer to `kestrel recover` ends with the block that takes it past this size.
+const PAGE_BYTES: usize = 256 << 10;
+
 impl Service {
     /// Whether the replica is active and in touch with a majority.
     pub(crate) fn serving(&self) -> watch::Receiver<bool> {
         self.stream_watcher.serving()
+    }
+
+    /// Whether the replica is sure enough of the date to take payments.
+    pub(crate) fn knows_date(&self) -> watch::Receiver<bool> {
+        self.stream_watcher.knows_date()
     }
 
     pub(crate) fn lockout(&self) -> &MemberLockout {
@@ -25,7 +35,7 @@ impl Service {
         let status = self.gateway.status().borrow().clone();
         pb::PingResponse {
             replica: status.id.0.into(),
-            serving: status.serving && !self.lockout().is_closed(),
+            serving: status.serving && status.date.is_known && !self.lockout().is_closed(),
             cluster: self.gateway.keys().cluster.0.0.into(),
             final_height: status.final_header.height.0,
         }
@@ -47,6 +57,8 @@ impl Service {
         let order = RecoveryOrder {
             timeline: request.timeline.clone().unwrap_or_default().into(),
             incarnations: request.incarnations.iter().copied().map(Incarnation).collect(),
+            cut_through: request.cut_through.map(Into::into),
+            read_after: request.read_after.map(Height),
         };
         let message = order.message(keys.cluster);
         Signature::from_slice(&request.signature)
@@ -54,6 +66,7 @@ impl Service {
             .map_err(|_| {
                 Problem::new(ProblemCode::Unauthenticated, "that is not this replica's signature")
             })?;
+        let blocks = order.read_after.map_or(Vec::new(), |it| page(&status.stalled_blocks, it));
         self.gateway.recover(order);
         let stranded = status.stranded.unwrap_or_default();
         Ok(pb::RecoverResponse {
@@ -66,6 +79,8 @@ impl Service {
             disputed_height: status.disputed.unwrap_or_default().0,
             ordered_term: status.ordered_term.0,
             term_max: status.term_max.0,
+            certified_term: status.certified_term.0,
+            blocks,
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
         })
     }
@@ -95,6 +110,18 @@ impl Service {
             ..describe(&self.gateway.current_status(), &self.gateway.admission())
         })
     }
+}
+
+fn page(blocks: &[Block], after: Height) -> Vec<pb::OrderedBlock> {
+    let (mut page, mut size) = (Vec::new(), 0);
+    for Block { id, bytes } in blocks.iter().filter(|block| block.id.height > after) {
+        page.push(pb::OrderedBlock { term: id.term.0, height: id.height.0, bytes: bytes.to_vec() });
+        size += bytes.len();
+        if size > PAGE_BYTES {
+            break;
+        }
+    }
+    page
 }
 
 fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus {
@@ -129,6 +156,11 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
         release,
         rules_max: supported_rules.newest.0,
         trial_rules: supported_rules.has_trial,
+        date: Some(pb::DateStatus {
+            ledger_us: status.date.ledger.0,
+            clocks_us: status.date.clocks.map(|date| date.0),
+            is_known: status.date.is_known,
+        }),
         ..Default::default()
     }
 }
