@@ -23,7 +23,11 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 
-pub(crate) use self::describe::{describe_request, time};
+pub(crate) use self::{
+    describe::{describe_request, time},
+    history::{parse_time, place},
+    proof::write_proof,
+};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
