@@ -40,5 +40,6 @@ random, were sent again and had to get their first answers.
 ## What remains
 
 - A survey shows the ends of a history, and no gap inside it. If a replica that keeps everything has a gap which all the others let expire,
-  the floor stays below that gap, so the gap should count as lost until `kestrel floor raise` passes it. This was read, and not run.
+  the floor stays below that gap, so the gap should count as lost until `kestrel floor raise` passes it. Release 0.1.0 is degraded
+  in that state too (Y6). This was read, and not run.
 - A title such as "Balances in USD" above a genesis without a currency column is passed over. The totals that `init` prints say EUR.
