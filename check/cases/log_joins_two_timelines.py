@@ -19,7 +19,7 @@ for first in range(1, 20_000, 1000):
 log = operator.log()
 next(log)
 end = operator.token
-timeline = cluster.api(0, "/v1/operator/log?to_height=1", member=0).get("timeline", 0)
+timeline = cluster.api(0, "/v1/operator/log?from_height=1&to_height=1", member=0).get("timeline")
 
 cluster.stop(0, 1)
 for lost in (0, 1):
@@ -34,5 +34,5 @@ try:
     sys.exit(1)
 except Recovered as error:
     print("the read fails:", error)
-assert cluster.api(0, f"/v1/operator/log?timeline={timeline}", member=0)["code"] == "recovered"
+assert cluster.api(0, f"/v1/operator/log?from_height=1&timeline={timeline}", member=0)["code"] == "recovered"
 assert len(list(operator.log())) == end
