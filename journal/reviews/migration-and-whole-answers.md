@@ -21,6 +21,7 @@ random, were sent again and had to get their first answers.
    height and cannot carry a tag. The case is `log_joins_two_timelines`.
 4. **A statement without a start, and `GetClient`, did not say what they left out.** Each has a new field. Failing with `too_old`, or a new kind
    of first row in CSV, would have broken programs that follow the documents of 0.1.0. The case is `truncated_answers_look_whole`.
+5. **The OpenAPI document allowed no 409 on a read,** although `retired`, `forked` and now `recovered` have that status.
 
 ## What held
 
@@ -34,6 +35,7 @@ random, were sent again and had to get their first answers.
 - Clusters that were recovered and still closed, restored, or never bootstrapped.
 - A hold of 15 s, which ended after 15.6 s. `hold confirm` found a reference in a block of format 1.
 - An old backup, an increment across the migration, and a new backup, each restored. Old receipts verify, and the old build verifies new ones.
+- An archive of a migrated cluster, and its audit.
 - The old command line and the old Python client. Only the old `backup` fails, and it names the reason.
 - Twelve odd genesis files. The paging of the balances was only read.
 

@@ -20,7 +20,12 @@ const FAILURES: &[(&str, bool, &str)] = &[
     ("401", false, "`unauthenticated`: the key is missing, malformed, unknown or revoked."),
     ("403", false, "`forbidden`: only the operator may do this."),
     ("404", false, "`not_found`: there is no such thing, or it is another member's."),
-    ("409", true, "`conflict`: the sequence number was used for a different operation."),
+    (
+        "409",
+        false,
+        "`conflict`: the sequence number was used for a different operation. `retired`: the client is \
+         retired. `recovered`: the timeline has ended. `forked`: the ledger lacks the token's block.",
+    ),
     ("410", false, "`too_old`: that part of the history is past retention."),
     ("413", true, "`invalid`: the body is too long."),
     (
