@@ -1,7 +1,7 @@
 """One replica's disk and boot marker go back together, as when a virtual machine's snapshot with memory is resumed.
 
 Promised (README.md): restarting a replica "even with an old or empty disk, may cost time, never a right answer".
-docs/guarantees.md excepts this very case.
+Here both are copied back. `restored_clock_loses_payment.py` leaves no such trace.
 What happens: the copy has the newest generation, so its peers trust it. With three replicas that missed a payment it
 makes a majority.
 """

@@ -1,6 +1,6 @@
 # How far to trust the boot marker
 
-**Status:** current.
+**Status:** partly replaced by [restored memory](restored-memory.md).
 
 **Summary:** It stays, but is believed only in memory, and convicts a disk only with proof.
 

@@ -102,6 +102,7 @@ for its size. `kestrel-lab sim --hardship NAME` now adds one such fault to the o
 | `size-limit` | The leader's site drops large messages for good | [H1](../bugs/consensus/H1-leader-behind-a-black-hole.md) | 12 |
 | `failed-syncs` | One worker's syncs fail and leave their pages clean, and the power fails later | [L2](../bugs/storage/L2-failed-sync.md) | 24 |
 | `hostile-bytes` | References and keys hold frames of the store, and the power fails often | [L1](../bugs/security/L1-planted-block.md) | 29 |
+| `restored-memory` | A machine is restored from a snapshot, with its memory and its clocks | [each of the checks](restored-memory.md) | |
 
 The frames that members plant hold no block, so they show L1 as a start that is refused, and not as a theft. In `lost-majority` one disk that holds all
 that is final is spared, and the command's side of `recover` is a copy of its plan.

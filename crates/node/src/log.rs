@@ -31,7 +31,8 @@ impl LogWork {
         };
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
-            Self::Job(LogJob::Superseded) | Self::Halt(Halt::Replaced | Halt::Restored(_)) => false,
+            Self::Job(LogJob::Superseded | LogJob::SaveClocks(_))
+            | Self::Halt(Halt::Replaced | Halt::Restored(_)) => false,
             _ => true,
         }
     }
@@ -98,6 +99,12 @@ impl<D: Disk> Worker for LogWorker<D> {
                     awaited = Some(id);
                 }
                 LogWork::Job(LogJob::Superseded) => self.log.went_back(SUPERSEDED)?,
+                LogWork::Job(LogJob::GiveUpAbove(height)) => {
+                    self.log.went_back("it gave up blocks that it may have cut after a restore")?;
+                    self.log.append(Record::Truncate(height));
+                    self.log.sync()?;
+                }
+                LogWork::Job(LogJob::SaveClocks(clocks)) => self.log.save_clocks(&clocks),
                 LogWork::Job(LogJob::Accept) => self.log.accept()?,
                 LogWork::Compact(height) => {
                     let older = mem::replace(&mut self.snapshot, height).min(height);

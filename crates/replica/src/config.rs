@@ -8,6 +8,8 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::clocks::Clocks;
+
 /// Signs this replica's votes.
 pub type Signer = Box<dyn Fn(&Claim) -> Signature + Send>;
 
@@ -34,6 +36,8 @@ pub struct Config {
 pub struct Recovered {
     /// Whether the disk can be believed.
     pub disk_state: DiskState,
+    /// What an earlier process has saved since the machine booted.
+    pub clocks: Option<Clocks>,
     /// The last promise. Its term is at least that of every block and of the certificate.
     pub hard_state: HardState,
     /// The newest generation that it knew of each replica.

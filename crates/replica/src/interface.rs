@@ -16,8 +16,11 @@ use kestrel_types::{
     Timeline, Timestamp, UpgradeNeeded, codec,
 };
 
-use crate::message::{Envelope, Message, Route};
-use crate::storage::Room;
+use crate::{
+    clocks::Clocks,
+    message::{Envelope, Message, Route},
+    storage::Room,
+};
 
 /// The time, as the caller tells it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -155,6 +158,10 @@ pub enum Event {
     Message(Envelope),
     /// The link to a peer was made anew, so messages to it may have been lost.
     Reconnected(ReplicaId),
+    /// A link from a peer was made anew. This comes before any message on it.
+    Accepted(ReplicaId),
+    /// The hypervisor says that the machine has been loaded from a snapshot.
+    Restored,
     /// The link from a peer has ended, as it does at once when the peer's process dies.
     Disconnected(ReplicaId),
     /// This write and all before it are synced and, if trusted, witnessed.
@@ -330,6 +337,10 @@ pub enum LogJob {
     Trust(WriteId),
     /// Mark the disk as gone back, and delete its boot marker: the replica has run on another.
     Superseded,
+    /// Mark the disk as gone back, and durably drop the blocks above this height.
+    GiveUpAbove(Height),
+    /// Keep these beside the boot marker, for the next process.
+    SaveClocks(Box<Clocks>),
     /// Sync, and then forget that the disk was empty or had gone back.
     Accept,
 }

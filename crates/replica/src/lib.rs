@@ -21,6 +21,7 @@
 
 // What comes in and goes out.
 mod average;
+mod clocks;
 mod config;
 mod flow;
 mod ledger_time;
@@ -32,6 +33,7 @@ mod status;
 mod storage;
 
 // What the stages share.
+mod memory;
 mod peers;
 
 mod uplink;
@@ -60,6 +62,7 @@ mod timer;
 
 mod replica;
 
+pub use clocks::{ClockReading, Clocks};
 pub use config::*;
 pub use flow::{Admission, Bottleneck, Capacity};
 pub use interface::*;

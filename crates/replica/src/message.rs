@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::Storage;
 use crate::{
+    clocks::ClockReading,
     flow::{Admission, Capacity},
     ledger_time::TimeReport,
 };
@@ -47,7 +48,7 @@ impl Route {
 
     /// Addresses a message.
     pub fn carry(self, message: Message) -> Envelope {
-        Envelope { route: self, message, generations: None }
+        Envelope { route: self, message, generations: None, greeting: None }
     }
 }
 
@@ -61,6 +62,19 @@ pub struct Envelope {
     /// With a vote or an election vote: the sender's generations, if the receiver may not know them yet. It must
     /// not count this together with the vote of a process that the sender knows to be replaced.
     pub generations: Option<Box<Generations>>,
+    /// With each heartbeat, and with every message after a silence or on a new link, until it is answered.
+    pub greeting: Option<Box<Greeting>>,
+}
+
+/// What the sender remembers of the receiver, which checks it against its own memory before it reads on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    /// The `sent` of the receiver's latest heartbeat, however old. The sender has passed that one's check.
+    pub heard: Option<Duration>,
+    /// The sender's clock.
+    pub own_clock: ClockReading,
+    /// The least that the receiver's clock can have said at that moment.
+    pub your_clock: Option<ClockReading>,
 }
 
 /// What one replica tells another.
@@ -113,6 +127,14 @@ impl Message {
             self,
             Self::Vote(_) | Self::Raft(RaftMessage { kind: RaftKind::ElectionVote(_), .. })
         )
+    }
+
+    /// Whether it can contradict what its sender has said before and has since forgotten.
+    pub(crate) fn rests_on_memory(&self) -> bool {
+        match self {
+            Self::Raft(_) => self.is_vote() || !self.is_signal(),
+            other => matches!(other, Self::Vote(_) | Self::RecoveryRound(_)),
+        }
     }
 
     /// The bytes of the blocks or batches that it brings for ordering.

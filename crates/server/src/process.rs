@@ -45,7 +45,9 @@ use crate::{
         dispatcher::{Dispatcher, ProcessClock},
         threads,
     },
-    setup::{bootstrap, bootstrap::Bootstrap, host, lockout::MemberLockout, restored},
+    setup::{
+        bootstrap, bootstrap::Bootstrap, host, lockout::MemberLockout, restored, vmclock::VmClock,
+    },
 };
 
 /// Without a majority a replica cannot finish what it holds. Its clients will send that again.
@@ -72,6 +74,8 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     host::reserve_files(files_max);
     let (identity, tls) = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
     tls.check_clock()?;
+    // Before the boot marker is read, so that a restore in between is noticed.
+    let vmclock = VmClock::find(config.vmclock.as_deref())?;
     let disk = RealDisk::new(&config.data_dir)?;
     let boot_marker = host::open_boot_marker_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
@@ -112,7 +116,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
 
     // No peer may hear from it before it can say whether it is closed, or requires certificates.
     admin.file_report(None);
-    threads::start(node, &dispatcher);
+    threads::start(node, vmclock, &dispatcher);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
     let reading = pool("reads", (cores() / 4).clamp(1, 4), HISTORY_THREADS_MAX)?;
     // Handshakes are slow and open to anyone, so no transfer waits behind them.
@@ -226,7 +230,7 @@ pub async fn embed(config: &Config) -> Result<Router, Failure> {
     )?;
     let credentials = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
     let (dispatcher, gateway) = connect(config, &node, files, None, credentials, process_clock)?;
-    threads::start(node, &dispatcher);
+    threads::start(node, None, &dispatcher);
     dispatcher.tell_replica(Event::Bootstrap);
     _ = gateway.status().wait_for(|status| status.serving).await;
     let no_handshakes = Arc::new(CpuBudget::new(1.0, Duration::ZERO));

@@ -169,6 +169,11 @@ impl World {
         self.begin_batch(0, replica);
     }
 
+    /// Has the first client make a linearizable read at this replica.
+    pub(crate) fn press_with_a_read(&mut self, replica: ReplicaId) {
+        self.begin_read(0, replica, Freshness::Linearizable);
+    }
+
     /// Has the operator send this operation to this replica.
     pub(crate) fn command(&mut self, replica: ReplicaId, operation: Operation) {
         let made = &mut self.clients.all[OPERATORS_CLIENT].made;

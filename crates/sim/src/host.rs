@@ -113,6 +113,7 @@ impl World {
     /// A worker, or a start, has failed. That needs a reason.
     fn fail(&mut self, replica: ReplicaId, thread: Option<WorkerThread>, fatal: &Fatal) -> Checked {
         self.trace.note(self.now(), format_args!("r{replica} FATAL in {thread:?}: {fatal}"));
+        let is_for_its_memory = self.may_stop_for_its_memory(replica, fatal);
         let machine = &mut self.machines[replica.index()];
         let miscomputes = machine.process.as_ref().is_some_and(|process| process.miscomputes);
         let death = match (fatal, machine.failing) {
@@ -130,6 +131,7 @@ impl World {
             }
             // It was believed on its former host, since it was never trusted on the one in between.
             (Fatal::Replaced, _) if machine.is_on_former_host() => Death::Process,
+            _ if is_for_its_memory => Death::Process,
             (Fatal::Upgrade(needed), _) => {
                 self.on_upgrade_needed(replica, thread, *needed)?;
                 Death::Process

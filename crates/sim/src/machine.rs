@@ -1,12 +1,13 @@
 //! A replica's machine: what outlasts its processes, and the truth about its disk.
 
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, ops::Range, time::Duration};
 
 use kestrel_replica::TrustedBy;
 use kestrel_store::{Disk, SimDisk};
-use kestrel_types::{Header, Height, ReplicaId};
+use kestrel_types::{Digest, Header, Height, ReplicaId};
 
 use crate::{
+    event_queue::Moment,
     nemesis::Fault,
     oracle::{Custody, Word},
     process::{Process, WorkerThread},
@@ -27,6 +28,8 @@ pub(crate) enum Death {
 pub(crate) enum Loss {
     Emptied,
     Restored,
+    /// The machine was restored from a snapshot with its memory, or was paused for so long that it cannot tell.
+    Resumed,
     Damaged,
     /// The replica ran on another host meanwhile, and was perhaps trusted there.
     LeftBehind {
@@ -79,6 +82,9 @@ pub(crate) struct Machine {
     /// What its replica has told the others, in all its lives.
     pub(crate) word: Word,
     pub(crate) custody: Custody,
+    /// The headers of blocks that it cut after a restore, in the places of blocks that it had forgotten. That
+    /// cannot be helped. No other replica may take them, and it must have dropped them when it recovers.
+    pub(crate) orphans: BTreeSet<Digest>,
     pub(crate) taint: Taint,
     /// How its disk went back since the replica was last trusted.
     loss: Option<Loss>,
@@ -107,7 +113,7 @@ impl Machine {
 
     /// Whether it uses up one of the disks that the guarantees allow to go back.
     pub(crate) fn counts_as_lost(&self) -> bool {
-        self.lost_lately || self.is_tainted()
+        self.lost_lately || self.is_tainted() || self.is_memory_in_doubt()
     }
 
     fn is_tainted(&self) -> bool {
@@ -117,10 +123,13 @@ impl Machine {
     /// Its replica is trusted again. Returns what it has come back from.
     pub(crate) fn regain_trust(&mut self, by: TrustedBy) -> Option<Loss> {
         self.ever_trusted = true;
+        self.orphans.clear();
         self.former_host.iter_mut().for_each(|host| host.superseded = true);
         match self.loss {
             // The disk still lacks what was synced on the other host, and a peer may yet say so.
-            Some(Loss::LeftBehind { .. }) if by == TrustedBy::BootMarker => self.loss,
+            Some(Loss::LeftBehind { .. } | Loss::Resumed) if by == TrustedBy::BootMarker => {
+                self.loss
+            }
             _ => self.loss.take(),
         }
     }
@@ -199,6 +208,30 @@ impl Machine {
             self.replace_disk(disk, Loss::Restored);
             self.taint = taint;
         }
+    }
+
+    /// Takes the stopped machine back to `past`, which is how it was at the start of the `lost` time.
+    pub(crate) fn resume(&mut self, past: Self, lost: Range<Moment>) {
+        (self.process, self.abandoned) = (past.process, false);
+        (self.disk, self.taint) = (past.disk, past.taint);
+        (self.boot_marker, self.boot) = (past.boot_marker, past.boot);
+        (self.monotonic_start, self.raw) = (past.monotonic_start, past.raw);
+        self.raw.pause(lost.start, lost.end);
+        self.process
+            .iter_mut()
+            .for_each(|process| process.resume(lost.end - lost.start, lost.start));
+        self.repair_disks();
+        self.go_back(Loss::Resumed);
+    }
+
+    /// Its replica may forget what it has signed, or give it up, until it has recovered.
+    pub(crate) fn doubt_memory(&mut self) {
+        self.go_back(self.loss.filter(|_| self.is_on_former_host()).unwrap_or(Loss::Resumed));
+    }
+
+    /// Whether it has been restored with its memory, or paused for long, and has not recovered since.
+    pub(crate) fn is_memory_in_doubt(&self) -> bool {
+        self.loss == Some(Loss::Resumed)
     }
 
     pub(crate) fn replace_disk(&mut self, disk: SimDisk, loss: Loss) {

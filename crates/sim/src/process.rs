@@ -115,6 +115,8 @@ pub(crate) struct Process {
     pub(crate) sightings: (Sender<Sighting>, Receiver<Sighting>),
     pub(crate) calls: BTreeMap<CallId, Call>,
     pub(crate) trusted: bool,
+    /// If it came out of a snapshot of its machine: its monotonic clock then, and the time that it lost.
+    pub(crate) resumed: Option<(Duration, Duration)>,
     pub(crate) miscomputes: bool,
     /// By the hash of each right header: that of its own, and the height at which they parted.
     pub(crate) wrong_headers: BTreeMap<Digest, (Digest, Height)>,
@@ -148,6 +150,7 @@ impl Process {
             sightings: mpsc::channel(),
             calls: BTreeMap::new(),
             trusted: false,
+            resumed: None,
             miscomputes: false,
             wrong_headers: BTreeMap::new(),
             term: status.term,
@@ -174,6 +177,13 @@ impl Process {
     pub(crate) fn slow(&mut self, thread: WorkerThread, until: Moment, latency: Duration) {
         let pace = self.pace(thread);
         (pace.slow_until, pace.slow_latency) = (until, latency);
+    }
+
+    /// Goes on from a snapshot that is `lost` old. Its monotonic clock has not counted that time.
+    pub(crate) fn resume(&mut self, lost: Duration, saved_at: Moment) {
+        self.resumed = Some((self.monotonic_start + (saved_at - self.started), lost));
+        self.started += lost;
+        self.paces.iter_mut().for_each(|pace| pace.due = None);
     }
 
     /// Moves the end of every stall and slowdown that is in force.
@@ -214,7 +224,9 @@ impl Process {
 
     /// When its monotonic clock says this.
     pub(crate) fn moment_of(&self, monotonic: Duration) -> Moment {
-        self.started + monotonic.saturating_sub(self.monotonic_start).min(NEVER)
+        let before = self.resumed.filter(|(saved_at, _)| monotonic <= *saved_at);
+        let started = self.started - before.map_or(Duration::ZERO, |(_, lost)| lost);
+        started + monotonic.saturating_sub(self.monotonic_start).min(NEVER)
     }
 
     pub(crate) fn queued(&self, thread: WorkerThread) -> usize {

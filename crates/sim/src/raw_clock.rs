@@ -6,6 +6,8 @@ use crate::{event_queue::Moment, rng::Rng};
 
 /// The most that docs/guarantees.md lets it gain or lose, in parts in a million.
 pub(crate) const DRIFT_PPM_MAX: u32 = 200;
+/// A machine that loses no more than this must keep running, by docs/guarantees.md.
+pub(crate) const LOST_TIME_MAX: Duration = Duration::from_millis(500);
 const MILLION: u32 = 1_000_000;
 
 #[derive(Clone, Debug, Default)]

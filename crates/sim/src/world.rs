@@ -10,7 +10,7 @@ use crate::{
     Marks,
     clients::{Clients, ErrandId, OPERATORS_CLIENT},
     event_queue::{EventQueue, Moment},
-    hardship::{Blow, Hardship, Rescue, SizeLimit},
+    hardship::{Blow, Hardship, Rescue, Restore, SizeLimit},
     keys::Keys,
     links::{LinkStep, Links},
     machine::{Death, Machine},
@@ -55,6 +55,7 @@ pub(crate) enum Happening {
 }
 
 pub(crate) struct World {
+    pub(crate) seed: u64,
     pub(crate) scenario: Scenario,
     pub(crate) rng: Rng,
     pub(crate) event_queue: EventQueue<Happening>,
@@ -71,6 +72,9 @@ pub(crate) struct World {
     pub(crate) long_pause: Option<Range<Moment>>,
     pub(crate) size_limit: Option<SizeLimit>,
     pub(crate) rescue: Option<Rescue>,
+    pub(crate) restore: Option<Restore>,
+    /// Set in a run that only repeats another, up to the snapshot for this restore.
+    pub(crate) ends_at_snapshot: Option<u32>,
     pub(crate) upgrade: Upgrade,
     /// What came before, if the cluster was restored from a backup.
     pub(crate) past: Option<Past>,
@@ -131,6 +135,9 @@ impl World {
             long_pause: None,
             size_limit: None,
             rescue: None,
+            restore: None,
+            ends_at_snapshot: None,
+            seed,
             upgrade,
             chain: past.iter().fold(chain, |chain, past| chain.restored(&past.kept)),
             answers: Answers::default(),

@@ -41,3 +41,8 @@ fn failed_syncs_lose_nothing_at_a_later_power_cut() {
 fn frames_in_members_requests_mislead_no_start() {
     assert_eq!(failures(Hardship::HostileBytes), []);
 }
+
+#[test]
+fn a_machine_that_is_restored_with_its_memory_costs_no_right_answer() {
+    assert_eq!(failures(Hardship::RestoredMemory), []);
+}

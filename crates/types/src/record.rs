@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, BlockId, Certificate, Header, REPLICAS_MAX, ReplicaId, Term, Timeline};
+use crate::{Block, BlockId, Certificate, Header, Height, REPLICAS_MAX, ReplicaId, Term, Timeline};
 
 /// Raft's hard state: what a replica has promised in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,8 @@ pub enum Record {
     Generations(Generations),
     /// Replaces the last timeline.
     Timeline(Timeline),
+    /// Drops every block above this height.
+    Truncate(Height),
 }
 
 /// What a starting replica can tell about the disk that it finds.

@@ -90,6 +90,7 @@ pub fn boot<D: Disk>(
     config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
     let recovered = Recovered {
         disk_state,
+        clocks: log.saved_clocks()?,
         hard_state,
         generations,
         timeline,

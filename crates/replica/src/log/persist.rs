@@ -47,7 +47,7 @@ impl Writer {
                 self.order = write;
                 self.pending_bytes += block.bytes.len();
             }
-            Record::Restart(_) => self.order = write,
+            Record::Restart(_) | Record::Truncate(_) => self.order = write,
             Record::Header(_) | Record::Certificate(_) | Record::Generations(_) => {}
         }
         self.pending_bytes += RECORD_OVERHEAD_BYTES;

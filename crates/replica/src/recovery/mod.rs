@@ -112,16 +112,19 @@ impl Recovery {
         is_trusted
     }
 
+    /// A peer confirms no boot marker unless its own [memory](crate::memory) `is_checked`.
     pub(crate) fn on_heartbeat(
         &mut self,
         (from, heartbeat): (ReplicaId, &Heartbeat),
+        is_checked: bool,
         disks: &mut Disks,
         log: &mut Log,
         cx: &mut Context<'_>,
     ) {
         let Heartbeat { generations, term, ordered, ordered_term, .. } = *heartbeat;
         let log_end = BlockId { term: ordered_term, height: ordered };
-        let heartbeat = PeerState { recovering: recovering(heartbeat), generations, term, log_end };
+        let recovering = if is_checked { recovering(heartbeat) } else { Some(DiskState::Unknown) };
+        let heartbeat = PeerState { recovering, generations, term, log_end };
         let awaited = self.awaited();
         disks.apply(log, cx, |local| self.protocol.on_heartbeat(from, &heartbeat, local));
         if self.awaited() > awaited {

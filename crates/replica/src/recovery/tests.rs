@@ -3,6 +3,7 @@
 mod elapsed;
 mod flapping;
 mod replicas;
+mod restored;
 mod star;
 mod starved;
 mod twins;

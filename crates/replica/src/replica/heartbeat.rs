@@ -30,6 +30,9 @@ impl Replica {
             && self.leader.replace((term, leader)) != Some((term, leader))
         {
             self.health.note_led(now);
+            if leader == self.shell.peers.me().replica {
+                self.memory.on_elected(term);
+            }
             self.shell.context().notice(Notice::Leader { leader, term });
             self.heartbeat_soon();
         }
@@ -70,6 +73,7 @@ impl Replica {
         self.review_floors(&map);
         self.review_storage();
         self.send_heartbeats(map);
+        self.remember_heartbeat();
     }
 
     pub(super) fn on_heartbeat(&mut self, from: ReplicaId, mut heartbeat: Heartbeat) {

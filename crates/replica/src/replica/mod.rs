@@ -2,12 +2,13 @@
 //! the parts that it needs. Nothing is decided here.
 
 mod heartbeat;
+mod memory;
 mod recovery;
 mod status;
 
 use std::{mem, time::Duration};
 
-use kestrel_types::{Finality, ReplicaId, Term};
+use kestrel_types::{DiskState, Finality, ReplicaId, Term};
 
 use crate::{
     certify::Certifier,
@@ -21,6 +22,7 @@ use crate::{
     },
     ledger_time::LedgerClock,
     log::{Chain, EarlierHeaders, Log},
+    memory::MemoryCheck,
     message::{Endpoint, Envelope, Forward, Message, Standing},
     mode::Mode,
     peers::{Peers, Screened},
@@ -45,6 +47,7 @@ pub struct Replica {
     certifier: Certifier,
 
     disks: Disks,
+    memory: MemoryCheck,
     health: Health,
     recency: Recency,
     ledger_clock: LedgerClock,
@@ -90,6 +93,11 @@ impl Replica {
         let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
         let replicas = verifier.replicas();
         let earlier = EarlierHeaders::new(certificate.is_some().then_some(&final_header), headers);
+        let mut clocks = recovered.clocks.unwrap_or_default();
+        // A replica that does not rely on its boot marker need not account for time that it has lost.
+        if disk_state != DiskState::Current || recovered.clocks.is_none() {
+            clocks.series = incarnation.0 as u32;
+        }
         let chain = Chain::new(final_header, blocks, supported_rules, now);
         let ledger_clock = LedgerClock::new(id, replicas, chain.last_stamp(), clock);
         Self {
@@ -98,6 +106,7 @@ impl Replica {
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
             disks: Disks::new(disk_state, generations, last_block),
+            memory: MemoryCheck::new(clocks, replicas),
             health: Health::default(),
             recency: Recency::default(),
             ledger_clock,
@@ -149,8 +158,14 @@ impl Replica {
             Event::Message(envelope) => self.on_message(envelope),
             Event::Reconnected(peer) => {
                 report_resent(self.gateway.forwarder.on_reconnected(peer, now), cx);
+                self.memory.challenge(peer, now);
                 self.heartbeat_soon();
             }
+            Event::Accepted(peer) => {
+                self.memory.challenge(peer, now);
+                self.heartbeat_soon();
+            }
+            Event::Restored => self.halt(Halt::Restored(Restored::Hypervisor)),
             Event::Disconnected(peer) => self.shell.peers.on_disconnected(peer, now),
             Event::Executed(executed, time_state) => {
                 self.ledger_clock.on_executed(time_state);
@@ -187,6 +202,11 @@ impl Replica {
     /// Moves every stage as far as it can go, and returns what must be done, in order.
     pub fn poll(&mut self, clock: Clock) -> Vec<Command> {
         self.shell.clock = clock;
+        if !self.is_halted
+            && let Err(evidence) = self.memory.decide(clock.monotonic)
+        {
+            self.halt(Halt::Restored(evidence));
+        }
         // The far end of the pipeline goes first: what leaves it makes room for what enters.
         if !self.is_halted {
             self.certify();
@@ -227,12 +247,13 @@ impl Replica {
         let (mut commands, known) =
             (mem::take(&mut self.shell.commands), self.disks.durable_generations());
         for command in &mut commands {
-            if let Command::Send(Envelope { route, message, generations }) = command
-                && message.is_vote()
-                && !self.shell.peers.knows(route.to.replica, &known)
+            let Command::Send(envelope) = command else { continue };
+            if envelope.message.is_vote()
+                && !self.shell.peers.knows(envelope.route.to.replica, &known)
             {
-                *generations = Some(Box::new(known));
+                envelope.generations = Some(Box::new(known));
             }
+            self.greet(envelope);
         }
         commands
     }
@@ -302,18 +323,26 @@ impl Replica {
         if self.shell.peers.is_challenge(&envelope) {
             self.on_challenge(envelope.route.from.replica);
         }
-        let Envelope { route, message, .. } =
-            match self.shell.peers.screen(envelope, &mut self.shell.commands) {
-                Screened::NewIncarnation(peer) => return self.on_new_incarnation(peer),
-                Screened::Current(it) if matches!(it.message, Message::Heartbeat(_)) => it,
-                // The history and the snapshots do not wait for the log, and a start refuses any
-                // block in them that the log's timeline does not admit.
-                _ if !self.log.writer.is_timeline_synced() => return,
-                Screened::Current(it) if !self.believes(&it) => return,
-                Screened::Current(envelope) => envelope,
-                Screened::Foreign(envelope) => return self.on_foreign_message(&envelope),
-                Screened::Dropped => return,
-            };
+        match self.shell.peers.screen(envelope, &mut self.shell.commands) {
+            Screened::NewIncarnation(peer) => self.on_new_incarnation(peer),
+            Screened::Current(envelope) => self.on_current_message(envelope),
+            Screened::Foreign(envelope) if self.log.writer.is_timeline_synced() => {
+                self.on_foreign_message(&envelope)
+            }
+            Screened::Foreign(_) | Screened::Dropped => {}
+        }
+    }
+
+    /// Gives a message to the stage that it is for, if it counts.
+    fn deliver(&mut self, envelope: Envelope) {
+        // The history and the snapshots do not wait for the log, and a start refuses any
+        // block in them that the log's timeline does not admit.
+        let counts = matches!(envelope.message, Message::Heartbeat(_))
+            || self.log.writer.is_timeline_synced() && self.believes(&envelope);
+        if !counts {
+            return;
+        }
+        let Envelope { route, message, .. } = envelope;
         let (from, back, cx) = (route.from.replica, route.reversed(), &mut self.shell.context());
         match message {
             Message::Hello(_) | Message::Welcome(_) => {}
@@ -351,6 +380,7 @@ impl Replica {
 
     fn on_new_incarnation(&mut self, peer: ReplicaId) {
         self.shell.uplink.forget(peer);
+        self.memory.forget(peer);
         match &mut self.mode {
             Mode::Recovering(recovery, _) => {
                 recovery.on_restart(
@@ -467,12 +497,11 @@ impl Replica {
     }
 
     fn halt(&mut self, reason: Halt) {
-        let cx = &mut self.shell.context();
-        // If only the memory went back, a write would land on newer records.
-        if !matches!(reason, Halt::Restored(_)) {
-            self.log.writer.flush(cx);
+        match reason {
+            Halt::Restored(_) | Halt::Replaced => self.give_up_own_blocks(),
+            _ => self.log.writer.flush(&mut self.shell.context()),
         }
-        cx.command(Command::Halt(reason));
+        self.shell.commands.push(Command::Halt(reason));
         self.is_halted = true;
     }
 

@@ -9,7 +9,7 @@ use kestrel_types::{
 
 use super::Replica;
 use crate::{
-    interface::{Halt, Notice},
+    interface::{Halt, Notice, Restored},
     message::{Envelope, Heartbeat, Message, RecoveryRound, Standing},
     mode::Mode,
     recovery,
@@ -32,10 +32,22 @@ impl Replica {
         let cx = &mut self.shell.context();
         let is_trusted = self.mode.recovery_mut().is_none_or(|it| it.is_decided());
         if self.disks.must_stop(is_trusted, theirs, &self.log, cx) {
-            return self.halt(Halt::Replaced);
+            // A process that has run all along must stay down, or the two would keep replacing each other.
+            let was_restored = self.memory.is_behind(from, cx.now);
+            return self.halt(if was_restored {
+                Halt::Restored(Restored::Successor)
+            } else {
+                Halt::Replaced
+            });
         }
         match self.mode.recovery_mut() {
-            Some(it) => it.on_heartbeat((from, heartbeat), &mut self.disks, &mut self.log, cx),
+            Some(it) => it.on_heartbeat(
+                (from, heartbeat),
+                self.memory.has_ever_answered(from),
+                &mut self.disks,
+                &mut self.log,
+                cx,
+            ),
             None => self.disks.learn(theirs, &mut self.log),
         }
         if theirs[cx.id()] > before[cx.id()] {
@@ -200,6 +212,7 @@ impl Replica {
         self.gateway.on_new_timeline(&mut self.shell.context());
         self.log.enter(timeline.clone(), self.shell.peers.me().replica);
         self.shell.peers.enter(timeline);
+        self.shell.peers.others().for_each(|peer| self.memory.forget(peer));
         self.heartbeat_soon();
     }
 }

@@ -72,6 +72,7 @@ impl Peers {
         replaced.notify_waiters();
         let (class, key) = (greeting.traffic_class.class(), wire::link_key(stream.get_ref().1));
         if let Some(class) = class {
+            self.inbox.tell(Event::Accepted(greeting.replica), None);
             self.exchange.lock().transport.open_inbound(greeting.replica, class, key);
         }
         if greeting.traffic_class == TrafficClass::Urgent && greeting.replica < self.id {

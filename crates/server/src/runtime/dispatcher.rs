@@ -12,8 +12,8 @@ use std::{
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Standing, Status, Unresolved};
 use kestrel_types::{Height, Timestamp};
+use nix::time::ClockId;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 
 use super::tokens::RecentTokens;
@@ -38,7 +38,7 @@ pub(crate) struct ProcessClock(pub(crate) Instant);
 impl ProcessClock {
     pub(crate) fn clock(self) -> Clock {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let raw = clock_gettime(ClockId::MonotonicRaw).try_into().unwrap_or_default();
+        let raw = ClockId::CLOCK_MONOTONIC_RAW.now().expect("the system has this clock").into();
         Clock { monotonic: self.monotonic(), raw, wall: Timestamp(wall.as_micros() as u64) }
     }
 

@@ -6,16 +6,18 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use kestrel_node::{Node, Work, Worker};
-use kestrel_replica::Replica;
+use kestrel_replica::{Event, Replica};
 use kestrel_store::RealDisk;
 
-use crate::{Failure, net::mailbox::Mailbox, runtime::dispatcher::Dispatcher};
+use crate::{
+    Failure, net::mailbox::Mailbox, runtime::dispatcher::Dispatcher, setup::vmclock::VmClock,
+};
 
 /// The least time between two looks at the replica's status.
 const STATUS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Starts the threads. They run until the process ends.
-pub(crate) fn start(node: Node<RealDisk>, dispatcher: &Arc<Dispatcher>) {
+pub(crate) fn start(node: Node<RealDisk>, vmclock: Option<VmClock>, dispatcher: &Arc<Dispatcher>) {
     let Node { replica, log, mut execution, archive, resolver, snapshots, .. } = node;
     let outlet = dispatcher.clone();
     execution.stream_to(Arc::new(move |event| outlet.route(Work::Replica(event))));
@@ -32,7 +34,7 @@ pub(crate) fn start(node: Node<RealDisk>, dispatcher: &Arc<Dispatcher>) {
     spawn("snapshots", dispatcher, |dispatcher| {
         work("snapshots", snapshots, &dispatcher.snapshots, dispatcher)
     });
-    spawn("replica", dispatcher, |dispatcher| drive(replica, dispatcher));
+    spawn("replica", dispatcher, move |dispatcher| drive(replica, vmclock.as_ref(), dispatcher));
 }
 
 pub(crate) fn spawn(
@@ -46,7 +48,7 @@ pub(crate) fn spawn(
 }
 
 /// Handles all that has arrived before it polls, so that under load each round does more.
-fn drive(mut replica: Replica, dispatcher: &Dispatcher) {
+fn drive(mut replica: Replica, vmclock: Option<&VmClock>, dispatcher: &Dispatcher) {
     let mut status_due = Duration::ZERO;
     loop {
         let clock = dispatcher.process_clock.clock();
@@ -58,6 +60,10 @@ fn drive(mut replica: Replica, dispatcher: &Dispatcher) {
         let deadline = dispatcher.process_clock.instant(replica.deadline());
         let events = dispatcher.replica.collect_with(deadline, replica.wake_filter());
         let clock = dispatcher.process_clock.clock();
+        // After the events are collected, so that none that arrived after a restore is handled.
+        if vmclock.is_some_and(VmClock::has_changed) {
+            replica.handle(clock, Event::Restored);
+        }
         for (event, _charge) in events {
             replica.handle(clock, event);
         }

@@ -12,7 +12,7 @@ use std::{
 use kestrel_store::RealDisk;
 use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 
-use crate::{Config, ConfigError, Failure};
+use crate::{Config, ConfigError, Failure, setup::vmclock::VmClock};
 
 /// Keeps every other replica out of a directory until it is dropped or its process dies.
 pub struct DirectoryLock {
@@ -68,13 +68,19 @@ pub(crate) fn open_boot_marker_dir(path: &Path) -> Result<RealDisk, Failure> {
 /// Names this boot of the machine, for the boot marker. Where a marker could come back from the past
 /// together with the disk, no two starts share a name, and so each counts as a reboot.
 pub(crate) fn boot_id(config: &Config) -> String {
-    match fs::read_to_string("/proc/sys/kernel/random/boot_id") {
-        Ok(id) if keeps_boot_marker(config) => id.trim().into(),
-        _ => {
-            tracing::warn!("this replica {NO_BOOT_MARKER}");
-            hex::encode(fresh_random::<16>())
-        }
-    }
+    present_boot(config).filter(|_| keeps_boot_marker(config)).unwrap_or_else(|| {
+        tracing::warn!("this replica {NO_BOOT_MARKER}");
+        hex::encode(fresh_random::<16>())
+    })
+}
+
+/// The kernel's boot id survives two ways of bringing back an old marker. A snapshot of the machine changes
+/// the hypervisor's generation counter, and a copy of the marker's directory has another inode.
+fn present_boot(config: &Config) -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let generation = VmClock::find(config.vmclock.as_deref()).ok()?.map(|it| it.generation);
+    let inode = fs::metadata(config.witness_dir()).ok()?.ino();
+    Some(format!("{} {generation:?} {inode}", boot.trim()))
 }
 
 /// Random bytes that differ between two runs from one snapshot of the machine. The kernel's generator is

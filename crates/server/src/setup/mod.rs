@@ -7,3 +7,4 @@ pub(crate) mod lockout;
 pub(crate) mod report;
 pub(crate) mod restored;
 pub(crate) mod stopped;
+pub(crate) mod vmclock;

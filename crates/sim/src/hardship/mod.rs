@@ -2,13 +2,14 @@
 //! ordinary seed of the same number, and is held to the same promises.
 
 mod rescue;
+mod restored;
 
 use std::time::Duration;
 
 use kestrel_replica::Envelope;
 use kestrel_types::{ReplicaId, codec, quorum};
 
-pub(crate) use self::rescue::Rescue;
+pub(crate) use self::{rescue::Rescue, restored::Restore};
 use crate::{
     event_queue::NEVER,
     machine::Death,
@@ -34,6 +35,8 @@ pub enum Hardship {
     FailedSyncs,
     /// Members put frames of the store into their references and keys, and the power fails often.
     HostileBytes,
+    /// A machine is restored from a snapshot, with its memory and its clocks.
+    RestoredMemory,
 }
 
 /// An entry of the event queue.
@@ -44,6 +47,7 @@ pub(crate) enum Blow {
     Rescue,
     FailSyncs,
     Blackout,
+    Restore(restored::Step),
 }
 
 /// What one site does to messages that are no signals.
@@ -65,7 +69,7 @@ impl Hardship {
                 scenario.resize(rng.pick(&[5, 7]));
                 scenario.swarm.extend([Mischief::DeepRollback, Mischief::FigureEight]);
             }
-            Self::SizeLimit => scenario.resize(rng.pick(&[3, 5, 7])),
+            Self::SizeLimit | Self::RestoredMemory => scenario.resize(rng.pick(&[3, 5, 7])),
             Self::LostMajority => {
                 scenario.resize(rng.pick(&[3, 3, 5, 5, 7]));
                 scenario.keep_all_history();
@@ -94,6 +98,7 @@ impl World {
             Some(Hardship::LongPause) => Blow::HoldUp,
             Some(Hardship::LostMajority) => Blow::LoseMajority,
             Some(Hardship::FailedSyncs) => Blow::FailSyncs,
+            Some(Hardship::RestoredMemory) => Blow::Restore(restored::Step::Prepare),
             _ => return,
         };
         let delay = ms(1000) + self.rng.up_to(self.scenario.storm - ms(1000));
@@ -109,6 +114,7 @@ impl World {
             Blow::LoseMajority => self.lose_majority(),
             Blow::FailSyncs => self.fail_syncs_of_a_worker(),
             Blow::Blackout => self.blackout(),
+            Blow::Restore(step) => self.step_restore(step),
         }
     }
 

@@ -117,6 +117,7 @@ impl Links {
         {
             let Stream { from, to, class, key, .. } = *stream;
             let Frame::Message(number, message) = frame else {
+                around.events.push((to, Event::Accepted(from)));
                 host.transport.open_inbound(from, class, key);
                 let earlier = host.inbound[from.index()][class as usize].replace(id);
                 // The server stops reading it, and does not tell the transport.

@@ -150,6 +150,12 @@ impl Port {
         }
     }
 
+    /// The machine resumes from a snapshot with this port in it. The clients' ends of its streams are gone.
+    pub(crate) fn resume(&mut self, past: &mut Self) {
+        (self.admission, self.next_call) = (past.admission.take(), past.next_call);
+        self.calls = std::mem::take(&mut past.calls);
+    }
+
     /// The machine is back, and resets each half-open connection when its next packet comes. That is
     /// a TCP keep-alive, or a retransmission, whose pauses double and so may be as long as the outage.
     /// This waits for both. A connection that has had a response is left to the client's own time-out.

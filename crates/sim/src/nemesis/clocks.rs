@@ -6,13 +6,14 @@ use super::Fault;
 use crate::{
     event_queue::Moment,
     process::WorkerThread,
+    raw_clock::LOST_TIME_MAX,
     rng::ms,
     world::{Happening, World},
 };
 
 impl World {
     /// Nothing is promised of the date once a majority of clocks is wrong, so few runs let that happen.
-    fn may_have_wrong_clock(&self, victim: ReplicaId) -> bool {
+    pub(crate) fn may_have_wrong_clock(&self, victim: ReplicaId) -> bool {
         let counts =
             |id: &ReplicaId| *id == victim || self.machines[id.index()].wall.was_ever_wrong();
         self.replicas().filter(counts).count() <= self.scenario.wrong_clocks_max
@@ -20,7 +21,12 @@ impl World {
 
     /// Sets the victim's wall clock, or else pauses its machine with both its clocks until then.
     pub(super) fn disturb_clocks(&mut self, victim: ReplicaId, until: Moment) {
-        if !(self.may_have_wrong_clock(victim) && self.rng.chance(0.2)) {
+        // A leader that has lost so much time may give up blocks, as one that was restored does.
+        let lost = self.machines[victim.index()].raw.lost(self.now()) + (until - self.now());
+        let is_long = lost > LOST_TIME_MAX;
+        let may_pause =
+            self.may_have_wrong_clock(victim) && (!is_long || self.may_set_back(victim));
+        if !(may_pause && self.rng.chance(0.2)) {
             return self.set_clock(victim);
         }
         let (now, machine) = (self.now(), &mut self.machines[victim.index()]);
@@ -28,6 +34,9 @@ impl World {
         WorkerThread::ALL.into_iter().for_each(|it| process.stall(it, until));
         machine.raw.pause(now, until);
         machine.wall.lose(until - now);
+        if is_long {
+            machine.doubt_memory();
+        }
     }
 
     fn set_clock(&mut self, victim: ReplicaId) {

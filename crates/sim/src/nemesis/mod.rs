@@ -216,12 +216,12 @@ impl World {
     }
 
     /// `centre`, then random others up to this size.
-    fn band_around(&mut self, centre: ReplicaId, size: usize) -> Vec<ReplicaId> {
+    pub(crate) fn band_around(&mut self, centre: ReplicaId, size: usize) -> Vec<ReplicaId> {
         let others = self.rng.shuffled(self.replicas().filter(|other| *other != centre));
         [centre].into_iter().chain(others).take(size.max(1)).collect()
     }
 
-    fn partition(&mut self, side: &[ReplicaId], until: Moment) {
+    pub(crate) fn partition(&mut self, side: &[ReplicaId], until: Moment) {
         self.cut_links(until, |from, to, _| side.contains(&from) != side.contains(&to));
     }
 

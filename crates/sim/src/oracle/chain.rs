@@ -12,8 +12,8 @@ use std::{
 
 use kestrel_ledger::{FinalState, Ledger};
 use kestrel_types::{
-    Account, AccountId, Admin, BlockId, Claim, ClientId, Digest, Effect, Executed, Header, Height,
-    Operation, Outcome, Place, ReplicaId, Seq, Term, TimelineId, quorum,
+    Account, AccountId, Admin, Block, BlockId, Claim, ClientId, Digest, Effect, Executed, Header,
+    Height, Operation, Outcome, Place, ReplicaId, Seq, Term, TimelineId, quorum,
 };
 
 use super::time::TimeEffects;
@@ -190,6 +190,12 @@ impl Chain {
             "replica {replica} got another result for block {height}@{term} than others before it"
         );
         Ok(())
+    }
+
+    /// Whether some replica has executed other bytes at this block's term and height.
+    pub(crate) fn has_rival(&self, block: &Block) -> bool {
+        let mut rivals = self.candidates.get(&block.id.height).into_iter().flatten();
+        rivals.any(|it| it.executed.block.id == block.id && it.executed.block != *block)
     }
 
     /// A replica has signed a block that some replica executed.

@@ -42,7 +42,7 @@ impl World {
         }
         match machine.regain_trust(by) {
             Some(Loss::Emptied) => self.marks.hit(Mark::BackFromEmptyDisk),
-            Some(Loss::Restored) => self.marks.hit(Mark::BackFromOldDisk),
+            Some(Loss::Restored | Loss::Resumed) => self.marks.hit(Mark::BackFromOldDisk),
             Some(Loss::Damaged) => self.marks.hit(Mark::BackFromDamagedDisk),
             Some(Loss::LeftBehind { .. }) => self.marks.hit(Mark::BackFromFormerHost),
             None => {}

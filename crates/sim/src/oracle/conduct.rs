@@ -47,6 +47,9 @@ impl World {
     ) -> Checked {
         while let Ok(claim) = self.process(replica).signed.try_recv() {
             let block = claim.block;
+            if self.machines[replica.index()].orphans.contains(&claim.header) {
+                continue;
+            }
             let just_trusted =
                 out.iter().any(|work| matches!(work, Work::Notice(Notice::Trusted(_))));
             let process = self.process(replica);
@@ -102,6 +105,9 @@ impl World {
             Work::Send(envelope) => self.check_message(replica, envelope)?,
             Work::Notice(notice) => self.take_notice(replica, *notice)?,
             Work::Replica(Event::Executed(executed, _)) => {
+                if self.is_orphan(replica, executed) {
+                    return Ok(());
+                }
                 self.chain.learn(replica, executed)?;
                 self.check_can_run(replica, executed.header.rules, &executed.header)?;
                 self.check_activations(executed)?;
@@ -123,6 +129,15 @@ impl World {
             }
             Work::Log(LogWork::Job(LogJob::Write(_, records))) => {
                 records.iter().try_for_each(|record| self.check_record(replica, record))?;
+            }
+            Work::Log(LogWork::Job(LogJob::GiveUpAbove(_))) => {
+                let machine = &mut self.machines[replica.index()];
+                ensure!(
+                    machine.counts_as_lost() || machine.is_on_former_host(),
+                    Durable,
+                    "replica {replica} gave up blocks for no reason"
+                );
+                machine.custody = Default::default();
             }
             Work::Log(LogWork::Job(LogJob::Trust(_))) => {
                 let process = self.process(replica);
@@ -190,7 +205,9 @@ impl World {
                 word.term_max = word.term_max.max(hard_state.term);
             }
             Record::Block(block)
-                if process.led == Some(block.id.term) && !block.bytes.is_empty() =>
+                if process.led == Some(block.id.term)
+                    && process.resumed.is_none()
+                    && !block.bytes.is_empty() =>
             {
                 // Its first, empty block bypasses the window.
                 let ahead = block.id.height.above(process.final_height);

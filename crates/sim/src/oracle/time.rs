@@ -109,6 +109,12 @@ fn drift_in(time: Duration) -> Duration {
 }
 
 impl World {
+    /// The replica's log and its clock have gone back to a snapshot.
+    pub(crate) fn note_restored_log(&mut self, replica: ReplicaId, past: &mut Self) {
+        let change = past.lifetimes.log_changes.remove(&replica).unwrap_or_default();
+        self.lifetimes.log_changes.insert(replica, change);
+    }
+
     /// Runs after each turn of a replica's own thread. Nobody has a block before its leader, so a block
     /// that is new has just been cut.
     pub(crate) fn note_cuts(&mut self, replica: ReplicaId) {

@@ -91,6 +91,7 @@ impl Site {
         };
         let recovered = Recovered {
             disk_state: DiskState::Unknown,
+            clocks: None,
             generations: Generations::default(),
             timeline: Default::default(),
             hard_state: HardState::default(),

@@ -3,6 +3,7 @@
 //! ```text
 //! boot marker-CLUSTER-REPLICA = frame("KSTL-WIT", version, hash of the boot id, nonce u128 LE,
 //!                                 writes u64 LE, generation's term u64 LE, its height u64 LE)
+//! clocks-CLUSTER-REPLICA  = frame("KSTL-CLS", version, hash of the boot id, the readings)
 //! ```
 //!
 //! It lives in memory and is never synced, since it must not outlive the machine's boot. It names
@@ -16,6 +17,7 @@
 use std::io;
 
 use kestrel_types::{BlockId, Digest, Height, Term};
+use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     Life,
@@ -24,6 +26,7 @@ use super::{
 use crate::{Disk, File, version::Format};
 
 const FORMAT: Format = Format { kind: *b"KSTL-WIT", version: 2 };
+const CLOCKS_FORMAT: Format = Format { kind: *b"KSTL-CLS", version: 1 };
 
 /// Of one length whatever it holds, so that a single write replaces it.
 type Testimony = (Digest, [u8; 16], [[u8; 8]; 3]);
@@ -32,6 +35,7 @@ pub(super) struct BootMarker<D: Disk> {
     disk: D,
     /// It names the owner, so that another cluster on the same machine neither reads nor replaces it.
     name: String,
+    clocks_name: String,
     boot: Digest,
     /// Open exactly while the log is trusted.
     file: Option<D::File>,
@@ -40,7 +44,8 @@ pub(super) struct BootMarker<D: Disk> {
 impl<D: Disk> BootMarker<D> {
     pub(super) fn new(disk: D, Life { owner, boot_id, .. }: &Life) -> Self {
         let name = format!("witness-{}-{}", owner.cluster.0, owner.replica);
-        Self { disk, name, boot: blake3::hash(boot_id.as_bytes()).into(), file: None }
+        let clocks_name = format!("clocks-{}-{}", owner.cluster.0, owner.replica);
+        Self { disk, name, clocks_name, boot: blake3::hash(boot_id.as_bytes()).into(), file: None }
     }
 
     /// What it says, if it is sound and of this boot.
@@ -71,6 +76,15 @@ impl<D: Disk> BootMarker<D> {
     pub(super) fn delete(&mut self) -> io::Result<()> {
         self.file = None;
         self.disk.remove(&self.name)
+    }
+
+    pub(super) fn save_clocks(&self, clocks: &impl Serialize) -> io::Result<()> {
+        self.disk.replace(&self.clocks_name, &CLOCKS_FORMAT.encode(&(self.boot, clocks)))
+    }
+
+    pub(super) fn saved_clocks<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
+        let saved: Option<(Digest, T)> = CLOCKS_FORMAT.read(&self.disk, &self.clocks_name)?;
+        Ok(saved.filter(|(boot, _)| *boot == self.boot).map(|(_, clocks)| clocks))
     }
 
     fn encode(&self, Mark { nonce, writes, generation }: Mark) -> Vec<u8> {

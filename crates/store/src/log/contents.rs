@@ -71,6 +71,7 @@ impl LogContents {
                     self.blocks[index].certificate = Some(certificate);
                 }
             }
+            Record::Truncate(height) => self.blocks.retain(|it| it.block.id.height <= height),
             Record::Restart(base) => (self.base, self.blocks) = (Some(base), Vec::new()),
         }
     }

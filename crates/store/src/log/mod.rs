@@ -244,6 +244,18 @@ impl<D: Disk> Log<D> {
         self.boot_marker.delete()
     }
 
+    /// Keeps readings of the replicas' clocks beside the boot marker, until the machine reboots.
+    pub fn save_clocks(&self, clocks: &impl Serialize) {
+        if let Err(error) = self.boot_marker.save_clocks(clocks) {
+            tracing::warn!(%error, "cannot save the peers' clocks beside the boot marker");
+        }
+    }
+
+    /// What was last [saved](Self::save_clocks) in this boot of the machine.
+    pub fn saved_clocks<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
+        self.boot_marker.saved_clocks()
+    }
+
     /// Copies the segments to files named `cut-log-*`, before the blocks in them are given up.
     pub fn keep_copy(&self) -> io::Result<()> {
         self.segments.iter().try_for_each(|Segment { name, .. }| {

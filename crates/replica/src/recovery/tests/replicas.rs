@@ -29,7 +29,7 @@ pub(super) struct Machine {
     synced: Vec<Record>,
     headers: Vec<Header>,
     pub(super) history: Vec<FinalBlock>,
-    has_halted: bool,
+    pub(super) halt: Option<Halt>,
     fetches_hang: bool,
 }
 
@@ -61,17 +61,8 @@ impl Machine {
         let synced =
             vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
         let replica = Replica::new(config, disk, Clock::default());
-        let (sync_time, history, has_halted) = Default::default();
-        Self {
-            replica,
-            sync_time,
-            unsynced,
-            synced,
-            headers,
-            history,
-            has_halted,
-            fetches_hang: false,
-        }
+        let (sync_time, history, halt) = Default::default();
+        Self { replica, sync_time, unsynced, synced, headers, history, halt, fetches_hang: false }
     }
 
     /// Does the workers' part for one step, and returns what the replica sends.
@@ -108,7 +99,7 @@ impl Machine {
                 Command::Snapshot(SnapshotJob::Fetch(..)) if !self.fetches_hang => {
                     self.replica.handle(clock, Event::SnapshotFetched(None));
                 }
-                Command::Halt(_) => self.has_halted = true,
+                Command::Halt(reason) => self.halt = Some(reason),
                 _ => {}
             }
         }
@@ -212,6 +203,7 @@ pub(super) fn disk(disk_state: DiskState) -> Recovered {
     let (headers, last_block) = Default::default();
     Recovered {
         disk_state,
+        clocks: None,
         hard_state,
         generations,
         timeline,
@@ -466,7 +458,10 @@ fn a_process_that_was_replaced_stops_or_recovers_afresh_wherever_it_was_paused()
         cluster.machines[2] = old;
         cluster.run(5 * SECOND);
         let has_recovered = !was_trusted && generation(&cluster) > successors;
-        assert!(cluster.machines[2].has_halted || has_recovered, "paused after {steps} steps");
+        assert!(
+            matches!(cluster.machines[2].halt, Some(Halt::Replaced)) || has_recovered,
+            "paused after {steps} steps"
+        );
         if was_trusted {
             break;
         }

@@ -105,8 +105,12 @@ impl Cluster {
         found.into_inner().expect("it was waited for")
     }
 
-    fn tell(&mut self, index: usize, envelope: Envelope) {
+    /// Adds a greeting which shows that the sender has lost no time, so that the message is not held back.
+    fn tell(&mut self, index: usize, mut envelope: Envelope) {
         let clock = self.clock();
+        let series = envelope.route.from.incarnation.0 as u32;
+        let own_clock = ClockReading { series, raw_ms: clock.raw.as_millis() as u64 };
+        envelope.greeting = Some(Box::new(Greeting { heard: None, own_clock, your_clock: None }));
         self.machines[index].replica.handle(clock, Event::Message(envelope));
     }
 
@@ -228,9 +232,9 @@ fn no_certificate_joins_the_old_process_to_a_peer_that_knows_of_the_new_one() {
         let from = Endpoint { replica: ReplicaId(id), incarnation: Incarnation(u64::from(id) + 1) };
         Route { from, ..informed.route }.carry(informed.message.clone())
     };
-    let (clock, before) = (cluster.clock(), cluster.status(4).certified);
+    let before = cluster.status(4).certified;
     let mut certified_after = |vote| {
-        cluster.machines[4].replica.handle(clock, Event::Message(vote));
+        cluster.tell(4, vote);
         cluster.status(4).certified
     };
     for vote in [also_from(2), informed.clone(), also_from(2), also_from(1)] {

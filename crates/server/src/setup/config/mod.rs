@@ -57,6 +57,8 @@ pub struct Config {
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
     witness_dir: Option<PathBuf>,
+    /// The VMClock device, if it is not in its usual place.
+    pub(crate) vmclock: Option<PathBuf>,
     /// The directory of the file itself.
     #[serde(skip)]
     pub(crate) home: PathBuf,
@@ -209,10 +211,14 @@ impl Config {
         })?;
         let home = path::absolute(path.with_file_name("."));
         let home = home.map_err(|error| ConfigError::new("--config", error, "give a full path"))?;
-        let Self { signing_key, genesis, data_dir, witness_dir, tls, .. } = &mut config;
+        let Self { signing_key, genesis, data_dir, witness_dir, vmclock, tls, .. } = &mut config;
         let TlsFiles { authorities, certificate, key, .. } = tls;
         let paths = [signing_key, genesis, data_dir, authorities, certificate, key];
-        paths.into_iter().chain(witness_dir).for_each(|path| *path = home.join(&path));
+        paths
+            .into_iter()
+            .chain(witness_dir)
+            .chain(vmclock)
+            .for_each(|path| *path = home.join(&path));
         config.home = home;
         config.check()?;
         Ok(config)

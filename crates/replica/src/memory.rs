@@ -1,0 +1,282 @@
+//! Notices that this process's memory has gone back, as when a virtual machine's snapshot is resumed.
+//!
+//! Such a process has forgotten its votes, and has a valid incarnation and boot marker. Its clocks went back
+//! too, so nothing in it has changed, and the evidence must come from outside. Peers send it in a [`Greeting`]:
+//!
+//! - A peer repeats the last heartbeat that it has had. One that this process did not send is proof.
+//! - A peer says what this machine's [clock](crate::clocks) must have reached. That also works for a peer
+//!   that has heard nothing since the snapshot, but it cannot tell a restored machine from a paused one.
+//!
+//! The check must come before anything is counted, at both ends. So after a silence, and on a new link, a
+//! replica *challenges* its peer. Until the peer has repeated a later heartbeat, and so has passed the check,
+//! every message to it carries the greeting, and its blocks, votes and answers are held back. After a mere
+//! silence, it is also enough that the peer's own greeting arrives in time to show that it has lost none.
+//!
+//! A peer whose own clock has jumped ahead accuses everybody. So an accused replica only ignores its
+//! accusers at first, and goes on if a majority's clocks agree with its own.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kestrel_types::{ReplicaId, Term, quorum};
+
+use crate::{
+    clocks::{ClockReading, Clocks, LOST_TIME_MAX},
+    interface::{Clock, Restored},
+    message::{Envelope, Greeting, Message},
+};
+
+/// How many of its own heartbeats a process remembers: two minutes' worth at the default interval.
+const HEARTBEATS_MAX: usize = 4096;
+/// How long an accused replica waits for a majority to agree with its clock.
+const DOUBT_TIMEOUT: Duration = Duration::from_secs(1);
+/// What is held back of one peer's messages. The rest is dropped, as a link may do.
+const HELD_BYTES_MAX: u64 = 4 << 20;
+/// The clocks are saved again when a reading is this far from what was saved.
+const SAVED_ERROR_MS_MAX: u64 = 100;
+/// The least time between two such saves.
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct MemoryCheck {
+    clocks: Clocks,
+    /// What was last given to the log worker, and when.
+    saved: Option<(Clocks, Duration)>,
+    /// When this process sent its latest heartbeats, in order.
+    sent: VecDeque<Duration>,
+    /// By id, for the peer's present incarnation.
+    peers: Vec<Peer>,
+    doubt: Option<Doubt>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// When its latest heartbeat was sent, by its clock, and when that arrived.
+    heard: Option<(Duration, Duration)>,
+    /// When it was last challenged.
+    challenged_at: Duration,
+    /// When that was last for a new link.
+    linked_at: Duration,
+    /// It has passed every challenge up to this time.
+    answered: Option<Duration>,
+    /// Its messages that are held back, each with the challenge that it waits for.
+    held: VecDeque<(Duration, Envelope)>,
+    held_bytes: u64,
+    /// When its clock was last further ahead than this machine's clock explains.
+    ahead_at: Option<Duration>,
+}
+
+/// A peer has said that this machine has lost time.
+struct Doubt {
+    since: Duration,
+    lost: Duration,
+    /// By id: whether the peer's clock agrees with this machine's. An accusation is never taken back.
+    agrees: Vec<Option<bool>>,
+}
+
+impl Peer {
+    /// A machine that is restored is silent, or repeats old heartbeats, for as long as the time that it loses.
+    fn is_silent(&self, now: Duration) -> bool {
+        self.heard.is_none_or(|(_, arrived)| now > arrived + LOST_TIME_MAX)
+    }
+
+    fn has_answered(&self) -> bool {
+        self.answered >= Some(self.challenged_at)
+    }
+
+    fn hold(&mut self, envelope: Envelope) {
+        if self.held_bytes < HELD_BYTES_MAX {
+            self.held_bytes += size(&envelope);
+            self.held.push_back((self.challenged_at, envelope));
+        }
+    }
+}
+
+impl MemoryCheck {
+    pub(crate) fn new(clocks: Clocks, replicas: usize) -> Self {
+        let peers = (0..replicas).map(|_| Peer::default()).collect();
+        Self { clocks, saved: None, sent: VecDeque::new(), peers, doubt: None }
+    }
+
+    pub(crate) fn on_elected(&mut self, term: Term) {
+        self.clocks.led = Some(term);
+    }
+
+    /// The last term that this replica has led since its machine booted.
+    pub(crate) fn led(&self) -> Option<Term> {
+        self.clocks.led
+    }
+
+    /// A link to or from the peer is new, as those of a restored machine are.
+    pub(crate) fn challenge(&mut self, peer: ReplicaId, now: Duration) {
+        let peer = &mut self.peers[peer.index()];
+        (peer.challenged_at, peer.linked_at) = (now, now);
+    }
+
+    /// The peer has started again, or this replica has left the timeline of its messages.
+    pub(crate) fn forget(&mut self, peer: ReplicaId) {
+        self.peers[peer.index()] = Peer::default();
+    }
+
+    /// What must go with this message to the peer's present incarnation.
+    pub(crate) fn greeting(
+        &self,
+        to: ReplicaId,
+        message: &Message,
+        clock: Clock,
+    ) -> Option<Box<Greeting>> {
+        let peer = &self.peers[to.index()];
+        let is_challenged = peer.is_silent(clock.monotonic) || !peer.has_answered();
+        (is_challenged || matches!(message, Message::Heartbeat(_))).then(|| {
+            Box::new(Greeting {
+                heard: peer.heard.map(|(sent, _)| sent),
+                own_clock: self.clocks.own(clock.raw),
+                your_clock: self.clocks.least(to, clock.raw),
+            })
+        })
+    }
+
+    /// Checks a message whose ends are both current. Returns it, unless it is dropped or held back.
+    /// While most machines are starved, silences that are longer by `stretch` are usual, and are not challenged.
+    pub(crate) fn admit(
+        &mut self,
+        mut envelope: Envelope,
+        stretch: Duration,
+        clock: Clock,
+    ) -> Result<Option<Envelope>, Restored> {
+        let (from, now) = (envelope.route.from.replica, clock.monotonic);
+        if let Some(greeting) = &envelope.greeting {
+            self.check(from, greeting, clock)?;
+        }
+        if self.doubt.as_ref().is_some_and(|doubt| doubt.agrees[from.index()] == Some(false)) {
+            return Ok(None);
+        }
+        let peer = &mut self.peers[from.index()];
+        if peer.is_silent(now.saturating_sub(stretch)) {
+            peer.challenged_at = now;
+        }
+        if let Some(greeting) = &envelope.greeting {
+            peer.answered = peer.answered.max(greeting.heard);
+            self.note_clock(from, greeting.own_clock, clock);
+        }
+        let peer = &mut self.peers[from.index()];
+        if let Message::Heartbeat(heartbeat) = &mut envelope.message {
+            if peer.heard.is_none_or(|(sent, _)| sent < heartbeat.sent) {
+                peer.heard = Some((heartbeat.sent, now));
+            }
+            if let Some(vote) = heartbeat.vote.take_if(|_| !peer.has_answered()) {
+                peer.hold(envelope.route.carry(Message::Vote(vote)));
+            }
+        }
+        if envelope.message.rests_on_memory() && !peer.has_answered() {
+            peer.hold(envelope);
+            return Ok(None);
+        }
+        Ok(Some(envelope))
+    }
+
+    /// The next of the peer's messages that need no longer be held back.
+    pub(crate) fn release(&mut self, from: ReplicaId) -> Option<Envelope> {
+        let Peer { held, held_bytes, answered, .. } = &mut self.peers[from.index()];
+        let (_, envelope) =
+            held.pop_front_if(|(challenged_at, _)| Some(*challenged_at) <= *answered)?;
+        *held_bytes -= size(&envelope);
+        Some(envelope)
+    }
+
+    /// Whether the peer's present incarnation has passed the check against any greeting of this process.
+    pub(crate) fn has_ever_answered(&self, peer: ReplicaId) -> bool {
+        self.peers[peer.index()].answered.is_some()
+    }
+
+    /// Whether this machine has lost time, going by the peer's recent greetings. A late message can feign
+    /// that, so it only tells why a process that must stop in any case is out of date.
+    pub(crate) fn is_behind(&self, peer: ReplicaId, now: Duration) -> bool {
+        self.peers[peer.index()].ahead_at.is_some_and(|at| now - at < DOUBT_TIMEOUT)
+    }
+
+    /// Runs whenever heartbeats are sent. Returns the clocks if they are to be saved.
+    pub(crate) fn on_heartbeats_sent(&mut self, clock: Clock) -> Option<Clocks> {
+        if self.sent.len() == HEARTBEATS_MAX {
+            self.sent.pop_front();
+        }
+        self.sent.push_back(clock.monotonic);
+        self.is_save_due(clock).then(|| self.saved.insert((self.clocks, clock.monotonic)).0)
+    }
+
+    /// Decides on an accusation, once enough peers have spoken or the time is up.
+    pub(crate) fn decide(&mut self, now: Duration) -> Result<(), Restored> {
+        let Some(Doubt { since, lost, agrees }) = &self.doubt else { return Ok(()) };
+        let count = |word| agrees.iter().filter(|said| **said == Some(word)).count();
+        let majority = quorum(agrees.len());
+        if count(true) + 1 >= majority {
+            self.clocks.series = self.clocks.series.wrapping_add(1);
+            self.doubt = None;
+        } else if agrees.len() - count(false) < majority || now - *since >= DOUBT_TIMEOUT {
+            return Err(Restored::LostTime(*lost));
+        }
+        Ok(())
+    }
+
+    fn check(
+        &mut self,
+        from: ReplicaId,
+        greeting: &Greeting,
+        clock: Clock,
+    ) -> Result<(), Restored> {
+        if greeting.heard.is_some_and(|sent| self.never_sent(sent)) {
+            return Err(Restored::Heartbeat(from));
+        }
+        let own = self.clocks.own(clock.raw);
+        let Some(least) = greeting.your_clock.filter(|it| it.series == own.series) else {
+            return Ok(());
+        };
+        if let Some(lost) = own.lost_against(least) {
+            let new =
+                || Doubt { since: clock.monotonic, lost, agrees: vec![None; self.peers.len()] };
+            self.doubt.get_or_insert_with(new).agrees[from.index()] = Some(false);
+        } else if let Some(doubt) =
+            self.doubt.as_mut().filter(|it| greeting.heard >= Some(it.since))
+        {
+            doubt.agrees[from.index()].get_or_insert(true);
+        }
+        Ok(())
+    }
+
+    /// The times are in nanoseconds, so two runs from one snapshot have no more than a few in common.
+    fn never_sent(&self, heartbeat: Duration) -> bool {
+        self.sent.front() <= Some(&heartbeat) && self.sent.binary_search(&heartbeat).is_err()
+    }
+
+    /// The old reading is the evidence against a challenged peer, so it stays until that has answered.
+    fn note_clock(&mut self, from: ReplicaId, reading: ClockReading, clock: Clock) {
+        let Clock { monotonic: now, raw, .. } = clock;
+        let (peer, most) = (&mut self.peers[from.index()], self.clocks.most(from, raw));
+        if most.is_some_and(|most| most.lost_against(reading).is_some()) {
+            peer.ahead_at = Some(now);
+        }
+        let least = self.clocks.least(from, raw).filter(|least| least.series == reading.series);
+        let is_in_time = least.is_some_and(|least| reading.lost_against(least).is_none());
+        if is_in_time && peer.answered >= Some(peer.linked_at) {
+            peer.answered = Some(now);
+        }
+        if peer.has_answered() || least.is_none() {
+            self.clocks.note(from, reading, raw);
+        }
+    }
+
+    fn is_save_due(&self, Clock { monotonic: now, raw, .. }: Clock) -> bool {
+        let Some((saved, saved_at)) = &self.saved else { return true };
+        let has_changed = |peer| match (saved.least(peer, raw), self.clocks.least(peer, raw)) {
+            (Some(old), Some(new)) if old.series == new.series => {
+                old.raw_ms.abs_diff(new.raw_ms) > SAVED_ERROR_MS_MAX
+                    && now - *saved_at >= SAVE_INTERVAL
+            }
+            (old, new) => old != new,
+        };
+        saved.series != self.clocks.series
+            || (0..self.peers.len() as u8).map(ReplicaId).any(has_changed)
+    }
+}
+
+fn size(envelope: &Envelope) -> u64 {
+    size_of::<Envelope>() as u64 + envelope.message.payload_bytes()
+}

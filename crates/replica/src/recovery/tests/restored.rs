@@ -1,0 +1,202 @@
+//! Seven replicas whose machines are paused or restored, or whose clocks jump.
+//!
+//! A cluster runs the same way each time, so a snapshot of a machine is taken from a second cluster.
+
+use std::time::Duration;
+
+use kestrel_types::*;
+
+use super::replicas::{Machine, SECOND, STEP, disk};
+use crate::*;
+
+const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
+
+struct Cluster {
+    machines: Vec<Machine>,
+    /// What each machine's clocks say.
+    clocks: [Duration; 7],
+}
+
+impl Cluster {
+    fn serving() -> Self {
+        let start =
+            |id| Machine::one_of(7, id, Incarnation(u64::from(id) + 1), disk(DiskState::Current));
+        let mut cluster =
+            Self { machines: (0..7).map(start).collect(), clocks: Default::default() };
+        cluster.run(ALL, 3 * SECOND);
+        assert!(cluster.serve(ALL));
+        cluster
+    }
+
+    fn clock(&self, id: usize) -> Clock {
+        Clock::at(self.clocks[id])
+    }
+
+    fn tell(&mut self, id: usize, event: Event) {
+        let clock = self.clock(id);
+        self.machines[id].replica.handle(clock, event);
+    }
+
+    /// The other processes are stopped meanwhile, and their clocks run on.
+    fn run(&mut self, group: &[usize], duration: Duration) {
+        self.run_with(group, duration, |_| true);
+    }
+
+    fn run_with(
+        &mut self,
+        group: &[usize],
+        duration: Duration,
+        passes: impl Fn(&Envelope) -> bool,
+    ) {
+        for _ in 0..duration.div_duration_f64(STEP) as u32 {
+            self.pass(ALL, STEP);
+            let mut sent = Vec::new();
+            for &id in group {
+                let clock = self.clock(id);
+                sent.extend(self.machines[id].step(clock));
+            }
+            sent.retain(|it| group.contains(&it.route.to.replica.index()) && passes(it));
+            sent.into_iter()
+                .for_each(|it| self.tell(it.route.to.replica.index(), Event::Message(it)));
+        }
+    }
+
+    /// Only the clocks of these machines move.
+    fn pass(&mut self, group: &[usize], duration: Duration) {
+        group.iter().for_each(|id| self.clocks[*id] += duration);
+    }
+
+    /// Takes a machine back to where [`Self::serving`] left it.
+    fn restore(&mut self, id: usize) {
+        let mut past = Self::serving();
+        (self.machines[id], self.clocks[id]) = (past.machines.swap_remove(id), past.clocks[id]);
+    }
+
+    fn status(&self, id: usize) -> Status {
+        self.machines[id].replica.status(self.clock(id))
+    }
+
+    fn serve(&self, group: &[usize]) -> bool {
+        group.iter().all(|id| self.status(*id).serving)
+    }
+
+    /// The leader, and then the others.
+    fn by_role(&self) -> Vec<usize> {
+        let leader = self.status(0).leader.expect("it serves").index();
+        (0..7).map(|offset| (leader + offset) % 7).collect()
+    }
+
+    /// A linearizable read orders a block.
+    fn read(&mut self, id: usize) {
+        self.tell(id, Event::Read(CallId(0), Freshness::Linearizable));
+    }
+
+    fn evidence(&self, id: usize) -> Option<Restored> {
+        match self.machines[id].halt.as_ref()? {
+            Halt::Restored(evidence) => Some(*evidence),
+            other => panic!("replica {id} has halted for good: {other:?}"),
+        }
+    }
+}
+
+fn is_heartbeat(envelope: &Envelope) -> bool {
+    matches!(envelope.message, Message::Heartbeat(_))
+}
+
+#[test]
+fn a_peer_proves_a_restore_that_is_too_short_for_clocks_to_tell() {
+    let mut cluster = Cluster::serving();
+    cluster.run(ALL, SECOND / 10);
+    cluster.restore(6);
+    cluster.run(ALL, SECOND / 10);
+    assert!(matches!(cluster.evidence(6), Some(Restored::Heartbeat(_))));
+}
+
+#[test]
+fn peers_that_missed_a_block_take_none_from_a_restored_leader() {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    let (leader, before) = (ids[0], cluster.status(ids[0]).ordered);
+    cluster.read(ids[1]);
+    cluster.run(&ids[..4], SECOND);
+    assert!(cluster.status(ids[1]).final_header.height > before);
+    cluster.restore(leader);
+    cluster.read(leader);
+    let rest = [leader, ids[4], ids[5], ids[6]];
+    cluster.run_with(&rest, SECOND / 20, |it| it.route.from.replica.index() == leader);
+    assert!(cluster.status(leader).ordered > before, "it has cut another block at that height");
+    cluster.run(&rest, 2 * SECOND);
+    assert!(matches!(cluster.evidence(leader), Some(Restored::LostTime(_))));
+    assert!(ids[4..].iter().all(|id| cluster.status(*id).ordered == before));
+}
+
+#[test]
+fn no_message_overtakes_the_greeting() {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    let (follower, before) = (ids[6], cluster.status(ids[6]).final_header);
+    cluster.run(&ids[..6], SECOND);
+    cluster.restore(follower);
+    cluster.read(ids[0]);
+    cluster.run_with(ALL, SECOND / 10, |it| {
+        it.route.to.replica.index() != follower || !is_heartbeat(it)
+    });
+    assert!(cluster.evidence(follower).is_some());
+    assert_eq!(cluster.status(follower).final_header, before);
+}
+
+#[test]
+fn a_machine_that_was_rebooted_after_its_snapshot_restarts_and_does_not_stop_for_good() {
+    let mut cluster = Cluster::serving();
+    cluster.machines[6] = Machine::one_of(7, 6, Incarnation(99), disk(DiskState::Unknown));
+    cluster.run(ALL, 3 * SECOND);
+    assert!(cluster.serve(ALL));
+    cluster.restore(6);
+    cluster.run(ALL, SECOND);
+    assert_eq!(cluster.evidence(6), Some(Restored::Successor));
+}
+
+#[test]
+fn stopped_processes_and_drifting_clocks_restart_nobody_in_a_bare_majority() {
+    let (mut cluster, day) = (Cluster::serving(), Duration::from_hours(24));
+    let majority = &ALL[..4];
+    for stopped in 0..4 {
+        cluster.run(&majority[..stopped], 2 * SECOND);
+        cluster.pass(ALL, day);
+        cluster.pass(&[stopped], day * 400 / 1_000_000);
+        cluster.run(majority, 3 * SECOND);
+        assert!(cluster.serve(majority));
+    }
+}
+
+#[test]
+fn short_pauses_of_a_machine_do_not_add_up() {
+    let mut cluster = Cluster::serving();
+    for _ in 0..10 {
+        cluster.pass(&ALL[1..], 2 * SECOND / 5);
+        cluster.run(&ALL[..4], 2 * SECOND);
+    }
+    assert!(cluster.serve(&ALL[..4]));
+    // Those that were away see the whole loss at once, and are outvoted.
+    cluster.run(ALL, 3 * SECOND);
+    assert!(cluster.serve(ALL));
+}
+
+#[test]
+fn a_long_pause_restarts_that_machine_alone_and_proves_nothing_of_its_disk() {
+    let mut cluster = Cluster::serving();
+    cluster.pass(&ALL[1..], SECOND);
+    cluster.run(ALL, 3 * SECOND);
+    assert!(cluster.evidence(0).is_some_and(|evidence| !evidence.is_certain()));
+    assert!(cluster.serve(&ALL[1..]));
+}
+
+#[test]
+fn a_minority_of_clocks_that_jump_ahead_restarts_nobody() {
+    for jumping in 1..=3 {
+        let mut cluster = Cluster::serving();
+        cluster.pass(&ALL[..jumping], 3600 * SECOND);
+        cluster.run(ALL, 3 * SECOND);
+        assert!(cluster.serve(ALL), "{jumping} have jumped");
+    }
+}

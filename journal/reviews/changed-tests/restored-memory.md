@@ -1,0 +1,11 @@
+# Tests changed for restored memory
+
+The change is [restored memory](../../decisions/restored-memory.md).
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| In `twins.rs`: `no_certificate_joins_the_old_process_to_a_peer_that_knows_of_the_new_one`, `the_old_process_counts_no_vote_of_a_peer_that_knows_of_the_new_one`, `no_election_joins_the_old_process_to_a_peer_that_knows_of_the_new_one` | The votes that they inject now carry a greeting. | They come after a silence, and would otherwise be held back, whatever their generation. The assertions are unchanged, and each test still shows that a sound vote counts. |
+| `replicas.rs` | `has_halted` became the reason for the halt. | Its one use now demands `Halt::Replaced`. |
+| `restored_memory_loses_payment.py` | It is expected to hold. | Its code is unchanged. `restored_clock_loses_payment.py` is a stricter form. |
+| The simulator's pause of a machine | One that brings the lost time above 0.5 s uses up one of the disks that may go back. | This follows the changed promise, and is weaker: a paused leader gives up its blocks that are not final. A restart after a shorter pause fails the seed. |
+| `paused_machine_cuts_a_hold_short.py` | The operator vouches for the paused machine. | The cluster now stalls without that, on purpose. The pause, the elections and the limit on the hold are unchanged, and the pause now reaches the raw clock too. |
