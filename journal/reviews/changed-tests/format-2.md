@@ -1,6 +1,6 @@
 # Tests that changed with format 2
 
-**Summary:** The golden tests of 0.1.0 moved to the frozen reader, two tests name another version, and two tests of unreleased TLS files changed.
+**Summary:** The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 
 | Old test | New test | Why |
 |---|---|---|
@@ -10,3 +10,5 @@
 | `endings.rs` has `rules activate 2` refused | `rules activate 3` | It is meant to name rules that no replica runs. |
 | `a_tls_key_of_the_older_format_is_refused_by_name` | `a_tls_key_without_its_sealed_line_is_refused_by_name` | The same file is still refused. The message no longer speaks of builds that were never released. |
 | `a_sealed_certificate_without_the_names_for_tokens_is_refused_by_name` | none | Only builds before 0.1.0 issued such a certificate, and the check was deleted. |
+| `the_format_is_pinned` of the log and of snapshots, and `both_ends_learn_of_an_unknown_wire_version` | The same tests, with new pinned bytes | Those bytes include the version numbers, which are now 6, 5 and 5. |
+| `a_replica_boots_on_every_disk_and_loses_nothing` reads every block from the booted replica | It reads those below the floor from the unbooted files | The pinned log now raises the floor, so the replica gives those blocks up on purpose. |

@@ -270,7 +270,7 @@ async fn both_ends_learn_of_an_unknown_wire_version() {
     let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
     let mut greeting =
         Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Urgent }.encode();
-    assert_eq!(greeting, b"KESTREL\0\x04\0\0\0\x04\0\0\0\x01\0");
+    assert_eq!(greeting, b"KESTREL\0\x05\0\0\0\x05\0\0\0\x01\0");
     (greeting[8], greeting[12]) = (98, 99);
     let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
     assert!(matches!(refusal, Broken::NoCommonVersion(theirs) if theirs == (98..=99)));
