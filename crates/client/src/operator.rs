@@ -1,9 +1,9 @@
 //! What only the operator can read: the whole log, every balance, and what a backup holds.
 
-use kestrel_api::pb;
+use kestrel_api::{Invalid, pb};
 use kestrel_types::{
-    AccountId, Balance, ClientId, Effect, Height, Request, RulesSet, RulesVersion, Support,
-    Timestamp,
+    AccountId, Balance, ClientId, DateStatus, Effect, Height, Request, RulesSet, RulesVersion,
+    Support, Timestamp,
 };
 
 use crate::{Client, Error, Freshness, call::operator};
@@ -13,6 +13,9 @@ use crate::{Client, Error, Freshness, call::operator};
 pub struct LogPage {
     /// Its blocks, but for those that hold no request.
     pub blocks: Vec<LogBlock>,
+    /// By how much each block ages the open holds, with or without requests. The last is that of the
+    /// block below `next`.
+    pub elapsed_us: Vec<u64>,
     /// Where the next page starts. The read is complete once this is above `through`.
     pub next: Height,
     /// The last block of the whole read, as asked for or as found.
@@ -26,7 +29,7 @@ pub struct LogBlock {
     pub height: Height,
     /// Its time.
     pub time: Timestamp,
-    /// The time from which its holds count their lifetimes.
+    /// The time from which its holds count their lifetimes. It equals `time`.
     pub holds_from: Timestamp,
     /// Every request by its index, repeats too, with its sender and what execution did with it.
     pub entries: Vec<(ClientId, Request, Effect)>,
@@ -39,7 +42,7 @@ pub struct BalancePage {
     pub balances: Vec<(AccountId, Balance)>,
     /// The cursor of the next page, or `None` on the last.
     pub next: Option<u64>,
-    /// The height that this page is true of. On a busy ledger later pages are of later heights.
+    /// The height that this page is true of. All pages of a listing have the same.
     pub height: Height,
 }
 
@@ -56,6 +59,7 @@ impl Client {
         };
         Ok(LogPage {
             blocks: page.blocks.into_iter().map(block).collect::<Result<_, Error>>()?,
+            elapsed_us: page.elapsed_us,
             next: Height(page.next_height),
             through: self.observe(page.to_height),
         })
@@ -63,9 +67,7 @@ impl Client {
 
     /// Which rules the replicas can run, as far as the one that answers knows.
     pub async fn support(&self) -> Result<Support, Error> {
-        let request = pb::GetStatusRequest {};
-        let status =
-            self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
+        let status = self.replica_status().await?;
         let set = |newest: Option<u32>, has_trial| {
             Some(RulesSet { newest: RulesVersion(newest?), has_trial })
         };
@@ -74,6 +76,18 @@ impl Client {
         all.push((status.replica, set(Some(status.rules_max), status.trial_rules)));
         all.sort_unstable_by_key(|(replica, _)| *replica);
         Ok(Support(all.into_iter().map(|(_, set)| set).collect()))
+    }
+
+    /// The ledger's date and the replicas' clocks, as far as the replica that answers knows.
+    pub async fn date(&self) -> Result<DateStatus, Error> {
+        let date = self.replica_status().await?.date.ok_or(Invalid("the status has no date"))?;
+        let (ledger, clocks) = (Timestamp(date.ledger_us), date.clocks_us.map(Timestamp));
+        Ok(DateStatus { ledger, clocks, is_known: date.is_known })
+    }
+
+    async fn replica_status(&self) -> Result<pb::ReplicaStatus, Error> {
+        let request = pb::GetStatusRequest {};
+        self.call(request, |to, it| async { operator(to).get_status(it).await }).await
     }
 
     /// For `kestrel backup`: a chunk of the snapshot at this height, or else the summary of the
@@ -95,7 +109,7 @@ impl Client {
         from: Height,
         through: Height,
     ) -> Result<Vec<Vec<u8>>, Error> {
-        self.export_page(from, through, None).await
+        self.export_page(from, through, Default::default()).await
     }
 
     /// Likewise, but it starts at the first block that the replica which answers holds.
@@ -104,32 +118,46 @@ impl Client {
         from: Height,
         through: Height,
     ) -> Result<Vec<Vec<u8>>, Error> {
-        self.export_page(from, through, Some(true)).await
+        let flags = pb::ExportHistoryRequest { skip_missing: Some(true), ..Default::default() };
+        self.export_page(from, through, flags).await
+    }
+
+    /// For `kestrel archive`: the first page of stored blocks above a final height. It is empty if the
+    /// replica that answers has none yet, and asking adds no block.
+    pub async fn export_history_after(&self, height: Height) -> Result<Vec<Vec<u8>>, Error> {
+        let flags = pb::ExportHistoryRequest { to_newest: Some(true), ..Default::default() };
+        self.export_page(height.next(), height, flags).await
     }
 
     async fn export_page(
         &self,
         from: Height,
         through: Height,
-        skip_missing: Option<bool>,
+        flags: pb::ExportHistoryRequest,
     ) -> Result<Vec<Vec<u8>>, Error> {
         let (from_height, to_height) = (from.0, through.0);
-        let request = pb::ExportHistoryRequest { from_height, to_height, skip_missing };
+        let request = pb::ExportHistoryRequest { from_height, to_height, ..flags };
         let call = self.call(request, |to, it| async { operator(to).export_history(it).await });
         Ok(call.await?.blocks)
     }
 
-    /// A page of all balances. The first page's cursor is zero.
+    /// A page of all balances. The first page's cursor is zero, and its `freshness` decides the height
+    /// of them all.
     pub async fn balances(&self, cursor: u64, freshness: Freshness) -> Result<BalancePage, Error> {
         let request = |token| pb::ListBalancesRequest { cursor, token };
         let (read, page) = self
             .read(freshness, request, |to, it| async { operator(to).list_balances(it).await })
             .await?;
+        // A later page is as old as the first, however fresh the read was.
+        let height = match cursor {
+            0 => self.finish_read(read, page.height),
+            _ => self.observe(page.height),
+        };
         let accounts = page.accounts.into_iter().map(AccountId);
         Ok(BalancePage {
             balances: accounts.zip(page.balances.into_iter().map(Balance)).collect(),
             next: page.next,
-            height: self.finish_read(read, page.height),
+            height,
         })
     }
 }

@@ -61,13 +61,22 @@ pub struct Traffic {
     seqs: [[u64; CLIENTS]; MEMBERS as usize + 2],
     /// Holds that were asked for lately, to be confirmed or released.
     holds: Vec<(MemberId, Hold)>,
+    /// The last retirement, which is sometimes repeated.
+    retirement: Option<Admin>,
 }
 
 impl Traffic {
     /// The same seed and shape give the same traffic.
     pub fn new(seed: u64, shape: Shape) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { random, shape, now: 0, seqs: Default::default(), holds: Vec::new() }
+        Self {
+            random,
+            shape,
+            now: 0,
+            seqs: Default::default(),
+            holds: Vec::new(),
+            retirement: None,
+        }
     }
 
     /// Few members, little money, and limits low enough to reach.
@@ -102,9 +111,12 @@ impl Traffic {
         };
         let batches = self.random.random_range(0..=self.shape.batches_max);
         let batches: Vec<_> = (0..batches).map(|_| self.batch()).collect();
-        let holds_from = Timestamp(self.now + self.random.random_range(0..3) * 1000);
+        let elapsed_us = match self.random.random_range(0..2000) {
+            0 => 1 << 50,
+            draw => draw % 3 * 1000,
+        };
         let Block { id, bytes } =
-            block(height, BlockTime { time: Timestamp(time), holds_from }, &batches);
+            block(height, BlockTime { time: Timestamp(time), elapsed_us }, &batches);
         let mut bytes = bytes.to_vec();
         match self.random.random_range(0..30) {
             0 => bytes.clear(),
@@ -204,7 +216,7 @@ impl Traffic {
         let (member, account, amount) = (self.member(), self.account(), self.amount());
         let (id, currency) = (KeyId(self.random.random_range(0..3)), self.currency());
         let Identity { member: operator, key: archiver } = Identity::FIRST_ARCHIVER;
-        match self.random.random_range(0..34) {
+        match self.random.random_range(0..36) {
             31 => self.set_floor(),
             33 if self.random.random_bool(0.2) => {
                 Admin::RevokeKey { member: operator, key: archiver }
@@ -232,7 +244,8 @@ impl Traffic {
             24..27 => Admin::SetLimits { member, change: self.limits_change() },
             27..29 => {
                 let (first, last) = (self.client_number(), self.client_number());
-                Admin::RetireClients { member, first, last }
+                self.retirement.take_if(|_| (first ^ last) % 2 == 0);
+                self.retirement.get_or_insert(Admin::RetireClients { member, first, last }).clone()
             }
             29..31 => {
                 let rules = [RulesVersion::NEWEST, RulesVersion::TRIAL, RulesVersion(u32::MAX)];
@@ -240,6 +253,9 @@ impl Traffic {
                 let without = (0..4).filter(|_| self.random.random_bool(0.2)).map(ReplicaId);
                 Admin::ActivateRules { rules, without: without.collect() }
             }
+            34 => Admin::ConfirmDate { date: Timestamp(self.now) },
+            // Random spans seldom repeat.
+            35 => Admin::RetireClients { member: MemberId(1), first: 5000, last: 6000 },
             _ => {
                 let lasting_until = Timestamp(self.now * self.random.random_range(0..2) + 3000);
                 Admin::ReleaseHolds { member, lasting_until }

@@ -30,7 +30,7 @@ pub use net::budget::ReleaseMemory;
 pub use net::tls::{Authority, Credentials, is_certified_by};
 pub use net::usage;
 pub use peers::Transcript;
-pub use process::{embed, run, salvage};
+pub use process::{embed, run, salvage, with_history};
 pub use runtime::calls::Submitted;
 pub use setup::bootstrap::BOOTSTRAP_HASH_FILE;
 pub use setup::config::{CLUSTER_SIZES, Config, Listen, Log, LogFormat, Override, TlsFiles};

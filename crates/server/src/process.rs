@@ -45,7 +45,9 @@ use crate::{
         dispatcher::{Dispatcher, ProcessClock},
         threads,
     },
-    setup::{bootstrap, bootstrap::Bootstrap, host, lockout::MemberLockout, restored},
+    setup::{
+        bootstrap, bootstrap::Bootstrap, host, lockout::MemberLockout, restored, vmclock::VmClock,
+    },
 };
 
 /// Without a majority a replica cannot finish what it holds. Its clients will send that again.
@@ -72,6 +74,8 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     host::reserve_files(files_max);
     let (identity, tls) = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
     tls.check_clock()?;
+    // Before the boot marker is read, so that a restore in between is noticed.
+    let vmclock = VmClock::find(config.vmclock.as_deref())?;
     let disk = RealDisk::new(&config.data_dir)?;
     let boot_marker = host::open_boot_marker_dir(&config.witness_dir())?;
     // The threads write until the process ends, so the locks must last as long.
@@ -112,7 +116,7 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
 
     // No peer may hear from it before it can say whether it is closed, or requires certificates.
     admin.file_report(None);
-    threads::start(node, &dispatcher);
+    threads::start(node, vmclock, &dispatcher);
     let links = runtime::Builder::new_current_thread().enable_all().build()?;
     let reading = pool("reads", (cores() / 4).clamp(1, 4), HISTORY_THREADS_MAX)?;
     // Handshakes are slow and open to anyone, so no transfer waits behind them.
@@ -169,16 +173,34 @@ pub fn run(config: &Config, release_memory: ReleaseMemory) -> Result<(), Failure
     Ok(())
 }
 
-/// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`]. With `give_up`,
-/// it then sets aside the blocks that are out of reach all the same.
-pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::Header>, Failure> {
-    let (disk, options) = (RealDisk::new(&config.data_dir)?, node_options(config));
+/// Takes a stopped replica's data directory, for a command that writes to it.
+fn lock_stopped(config: &Config) -> Result<(RealDisk, DirectoryLock), Failure> {
+    let disk = RealDisk::new(&config.data_dir)?;
     if std::fs::metadata(disk.path())?.uid() != rustix::process::geteuid().as_raw() {
         let message =
             "run this as the owner of `data_dir`, or the replica could not read the result";
         return Err(kestrel_node::Fatal::Unusable(message.into()).into());
     }
-    let (_lock, (home, name)) = (DirectoryLock::take(disk.path())?, config.genesis_file()?);
+    let lock = DirectoryLock::take(disk.path())?;
+    Ok((disk, lock))
+}
+
+/// Lends `work` a stopped replica's history, and tells it the replica's timeline.
+pub fn with_history<T>(
+    config: &Config,
+    work: impl FnOnce(&mut kestrel_store::History<RealDisk>, kestrel_types::Timeline) -> T,
+) -> Result<T, Failure> {
+    let ((disk, _lock), salt) = (lock_stopped(config)?, Salt(rand::random()));
+    let (mut history, timeline) =
+        kestrel_node::open_history(&disk, &node_options(config), config.id, salt, &config.keys())?;
+    Ok(work(&mut history, timeline))
+}
+
+/// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`]. With `give_up`,
+/// it then sets aside the blocks that are out of reach all the same.
+pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::Header>, Failure> {
+    let ((disk, _lock), options) = (lock_stopped(config)?, node_options(config));
+    let (home, name) = config.genesis_file()?;
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, options.ledger_at_boot)?.0);
     let salt = Salt(rand::random());
     let saved = kestrel_node::salvage(&disk, &options, config.id, salt, &config.keys(), genesis)?;
@@ -208,7 +230,7 @@ pub async fn embed(config: &Config) -> Result<Router, Failure> {
     )?;
     let credentials = (Arc::new(config.read_identity()?), Arc::new(config.read_tls()?));
     let (dispatcher, gateway) = connect(config, &node, files, None, credentials, process_clock)?;
-    threads::start(node, &dispatcher);
+    threads::start(node, None, &dispatcher);
     dispatcher.tell_replica(Event::Bootstrap);
     _ = gateway.status().wait_for(|status| status.serving).await;
     let no_handshakes = Arc::new(CpuBudget::new(1.0, Duration::ZERO));

@@ -169,6 +169,11 @@ impl World {
         self.begin_batch(0, replica);
     }
 
+    /// Has the first client make a linearizable read at this replica.
+    pub(crate) fn press_with_a_read(&mut self, replica: ReplicaId) {
+        self.begin_read(0, replica, Freshness::Linearizable);
+    }
+
     /// Has the operator send this operation to this replica.
     pub(crate) fn command(&mut self, replica: ReplicaId, operation: Operation) {
         let made = &mut self.clients.all[OPERATORS_CLIENT].made;
@@ -320,6 +325,7 @@ impl World {
             }
             (Reply::Retry(_, Retry::Overloaded(_)), _) => self.marks.hit(Mark::Overloaded),
             (Reply::Retry(_, Retry::NotInRules), _) => self.marks.hit(Mark::BatchUnread),
+            (Reply::Retry(_, Retry::DateInDoubt), _) => self.marks.hit(Mark::DateInDoubt),
             (Reply::Retry(_, Retry::Abandoned), Call::OnStream(_)) => {
                 self.marks.hit(Mark::Abandoned)
             }

@@ -10,7 +10,7 @@ use crate::{
     Marks,
     clients::{Clients, ErrandId, OPERATORS_CLIENT},
     event_queue::{EventQueue, Moment},
-    hardship::{Blow, Hardship, Rescue, SizeLimit},
+    hardship::{Blow, Hardship, Rescue, Restore, SizeLimit},
     keys::Keys,
     links::{LinkStep, Links},
     machine::{Death, Machine},
@@ -20,6 +20,7 @@ use crate::{
     oracle::{Answers, Chain, Lifetimes},
     phases::Phase,
     process::{Process, WorkerThread},
+    raw_clock::RawClock,
     real_clients::RealClients,
     restore::Past,
     rng::{Rng, ms},
@@ -54,6 +55,7 @@ pub(crate) enum Happening {
 }
 
 pub(crate) struct World {
+    pub(crate) seed: u64,
     pub(crate) scenario: Scenario,
     pub(crate) rng: Rng,
     pub(crate) event_queue: EventQueue<Happening>,
@@ -70,6 +72,9 @@ pub(crate) struct World {
     pub(crate) long_pause: Option<Range<Moment>>,
     pub(crate) size_limit: Option<SizeLimit>,
     pub(crate) rescue: Option<Rescue>,
+    pub(crate) restore: Option<Restore>,
+    /// Set in a run that only repeats another, up to the snapshot for this restore.
+    pub(crate) ends_at_snapshot: Option<u32>,
     pub(crate) upgrade: Upgrade,
     /// What came before, if the cluster was restored from a backup.
     pub(crate) past: Option<Past>,
@@ -95,7 +100,11 @@ impl World {
         hardship.inspect(|it| it.shape(&mut scenario, seed));
         let replicas = scenario.replicas;
         let upgrade = Upgrade::draw(seed, replicas);
-        if upgrade.is_planned() || scenario.history_expires() {
+        // The operator activates rules, raises the floor, and confirms the date after wrong clocks.
+        if upgrade.is_planned()
+            || scenario.history_expires()
+            || scenario.wrong_clocks_max == replicas
+        {
             scenario.clients = scenario.clients.max(OPERATORS_CLIENT + 1);
         }
         trace.note(Moment::ZERO, format_args!("seed {seed}: {scenario:#?}"));
@@ -110,6 +119,7 @@ impl World {
         let new_machine = |rng: &mut Rng| {
             let mut machine = Machine::default();
             machine.wall.set_right(rng);
+            machine.raw = RawClock::draw(rng);
             machine
         };
         Self {
@@ -125,6 +135,9 @@ impl World {
             long_pause: None,
             size_limit: None,
             rescue: None,
+            restore: None,
+            ends_at_snapshot: None,
+            seed,
             upgrade,
             chain: past.iter().fold(chain, |chain, past| chain.restored(&past.kept)),
             answers: Answers::default(),
@@ -252,9 +265,9 @@ impl World {
 
     /// The clocks of a replica whose process began at `started`.
     pub(crate) fn clock(&self, replica: ReplicaId, started: Moment) -> Clock {
-        let wall = self.machines[replica.index()].wall.read(self.true_time());
-        let monotonic = self.machines[replica.index()].monotonic_start + (self.now() - started);
-        Clock { monotonic, wall }
+        let (machine, now) = (&self.machines[replica.index()], self.now());
+        let monotonic = machine.monotonic_start + (now - started);
+        Clock { monotonic, raw: machine.raw.read(now), wall: machine.wall.read(self.true_time()) }
     }
 
     pub(crate) fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {

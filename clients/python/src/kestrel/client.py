@@ -283,17 +283,20 @@ class Client:
             limit=limit,
             token=self._token_for(freshness),
         )
+        interim = False
         while True:
             page = self._read_at(
                 freshness, "Ledger/GetStatement", request, ledger_pb2.GetStatementResponse
             )
             request.token = freshness = self._observe(page.height)
-            yield model.statement(page)
+            # Later pages stop at the first one's height, so they are interim if it was.
+            interim = interim or page.interim
+            yield model.statement(page, interim)
             if not page.HasField("next"):
                 return
             request.cursor.CopyFrom(page.next)
             # A busy account would otherwise never reach its last page.
-            if not request.HasField("to_height"):
+            if not request.HasField("to_height") or request.to_height > page.height:
                 request.to_height = page.height
 
     def feed(self, cursor: Place | None = None) -> "Feed":
@@ -316,7 +319,7 @@ class Client:
                 return
 
     def balances(self, freshness: Freshness = "session") -> Iterator[BalancePage]:
-        """For the operator: every balance. On a busy ledger later pages are of later heights."""
+        """For the operator: every balance. All pages are of one height."""
         request = ledger_pb2.ListBalancesRequest(token=self._token_for(freshness))
         while True:
             page = self._read_at(
@@ -345,10 +348,13 @@ class Client:
 
         The token is then lowered, and the request is sent again without one.
         """
-        if freshness != "session" or not request.HasField("token"):
-            return self._read(method, request, reply)
         # The timeline is taken first, so that the token is of no earlier one.
-        timeline, request.token = self._continuity.timeline, self.checked_token
+        timeline, checked = self._continuity.timeline, self.checked_token
+        if freshness != "session" or not request.HasField("token"):
+            if freshness == "session" and checked != height_of(checked):
+                self._present(timeline, checked)
+            return self._read(method, request, reply)
+        request.token = checked
         try:
             return self._read(method, request, reply)
         except errors.Forked:
@@ -370,6 +376,15 @@ class Client:
                 self._heights_since.pop(this, None)
         request.ClearField("token")
         return self._read(method, request, reply)
+
+    def _present(self, timeline: int, token: int) -> None:
+        """A linearizable read carries no token, so the session's goes in a read before it."""
+        request = ledger_pb2.GetMemberRequest(token=token)
+        try:
+            self._read("Ledger/GetMember", request, ledger_pb2.GetMemberResponse)
+        except errors.Forked:
+            if self._continuity.note_fork(timeline, token):
+                raise
 
     def _token_for(self, freshness: Freshness) -> int | None:
         if isinstance(freshness, int):

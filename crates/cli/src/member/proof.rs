@@ -14,9 +14,8 @@ use kestrel_types::{BalanceProof, ClusterKeys, Finality, Header, Place, Receipt}
 use serde_json::{Value, json};
 
 use super::{
-    fact::describe_receipt,
-    history::{place, time},
-    read::describe_account,
+    describe::{describe_account, describe_receipt, time},
+    history::place,
     session::{Connection, FIRST_MEMBER},
 };
 use crate::output::show;
@@ -40,7 +39,7 @@ pub(super) async fn receipt(args: ReceiptArgs, json: bool) -> Result<ExitCode> {
 }
 
 /// A proof is JSON with or without `--json`.
-pub(super) fn write_proof(proof: &Value) -> Result<ExitCode> {
+pub(crate) fn write_proof(proof: &Value) -> Result<ExitCode> {
     show(false, proof, format_args!("{proof:#}"))
 }
 

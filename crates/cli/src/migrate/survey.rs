@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kestrel_cli::progress;
+use kestrel_archive::progress;
 use kestrel_format1::{
     OldLedger,
     files::{Freshness, HistoryExtent, OldLog, OldSnapshot, snapshot_names},

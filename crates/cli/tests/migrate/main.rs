@@ -4,17 +4,22 @@
 
 mod fixture;
 
-use std::fs;
+use std::{
+    fs,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use fixture::{Fixture, config, start};
 use kestrel_lab::cluster::copy_dir;
+use kestrel_store::{History, HistoryOptions, RealDisk};
 use kestrel_types::ReplicaId;
 use serde_json::{Value, json};
 
 const MIGRATE: &str = "migrate --dir .";
 
-/// Checks the old answers, and then that the ledger goes on, and can be backed up and audited.
+/// Checks the old answers, and then that the ledger goes on, and can be backed up, archived and audited.
 fn check_ledger(fixture: &Fixture) -> Result<()> {
     fixture.wait_until_healthy()?;
     fixture.check_answers()?;
@@ -24,6 +29,11 @@ fn check_ledger(fixture: &Fixture) -> Result<()> {
     fixture.run("backup --out ../after --as 0")?;
     let audit = fixture.run("audit ../after")?;
     assert_eq!((&audit["first_height"], &audit["missing"]), (&json!(1), &json!([])));
+    fixture.run("member keys add 0 --archiver")?;
+    fixture.run("archive --once --to ../archive")?;
+    assert_eq!(fixture.run("audit ../archive")?["first_height"], 1);
+    let archived = fixture.run("archive statement 20 --from ../archive")?;
+    assert_eq!(archived["closing_balance"], fixture.run("balance 20 --as 0")?["balance"]);
     Ok(())
 }
 
@@ -59,6 +69,22 @@ fn a_stopped_cluster_gives_the_same_answers_and_goes_on() -> Result<()> {
     fixture.start(0..3)?;
     fixture.wait_until_healthy()?;
     assert_eq!(fixture.run("balance 20 --as 2")?["balance"], balance);
+    Ok(())
+}
+
+/// The fixture's last block placed this hold for five seconds, long ago by the date.
+#[test]
+fn a_hold_lasts_for_all_the_time_that_it_had_left() -> Result<()> {
+    let mut fixture = Fixture::unpack("stopped")?;
+    fixture.run(MIGRATE)?;
+    let started = Instant::now();
+    fixture.start(0..3)?;
+    fixture.wait_until_healthy()?;
+    while fixture.run("balance 30 --as 3")?["held"] == 1 {
+        assert!(started.elapsed() < Duration::from_secs(120), "the hold never ends");
+        sleep(Duration::from_millis(100));
+    }
+    assert!(started.elapsed() >= Duration::from_secs(5), "the hold ended early");
     Ok(())
 }
 
@@ -218,6 +244,32 @@ fn a_restored_cluster_keeps_the_history_that_it_inherited() -> Result<()> {
     fixture.run(MIGRATE)?;
     fixture.start(0..3)?;
     check_ledger(&fixture)
+}
+
+#[test]
+fn history_that_had_expired_is_below_the_floor_and_all_the_rest_is_kept() -> Result<()> {
+    let mut fixture = Fixture::unpack("expired")?;
+    let paths = fixture.files()?.into_keys().map(|path| path.display().to_string());
+    let expired = paths.filter_map(|it| it.split_once("history-floor-")?.1.parse::<u64>().ok());
+    let expired = std::collections::BTreeSet::from_iter(expired);
+    assert!(expired.len() > 1 && !expired.contains(&0), "retention was even: {expired:?}");
+    fixture.run(MIGRATE)?;
+    fixture.start(0..3)?;
+    fixture.wait_until_healthy()?;
+    fixture.check_answers()?;
+    let backup = fixture.run("backup --out ../after --as 0")?;
+    assert_eq!(backup["first_height"].as_u64(), expired.first().map(|last| last + 1));
+    assert_eq!(backup["whole"], true);
+    fixture.kill_all();
+    for id in 0..3 {
+        let disk = RealDisk::new(fixture.path(&format!("replica-{id}/data")))?;
+        let extent = History::open(disk, HistoryOptions::default())?.reader().extent();
+        assert_eq!(
+            (json!(extent.oldest), extent.missing_blocks),
+            (backup["first_height"].clone(), 0)
+        );
+    }
+    Ok(())
 }
 
 fn bootstrap_and_open(fixture: &mut Fixture) -> Result<()> {

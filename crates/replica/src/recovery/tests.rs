@@ -1,7 +1,9 @@
 //! Recovery by itself: first its rules, and then whole replicas whose disks and links the test holds.
 
+mod elapsed;
 mod flapping;
 mod replicas;
+mod restored;
 mod star;
 mod starved;
 mod twins;

@@ -12,6 +12,7 @@ use std::{
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Standing, Status, Unresolved};
 use kestrel_types::{Height, Timestamp};
+use nix::time::ClockId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -37,7 +38,8 @@ pub(crate) struct ProcessClock(pub(crate) Instant);
 impl ProcessClock {
     pub(crate) fn clock(self) -> Clock {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Clock { monotonic: self.monotonic(), wall: Timestamp(wall.as_micros() as u64) }
+        let raw = ClockId::CLOCK_MONOTONIC_RAW.now().expect("the system has this clock").into();
+        Clock { monotonic: self.monotonic(), raw, wall: Timestamp(wall.as_micros() as u64) }
     }
 
     pub(crate) fn monotonic(self) -> Duration {
@@ -187,7 +189,7 @@ impl Dispatcher {
 
     fn report(&self, event: Event) {
         match event {
-            Event::Executed(_) => _ = self.metrics.blocks_executed.inc(),
+            Event::Executed(..) => _ = self.metrics.blocks_executed.inc(),
             Event::Archived(height) => _ = self.archived.send_replace(height),
             _ => {}
         }

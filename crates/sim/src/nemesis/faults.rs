@@ -39,7 +39,7 @@ pub(crate) enum Fault {
     Clog,
     StallWorker,
     SlowWorker,
-    /// Its wall clock is set ahead, back, or right again.
+    /// Its wall clock is set ahead, back, or right again. Or its machine is paused, clocks and all.
     ClockJump,
     /// The operator vouches for it, if that is either true or bound to be refused.
     Vouch,
@@ -131,7 +131,7 @@ impl World {
                     self.network.clog(from, to, until);
                 }
             }
-            Fault::ClockJump => self.set_clock(victim),
+            Fault::ClockJump => self.disturb_clocks(victim, until),
             Fault::Vouch => self.replicas().for_each(|replica| self.vouch_for(replica)),
             Fault::Drain => {
                 let (replica, life, death) = (victim, machine.lives, Death::Process);
@@ -171,7 +171,7 @@ impl World {
     }
 
     /// The design holds while no more than a minority of disks went back since all were trusted.
-    fn may_set_back(&self, victim: ReplicaId) -> bool {
+    pub(crate) fn may_set_back(&self, victim: ReplicaId) -> bool {
         let counts = |id: &ReplicaId| *id == victim || self.machines[id.index()].counts_as_lost();
         self.rescue.is_none()
             && self.replicas().filter(counts).count() <= self.scenario.replicas / 2

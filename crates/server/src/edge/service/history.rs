@@ -177,7 +177,7 @@ impl Service {
         if request.token.is_some() && seen.as_ref().is_ok_and(|(_, at)| goes_beyond(&request, at)) {
             seen = self.view(key, None, look).await;
         }
-        let (account, Header { height, .. }) = seen?;
+        let (account, header @ Header { height, .. }) = seen?;
         let timeline = self.check_cursor(key, request.cursor).await?;
         let limit = match request.limit {
             0 => STATEMENT_ENTRIES,
@@ -200,6 +200,7 @@ impl Service {
             closing_balance: page.closing.0,
             next: page.next.map(|next| self.cursor_at(next, timeline)),
             height: height.0,
+            interim: is_interim(&request, &header).then_some(true),
         })
     }
 
@@ -224,11 +225,23 @@ fn accounts_named(operation: &Operation) -> Vec<AccountId> {
     operation.transfers().iter().flat_map(|transfer| [transfer.from, transfer.to]).collect()
 }
 
-/// Whether a statement's cursor or any of its bounds refers to a block after `header`.
+/// Whether a statement's cursor or its period reaches past the block of `header`.
 fn goes_beyond(request: &pb::GetStatementRequest, header: &Header) -> bool {
-    let heights = [request.cursor.map(|it| it.height), request.from_height, request.to_height];
-    heights.into_iter().max().flatten() > Some(header.height.0)
-        || request.from_time_us.max(request.to_time_us) > Some(header.time.0)
+    request.cursor.map(|it| it.height).max(request.from_height) > Some(header.height.0)
+        || request.from_time_us > Some(header.time.0)
+        || is_interim(request, header)
+}
+
+/// Whether a block after `header` can still change a statement's entries or balances. A period that names
+/// no end runs up to `header`, so only a start in the future leaves it open.
+fn is_interim(request: &pb::GetStatementRequest, header: &Header) -> bool {
+    match (request.to_height, request.to_time_us) {
+        (None, None) => request.from_time_us > Some(header.time.0),
+        (height, time) => {
+            height.is_none_or(|end| end > header.height.0)
+                && time.is_none_or(|end| end > header.time.0)
+        }
+    }
 }
 
 /// The first place and the last height that satisfy all of a statement's bounds.
@@ -277,19 +290,20 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
 /// Reads past the history's cache, which a sweep of the log would empty for the feeds.
 fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogResponse, Unavailable> {
     history.require_retained(Height(from))?;
-    let mut page = pb::ReadLogResponse { blocks: Vec::new(), next_height: from, to_height: to.0 };
+    let mut page = pb::ReadLogResponse { next_height: from, to_height: to.0, ..Default::default() };
     let (mut entries, mut bytes) = (0, 0);
     for stored in history.stored((from..=to.0).take(LOG_BLOCKS_MAX)) {
         let stored = stored?;
         let block = stored.decode().ok_or(Unavailable::Missing(stored.header.height))?;
         let Executed { header, body, effects, .. } = &*block.executed;
         page.next_height = header.height.next().0;
+        page.elapsed_us.push(body.elapsed_us);
         if !effects.is_empty() {
             let requests = body.requests().zip(effects);
             page.blocks.push(pb::LogBlock {
                 height: header.height.0,
                 time_us: header.time.0,
-                holds_from_us: header.time.max(body.holds_from).0,
+                holds_from_us: header.time.0,
                 entries: requests.map(|((by, it), effect)| (by, it, *effect).into()).collect(),
             });
         }
