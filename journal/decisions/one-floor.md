@@ -22,6 +22,8 @@ The files follow, but never above the newest snapshot or one on loan. A gap abov
 
 The first version listed archiver keys among the operator's keys. A program that adds "the highest id plus one", as `kestrel member keys add` did, would then have made an archiver key by mistake. They have lists of their own.
 
+At first the floor could only rise, in a restore too. A storm then showed a restored cluster that called 1,106 blocks too old, although its backups held them. The block that a restore writes may now lower the floor. It has term 0, which no leader has.
+
 ## Full disks
 
 The old way out was a retention that a start applied before it wrote anything. Now only a block frees space, and a block needs a majority with room.

@@ -224,6 +224,7 @@ impl Ledger {
             limits: self.limits,
             timeline: TimelineId::of(parent.cluster, block.id.term),
             height: block.id.height,
+            is_restore: block.id.term == Term(0) && parent.height > Height(0),
             version: parent.next_rules,
             next_version: parent.next_rules,
             support: &body.support,

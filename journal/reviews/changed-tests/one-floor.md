@@ -17,3 +17,4 @@ Replicas no longer delete by age or size, and [one floor](../../decisions/one-fl
 | The simulator's oracle of retention, and the outside check's `is_aged` | the same | Both are exact now. No gap may stay, and `too old` needs a floor. The seeds are drawn anew, so three tests in `known_seeds.rs` no longer meet the cases that they were named for, and are deleted. |
 | The tests of the check at a first start, in `builds.rs`, `fetch.rs` and `bad_release.rs` | the archiver's tests of its alarms, and `upgrade_check_fails_the_health_check.py` | The check is deleted. `a_bad_copy_of_an_old_block_does_not_stop_an_upgrade` now passes. `what_a_majority_certified_on_a_bad_release_…` loses its case in which only blocks below the snapshot differ. |
 | Seven planted bugs in the retention | five in the floor and the ballast | Their code is gone. |
+| `no_advice_leads_to_a_majority_of_empty_disks_…` | the same | It searches the summary and the advice, and no longer the names of fields, of which one is now `lost_blocks`. |

@@ -218,7 +218,7 @@ fn refound(
 
 /// Executes a block that gives the operator a new key, and revokes its others. Since the backup, any of
 /// those may have been thrown away, or revoked because it had leaked. The archiver gets a new key too.
-/// The block also raises the floor to `first`, the first block of the backup.
+/// The block also sets the floor to `first`, the first block of the backup.
 ///
 /// Unless the backup is fresh, the block also confirms this machine's date. The new cluster can then jump to
 /// it at once, if its own clocks agree.
@@ -240,7 +240,7 @@ fn replace_operator_keys(
     let id = new.identity.key;
     let signer = old.iter().find(|&&key| !Identity { member, key }.is_archiver());
     let floor = ledger.final_state().globals().floor.0.max(1);
-    let first = first.filter(|it| it.height.0 > floor);
+    let first = first.filter(|it| it.height.0 != floor);
     let raise = first.map(|it| (id, Admin::SetFloor { height: it.height, parent: it.parent }));
 
     // The operator may have retired all but a few clients, and may still be using those. So the numbers

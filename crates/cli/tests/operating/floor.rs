@@ -273,3 +273,19 @@ async fn blocks_that_every_replica_lacks_are_called_lost_until_the_floor_passes_
     assert_eq!(status_says(&cluster, "is healthy").await, Some(0));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_brings_back_the_blocks_that_its_backups_hold_below_the_old_floor() -> Result<()>
+{
+    let old = launch(1).await?;
+    _ = client(&old)?.submit(7, Seq(1), one_cent()).await?;
+    let second = client(&old)?.submit(7, Seq(2), one_cent()).await?;
+    kestrel_json(&old.dir(), "backup --out whole --profile cluster.toml")?;
+    old.raise_floor(second.place.height).await?;
+    kestrel_json(&old.dir(), "backup --after whole --out increment --profile cluster.toml")?;
+    let backups = ["whole", "increment"].map(|name| old.dir().join(name));
+    let genesis = kestrel_lab::cluster::Genesis::Backup(backups.into(), old.dir());
+    let new = Cluster::launch(Spec { genesis, ..spec(1) }).await?;
+    assert_eq!(ask_for_the_first_payment(&client(&new)?).await, [const { Ok(()) }; 4]);
+    Ok(())
+}

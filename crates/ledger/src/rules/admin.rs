@@ -51,9 +51,13 @@ impl Rules<'_> {
         Ok(())
     }
 
-    /// The block that raises the floor is always retained.
+    /// The block that raises the floor is always retained. Only a restore may lower the floor, since its
+    /// backup can hold blocks that the old cluster had deleted.
     fn raise_floor(&mut self, height: Height) -> Verdict {
-        require(height > self.globals.floor.max(Height(1)), Refusal::FloorNotHigher)?;
+        require(
+            self.is_restore || height > self.globals.floor.max(Height(1)),
+            Refusal::FloorNotHigher,
+        )?;
         require(height <= self.height, Refusal::FloorTooHigh)?;
         self.globals.floor = height;
         Ok(())

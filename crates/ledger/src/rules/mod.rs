@@ -42,6 +42,8 @@ pub(crate) struct Rules<'a> {
     pub(crate) timeline: TimelineId,
     /// The block's height.
     pub(crate) height: Height,
+    /// Whether `kestrel restore` wrote the block. No leader can, since none has term 0.
+    pub(crate) is_restore: bool,
     /// The rules of this block.
     pub(crate) version: RulesVersion,
     /// Those of the next, so far.

@@ -112,7 +112,10 @@ fn each_state_of_a_cluster_is_put_into_words() {
 
 #[test]
 fn no_advice_leads_to_a_majority_of_empty_disks_or_makes_light_of_one() {
-    let says = |sketch| format!("{:?}", Diagnosis::of(&cluster(sketch)));
+    let says = |sketch| {
+        let Diagnosis { summary, advice, .. } = Diagnosis::of(&cluster(sketch));
+        format!("{summary} {advice:?}")
+    };
     assert!(!says("RRRWW--").contains("empty one"));
     assert!(!says("FFFWWWW").contains("bootstrap"));
     assert!(!says("NNNNNNN").contains("lost"));
