@@ -68,7 +68,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     if requires_certificates(&args.cluster.layout(), old.replicas.len()) {
         sites.iter_mut().for_each(|site| site.requires_member_certificates = true);
     }
-    let (backup, is_given_up) = open(args, old.keys())?;
+    let Source { backup, is_given_up, may_lower_floor } = open(args, old.keys())?;
     let end = backup.manifest.end.header;
     let old_tags = Vec::from_iter(
         old.timeline
@@ -80,7 +80,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let history_dir = |id| restored_history_dir(&layout.replica(ReplicaId(id as u8)), cluster);
     let first = RealDisk::new(history_dir(0))?;
     let (mut ledger, [operator, archiver]) =
-        refound(&backup, &first, cluster, &keys).inspect_err(|_| {
+        refound(&backup, may_lower_floor, &first, cluster, &keys).inspect_err(|_| {
             // Nothing unproven is left where it could be mistaken for a replica's disk.
             let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
         })?;
@@ -94,7 +94,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     }
     let cluster = found(&layout, &sites, &keys, &mut ledger)?.cluster.0;
 
-    let (first, height) = (backup.manifest.first, backup.manifest.end.header.height);
+    let (first, height) = (floor_of(&ledger), backup.manifest.end.header.height);
     let dir = layout.0.display();
     warn_if_given_up(is_given_up);
     let missing = backup.missing();
@@ -124,7 +124,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "replicas": Vec::from_iter(layout.configs()),
         "first_height": first,
         "missing": missing,
-        "given_up": backup.is_given_up(),
+        "given_up": is_given_up,
         "restored_height": height,
         "member_certificates": member_certificates,
     });
@@ -145,14 +145,26 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 }
 
 /// What is to be restored, and whether a recovery has given up its end.
-fn open(args: &Args, keys: ClusterKeys) -> Result<(Backup, bool)> {
+fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
     if let Some(archive) = args.timeline.read_if_archive(&args.backups, &keys)? {
-        return Ok((archive.for_restore(args.from_height)?, archive.is_given_up()));
+        return Ok(Source {
+            backup: archive.for_restore(args.from_height)?,
+            is_given_up: archive.is_given_up(),
+            may_lower_floor: args.from_height.is_some(),
+        });
     }
     ensure!(args.from_height.is_none(), "--from-height is for an archive, and this is a backup");
     let backup = Backup::open(&args.backups, keys)?;
     let is_given_up = backup.is_given_up();
-    Ok((backup, is_given_up))
+    Ok(Source { backup, is_given_up, may_lower_floor: true })
+}
+
+/// What a restore reads.
+struct Source {
+    backup: Backup,
+    is_given_up: bool,
+    /// False for an archive by default, since it goes on holding the blocks below the old floor.
+    may_lower_floor: bool,
 }
 
 /// Whether the settings of any old replica require members' certificates. A backup does not record that.
@@ -187,6 +199,7 @@ fn draw_cluster_id(old_tags: &[u64], mut random: impl FnMut() -> [u8; 32]) -> Cl
 /// Verifies the backup, and writes its history to a replica's disk on the way.
 fn refound(
     backup: &Backup,
+    may_lower_floor: bool,
     disk: &RealDisk,
     cluster: ClusterId,
     keys: &[SigningKey],
@@ -210,15 +223,21 @@ fn refound(
     }
     let mut ledger = ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
+    let floor = floor_of(&ledger);
+    let first = first.filter(|it| it.height > floor || may_lower_floor && it.height < floor);
     let (block, operator) = replace_operator_keys(&mut ledger, first)?;
     history.append(&block)?;
     history.sync()?;
     Ok((ledger, operator))
 }
 
+fn floor_of(ledger: &Ledger) -> Height {
+    ledger.final_state().globals().floor.max(Height(1))
+}
+
 /// Executes a block that gives the operator a new key, and revokes its others. Since the backup, any of
 /// those may have been thrown away, or revoked because it had leaked. The archiver gets a new key too.
-/// The block also sets the floor to `first`, the first block of the backup.
+/// The block also sets the floor to `first`, if that is given.
 ///
 /// Unless the backup is fresh, the block also confirms this machine's date. The new cluster can then jump to
 /// it at once, if its own clocks agree.
@@ -239,8 +258,6 @@ fn replace_operator_keys(
     ensure!(archiver.identity.is_archiver(), "every id for an archiver key is taken");
     let id = new.identity.key;
     let signer = old.iter().find(|&&key| !Identity { member, key }.is_archiver());
-    let floor = ledger.final_state().globals().floor.0.max(1);
-    let first = first.filter(|it| it.height.0 != floor);
     let raise = first.map(|it| (id, Admin::SetFloor { height: it.height, parent: it.parent }));
 
     // The operator may have retired all but a few clients, and may still be using those. So the numbers
