@@ -11,24 +11,14 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [W3: two holders of one logbook or lease were told a false "settled", or paid twice](clients/W3-two-holders.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
-| [S3: a revoked key paid between two steps of the restore runbook](recovery/S3-lost-revocations.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
-| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
-| [I8: A start on a full disk writes an index before retention has freed anything](retention/I8-start-indexes-before-it-frees.md) | partly fixed |
-| [L4: Clocks that were ahead for some seconds deleted the history](retention/L4-wrong-clocks.md) | partly fixed |
-| [Q6: One clock that is behind makes retention delete payments that are seconds old](retention/Q6-clock-behind-ages-new-blocks.md) | partly fixed |
-| [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | open |
-| [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
-| [V4: A bad copy of an old block stops a sound release](upgrades/V4-bad-copy-stops-a-sound-release.md) | open |
-| [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | partly fixed |
 
 ## Backup
 
@@ -77,7 +67,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [U3: a copy of a logbook that had lost opened again past retention, and paid twice](clients/U3-loser-opens-past-retention.md) | fixed |
 | [U4: an open logbook paid nothing while one replica was down](clients/U4-logbook-stalls-while-a-keeper-is-down.md) | fixed |
 | [U8: a client that stayed open through a recovery could not read](clients/U8-void-token.md) | fixed |
-| [W3: two holders of one logbook or lease were told a false "settled", or paid twice](clients/W3-two-holders.md) | partly fixed |
+| [W3: two holders of one logbook or lease were told a false "settled", or paid twice](clients/W3-two-holders.md) | fixed |
 | [W5: a restarted client's read missed its own transfer](clients/W5-restarted-client.md) | fixed |
 | [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
@@ -143,16 +133,17 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Q1: A second process of a replica ended every recovery round](recovery/Q1-stray-process-ends-recovery-rounds.md) | fixed |
 | [Q5: a replica fetched one snapshot after another](recovery/Q5-snapshot-chase.md) | fixed |
 | [R7: One bad sector in a copy of the timeline stopped every start](recovery/R7-bad-sector-in-a-copy-of-the-timeline.md) | fixed |
-| [S3: a revoked key paid between two steps of the restore runbook](recovery/S3-lost-revocations.md) | partly fixed |
+| [S3: a revoked key paid between two steps of the restore runbook](recovery/S3-lost-revocations.md) | fixed |
 | [W7: after `recover`, an old cursor skipped payments in silence](recovery/W7-cursors-after-recovery.md) | fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [W10: `status` said that nothing acknowledged was lost when it was](recovery/W10-nothing-is-lost.md) | fixed |
 | [X3: the fix for W7 refused cursors of blocks that were kept](recovery/X3-honest-cursors-refused.md) | fixed |
 | [Y2: A replica that was closed to members said that it served](recovery/Y2-closed-replica-says-that-it-serves.md) | fixed |
-| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | open |
+| [Y7: After a recovery, a disk that lost its log and its file `timeline` was refused](recovery/Y7-disk-that-loses-its-timeline.md) | fixed |
 | [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
 
 ## Retention
@@ -168,16 +159,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [I2 and I3: A retention clock that began above missing blocks was still given to peers](retention/I2-guessed-clock-is-shared.md) | fixed |
 | [I6: A rebuilt replica fetches far more than its retention](retention/I6-rebuild-fetches-past-retention.md) | fixed |
 | [I7: A clock that began at the end of a segment ages that segment's earlier blocks elsewhere](retention/I7-clock-begins-at-a-segments-end.md) | fixed |
-| [I8: A start on a full disk writes an index before retention has freed anything](retention/I8-start-indexes-before-it-frees.md) | partly fixed |
+| [I8: A start on a full disk writes an index before retention has freed anything](retention/I8-start-indexes-before-it-frees.md) | fixed |
 | [I9: A guess that was taken above the floor passes for a sound clock after damage](retention/I9-taken-guess-loses-its-beginning.md) | fixed |
 | [I10: A peer's retention clock with the greatest height stopped a replica](retention/I10-peers-clock-overflows.md) | fixed |
 | [L3: Another disk's floor deleted the history](retention/L3-strangers-floor.md) | fixed |
 | [L4: the simulator's oracle rejected a retention that lags after a pause](retention/L4-retention-lags-after-a-pause.md) | fixed |
-| [L4: Clocks that were ahead for some seconds deleted the history](retention/L4-wrong-clocks.md) | partly fixed |
+| [L4: Clocks that were ahead for some seconds deleted the history](retention/L4-wrong-clocks.md) | fixed |
 | [L5: linearizable reads wrote history past every limit](retention/L5-reads-erase-history.md) | fixed |
 | [L9: History was called too old while the replicas that kept it were down](retention/L9-too-old-while-keepers-are-down.md) | fixed |
 | [O3: A retry from an expired gap was sent after a block that did not hold it](retention/O3-wrong-reason-for-a-retry.md) | fixed |
-| [Q6: One clock that is behind makes retention delete payments that are seconds old](retention/Q6-clock-behind-ages-new-blocks.md) | partly fixed |
+| [Q6: One clock that is behind makes retention delete payments that are seconds old](retention/Q6-clock-behind-ages-new-blocks.md) | fixed |
 | [Q7: Four unreadable segments stop retention by age](retention/Q7-unreadable-segments-stop-retention.md) | fixed |
 | [Q11: A new leader's empty block made retention take young blocks](retention/Q11-empty-block-ages-history.md) | fixed |
 | [Q12: Young segments that begin with an empty block are not offered](retention/Q12-young-segments-not-offered.md) | fixed |
@@ -186,9 +177,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [R3: A retry was too old although a peer answered it](retention/R3-too-old-although-a-peer-answers.md) | fixed |
 | [R4: Frequent restarts stopped a retention by age above a hole](retention/R4-restarts-stop-retention-above-a-hole.md) | fixed |
 | [V5: Retention by age never began if the oldest block was lost everywhere](retention/V5-hole-stops-retention-by-age.md) | fixed |
-| [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | open |
+| [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | fixed |
 | [W13: `retention_mib = N` kept as little as N - 32](retention/W13-retention-kept-less.md) | fixed |
-| [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | open |
+| [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | fixed |
 
 ## Security
 
@@ -295,6 +286,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [R5: An unrelated kept file and a gap stopped every upgrade](upgrades/R5-kept-file-stops-an-upgrade.md) | fixed |
 | [R6: After a read error in a build's first start, the service was not restarted](upgrades/R6-read-error-is-not-restarted.md) | fixed |
 | [V3: A passing read error let a wrong verdict go unnoticed for good](upgrades/V3-read-error-excuses-a-wrong-verdict.md) | fixed |
-| [V4: A bad copy of an old block stops a sound release](upgrades/V4-bad-copy-stops-a-sound-release.md) | open |
+| [V4: A bad copy of an old block stops a sound release](upgrades/V4-bad-copy-stops-a-sound-release.md) | fixed |
 | [V7: The upgrade guide spared the other replicas after a check that had only hashed](upgrades/V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
-| [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | partly fixed |
+| [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |

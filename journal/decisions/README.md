@@ -9,42 +9,49 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | Decision | What was chosen |
 |---|---|
 | [One admission layer](admission.md) | One record for each member and one decision, in a pure crate; a batch within its credit waits and is not refused. |
+| [The archive and the archiver](archive.md) | One process outside the replicas executes each block again, stores it in immutable objects that are named by their hashes, and raises the floor only after reading enough copies. |
 | [The benchmark](benchmark.md) | Rows computed from a seed and sent on a schedule, with every answer checked against the log. |
+| [Binding requests, leases and tokens to their ledger](binding-to-timelines.md) | Every batch names its timeline, and execution records it in no other. Leases name theirs too, and a read token can carry part of its header's hash. |
 | [Blind spots of the simulator and of chaos](blind-spots.md) | Oracles for time, feeds, receipts and retention; power cuts that lose names. |
-| [How far to trust the boot marker](boot-marker.md) | It stays, but is believed only in memory, and convicts a disk only with proof. |
 | [A cluster comes into being once](bootstrap.md) | A majority of empty disks refuses to serve. The key that bootstraps it is bound to those disks, and used up. |
 | [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates. |
 | [Chaos, and its checker](chaos.md) | Faults on real processes, checked by replaying the final log and not by searching for an order. |
+| [The schedule of CI](ci.md) | The steps of `.ci/run` run side by side. Those with limits in real time get cores of their own, and the simulator runs beneath them on every core, under `SCHED_IDLE`. |
 | [What a request costs the client](client-batching.md) | A request goes straight into the batch that it travels in, with no task or timer of its own. |
 | [What a client may conclude](client-errors.md) | A name that a retired logbook lacks is unknown, and never unpaid. A read connects to more replicas until one can answer. |
 | [A required core, and how a client abandons batches](contract.md) | Five rules are required and the rest are options. Cancelling a stream abandons its batches, and nothing is looked up for them. |
-| [Copying history from several peers](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. |
 | [A pure core and four workers](core-and-workers.md) | A pure state machine and four workers with first-in, first-out queues, so that the simulator runs production's code. |
+| [Cutting a revoked key's requests out of a recovery](cutting-a-log.md) | The operator names revoked keys to `kestrel recover`, and keeps or cuts their uncertified requests. A cut replaces the log's end with one empty block of the new timeline's first term. |
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
 | [Between a member and its gateway](edge.md) | One thread serves members, and the gateway tells them when to batch. |
+| [Holds in elapsed time, and a date that follows a majority](elapsed-time.md) | Holds age by a lower bound on elapsed time that uses no wall clock. The date follows clocks on which a majority agrees, and jumps by over a day only once the operator confirms it. |
 | [Serving 900 feeds and 20,000 reads a second](feeds.md) | Readers pull pages by cursor, on one coarse tick. |
-| [Freeing a full disk](full-disk.md) | Retention runs before a start writes anything, and records its floor by a rename. |
 | [Fuzzing past the checksums](fuzzing.md) | Mutated recordings of a real cluster, with checksums mended so that they get past the door. |
+| [Reading a genesis file](genesis-files.md) | `init` reads what spreadsheets save, refuses whatever is ambiguous, and prints each currency's total. |
 | [Hard bounds at the edge](hard-bounds.md) | What a library may be given is bounded outright, and a backstop acts on measured memory. What balance proofs still showed was [closed later](../bugs/security/S6-admitted-exposures.md). |
+| [The header keeps its form](header-keeps-its-form.md) | New values of the whole ledger go into `Globals`, under the header's `state`, so that existing verifiers keep working. |
 | [Snapshots that cost by what changed](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [The independent check](independent-check.md) | Written from the documents alone, in Python, against the shipped binary. |
 | [Keeping signed blocks when a snapshot replaces the log](kept-tails.md) | The log above the final height is stored before a fetch, and enters the history once the chain of headers proves it. |
+| [Folders and names](layout.md) | The server and the history are folders that import only downwards, and code uses the field's own words. Names that users see stay. |
 | [Why we kept a leader](leaderless.md) | A leader, with votes sent to all. Having none would gain 9 ms at one site, and stall on the loss of any replica. |
-| [Ledger time](ledger-time.md) | Bounds on the true time, held over on the monotonic clock. |
 | [Links between replicas, and the operator's way in](links.md) | Each replica sends only on connections that it dialed, and drops what it cannot send. |
 | [Our own log, plainly appended to](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
 | [A long history: skip indexes, and backups as increments](long-history.md) | A tree of skip indexes over the segments, named by height. A backup is an increment by starting where the last one ended. |
 | [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |
 | [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
 | [Limits of each member's own](member-limits.md) | No shared pools; spans of clients are retired; every gateway charges every final block to a token bucket. |
+| [Migrating a ledger of 0.1.0](migration.md) | One plan, made from a majority's logs by frozen rules, adds one block and gives every replica the state after it as a new genesis. |
 | [Checking the protocol exhaustively](model-check.md) | A small model in stateright, in which each bug must be found within the bounds that the protocol passes. |
 | [What one member can do to the others](neighbours.md) | A block releases 256 expired holds of each member, whose requests wait for the rest. A member has 16 reads at a time in front of the blocks. |
 | [Headers carry no accumulator](no-accumulator.md) | The chain of headers up to the next certificate, and no accumulator. |
+| [One floor, as ledger state](one-floor.md) | Replicas delete history only below one first retained height, which `set_floor` raises through the log. A nearly full majority refuses members, a ballast file lets a full disk start, and `/readyz` waits for copies of the history. |
 | [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest. |
 | [What a refusal may tell](private-refusals.md) | To learn that another's account can be paid, pay it. |
 | [A replica that moves away and comes back](recovery.md) | Peers remember the log position of each replica's last recovery, and a restart asks three of them. |
 | [Answering a repeat without reading its block](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Replaying the log at boot](replay.md) | One state digest for a whole run of blocks, held against its certificate. Catching up still computes each. |
+| [How a replica notices that its memory has gone back](restored-memory.md) | A gateway recognises a batch by its bytes. Peers greet a replica with what they remember of its heartbeats and its clock, and a process that has forgotten either restarts by itself as untrusted. |
 | [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
 | [What the operator sees of an attack](seeing-abuse.md) | Latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest. |
 | [The simulator](simulator.md) | Our own event queue, with the truth taken from the signers, and planted bugs to show its strength. |
@@ -54,24 +61,28 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [TCP between replicas](tcp.md) | A new leader's links are cold, and CUBIC cannot bear loss. So windows are opened in advance, and BBR is renewed before it pauses. |
 | [Telling timelines apart](timelines.md) | Each timeline has its own range of terms and lists its branch points, so every block and certificate shows whether it belongs. |
 | [What a replica may conclude when digests differ](verdicts.md) | The build may be what is wrong: a verdict is a certificate in the log, which each start checks again, and a disputed header withholds votes. |
-| [Versions of the rules](versions.md) | Named in each header, attested by the leader, activated through the log, and pinned by golden files. |
 | [What a proof says, and what it gives away](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
 | [Who may choose a number](who-numbers.md) | Only somebody who remembers every number given out. The ledger may veto, and never offers. A restore signs the history again. |
+| [No part of an answer passes for the whole](whole-answers.md) | `statement.csv` streams the whole period. Later pages of all balances are rewound to the first page's height from the history. A statement of a period that has not ended is `interim`. `kestrel hold confirm` finds its hold's reference in the feed. |
 
 ## Partly replaced
 
 | Decision | What was chosen |
 |---|---|
 | [Backpressure: where the queue should stand](backpressure.md) | The leader brakes for a straggler, and every worker's queue is bounded. Windows at the gateways came first, and lost. It was partly replaced by [lanes at the leader](lanes.md), and then by [the flow controller](flow-control.md). The bounds on the workers' queues remain. |
+| [How far to trust the boot marker](boot-marker.md) | It stays, but is believed only in memory, and convicts a disk only with proof. It was partly replaced by [restored memory](restored-memory.md). |
 | [When a client leaves its replica](client-failover.md) | Keep-alives while an answer is owed, and a spare stream that is already open. It was partly replaced by [the client protocol](client-protocol.md), in which the gateway decides. |
 | [Sequence numbers that are hard to get wrong](client-numbers.md) | The application's own database row, or else a logbook of payments' names. It was partly replaced by [who may choose a number](who-numbers.md). |
 | [A client protocol that a bank can implement](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. It was partly replaced by [a required core](contract.md), which makes most of the rules optional. |
+| [Copying history from several peers](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. It was partly replaced by [one-floor](one-floor.md). |
 | [Which executor](executors.md) | One thread applies the rules in order while others decode and hash. It beat optimistic and scheduled execution. It was partly replaced by [the streaming executor](streaming-executor.md). One thread still applies the rules in order. |
 | [One flow controller](flow-control.md) | Reported capacity times a gain that follows delay; a fair queue; credit. It was partly replaced by [the streaming executor](streaming-executor.md), whose controller has a plain window, and by [the admission layer](admission.md). |
+| [Freeing a full disk](full-disk.md) | Retention runs before a start writes anything, and records its floor by a rename. It was partly replaced by [one-floor](one-floor.md). |
 | [The history: segments with unsorted hash postings](history.md) | Segments with unsorted hash postings, at a fiftieth of the CPU of a B-tree or an LSM tree. Gaps are filled downwards. It was partly replaced by [skip indexes](long-history.md), for which the postings are sorted, and by [copying from several peers](copying-history.md). |
 | [One meaning, two transports](public-api.md) | One service under both gRPC and HTTP, with JSON and OpenAPI derived from the contract. It was partly replaced by [budgets](budgets.md), which took the place of its limits on connections and calls. |
 | [Snapshots: when, how fast, and from whom](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. It was partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often. |
 | [Who waits for whom inside a replica](threads.md) | A plain thread for the protocol, apart from its sockets, with locked queues in place of channels. It was partly replaced by [senders that write to their own sockets](../measurements/tail.md). |
+| [Versions of the rules](versions.md) | Named in each header, attested by the leader, activated through the log, and pinned by golden files. It was partly replaced by [migration](migration.md). |
 
 ## Replaced
 
@@ -79,3 +90,4 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 |---|---|
 | [Elections and the leader's place](elections.md) | Our own timers, ranked by where the leader is best placed. Parcels travel with the vote. It was replaced by [the election in two hops](succession.md). |
 | [Lanes: the queue moves to the leader](lanes.md) | An overload queues at the leader, in a fair lane for each heavy member. It ended a storm of retries that fed itself. It was replaced by [the flow controller](flow-control.md), which keeps the queue at the leader. |
+| [Ledger time](ledger-time.md) | Bounds on the true time, held over on the monotonic clock. It was replaced by [elapsed time](elapsed-time.md). |

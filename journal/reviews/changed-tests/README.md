@@ -9,10 +9,15 @@ Each change has a page of its own, with the old test, the new test, the reason a
 <!-- `check/docs --write` generates the rest of this page. -->
 
 - [Changed tests: the review of T6's test](T6-members-reads.md).
+- [Tests that changed when holds moved to elapsed time](elapsed-time.md).
+- [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
+- [Tests changed for the one floor](one-floor.md).
 - [Changed tests: other tests](other-early-tests.md).
+- [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
+- [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
 - [Changed tests: the simulator](simulator.md).
 - [Changed tests: since 05ba69b](since-05ba69b.md).
@@ -20,4 +25,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: since 34ee6a8](since-34ee6a8.md).
 - [Changed tests: since 47b0503](since-47b0503.md).
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
+- [Tests changed when requests were bound to their timeline](timelines.md).
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
+- [Tests changed for whole answers](whole-answers.md).
+- [The tests of W11 and V4 move to the archiver](wrong-results-move-to-the-archiver.md).
