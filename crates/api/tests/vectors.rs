@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/receipts.vectors.json");
 const CLUSTER: ClusterId = ClusterId(Digest([0xc1; 32]));
-const ACCOUNTS: &str = "account,member,balance,currency\n1,0,0,\n2,1,1000,\n3,2,0,\n4,2,7,\n5,1,0,\n6,1,9,CHF\n7,2,0,CHF";
+const ACCOUNTS: &str = "account,member,balance,currency\n1,0,0,EUR\n2,1,1000,EUR\n3,2,0,EUR\n4,2,7,EUR\n5,1,0,EUR\n6,1,9,CHF\n7,2,0,CHF";
 
 #[test]
 fn the_committed_vectors_are_current() {
