@@ -12,8 +12,8 @@
 //! every message to it carries the greeting, and its blocks, votes and answers are held back. After a mere
 //! silence, it is also enough that the peer's own greeting arrives in time to show that it has lost none.
 //!
-//! A peer whose own clock has jumped ahead accuses everybody. So an accused replica only ignores its
-//! accusers at first, and goes on if a majority's clocks agree with its own.
+//! A peer whose own clock has jumped ahead accuses everybody. So an accused replica at first only
+//! listens to its other peers' heartbeats, and goes on if a majority's clocks agree with its own.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -146,8 +146,13 @@ impl MemoryCheck {
         if let Some(greeting) = &envelope.greeting {
             self.check(from, greeting, clock)?;
         }
-        if self.doubt.as_ref().is_some_and(|doubt| doubt.agrees[from.index()] == Some(false)) {
-            return Ok(None);
+        if let Some(doubt) = &self.doubt {
+            match &mut envelope.message {
+                Message::Heartbeat(heartbeat) if doubt.agrees[from.index()] != Some(false) => {
+                    (heartbeat.vote, heartbeat.certificate) = (None, None);
+                }
+                _ => return Ok(None),
+            }
         }
         let peer = &mut self.peers[from.index()];
         if peer.is_silent(now.saturating_sub(stretch)) {

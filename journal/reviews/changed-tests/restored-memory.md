@@ -9,3 +9,4 @@ The change is [restored memory](../../decisions/restored-memory.md).
 | `restored_memory_loses_payment.py` | It is expected to hold. | Its code is unchanged. `restored_clock_loses_payment.py` is a stricter form. |
 | The simulator's pause of a machine | One that brings the lost time above 0.5 s uses up one of the disks that may go back. | This follows the changed promise, and is weaker: a paused leader gives up its blocks that are not final. A restart after a shorter pause fails the seed. |
 | `paused_machine_cuts_a_hold_short.py` | The operator vouches for the paused machine. | The cluster now stalls without that, on purpose. The pause, the elections and the limit on the hold are unchanged, and the pause now reaches the raw clock too. |
+| The simulator's operator | It ends a doubt about the date also when the leader is not among the healed replicas. | The runbook does not depend on who leads. The deadlines are unchanged. |

@@ -30,6 +30,7 @@ const NOTICEABLE: Duration = ms(7000);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Plot {
     /// A follower goes back by less than a heartbeat, and meets blocks that hold its own next tickets.
+    /// Its generation counter is noticed only later.
     Blink,
     /// It loses too little time for clocks to tell, but its peers have heard what it has forgotten.
     Heard,
@@ -202,6 +203,10 @@ impl World {
         let may_have_wrong_clock = self.may_have_wrong_clock(victim);
         let machine = &mut self.machines[victim.index()];
         machine.resume(past.machines.swap_remove(victim.index()), now - lost..now);
+        // The generation counter is part of the boot id.
+        if matches!(plot, Plot::Blink | Plot::Counted) {
+            machine.reboot();
+        }
         if may_have_wrong_clock {
             machine.wall.lose(lost);
         }
