@@ -46,6 +46,7 @@ class Storm(Faults):
         kinds, pace = random.sample(kinds, min(len(kinds), random.randint(2, 8))), random.choice([0.25, 0.6, 1.2])
         self.note("fault", f"round of {' '.join(kinds)}, every {pace} s; disks {self.fragile}, clocks {self.skewed}")
         start, steps, order = self.all_hold_the_past(), [], count()
+        processes = dict(self.cluster.running)
         if self.floods and random.random() < 0.1 and self.signals.flood.value == NO_FLOOD:
             self.floods, self.signals.flood.value = self.floods - 1, random.choice(REPLICAS)
         end, due = monotonic() + random.uniform(5, 15), 0
@@ -63,7 +64,8 @@ class Storm(Faults):
             self.lose_majority(start)
         elif len(sound := others(self.rebooted)) >= 4:
             self.mend(four := random.sample(sound, 4))
-            self.correct_clocks_if_all_doubt_the_date(four)
+            if all(self.cluster.running.get(replica) is not processes.get(replica) for replica in four):
+                self.correct_clocks_if_all_doubt_the_date(four)
             self.must_settle(f"the faults of all but {four}")
         self.recover()
 
