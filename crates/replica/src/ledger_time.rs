@@ -162,9 +162,19 @@ impl LedgerClock {
         self.consult_walls(now);
     }
 
-    /// The earliest that the true date can be. `None` means that no payment may be taken, because the
-    /// ledger's date may be far behind. A new ledger has no date to protect, so agreement is enough.
-    pub(crate) fn date_min(&self, clock: Clock) -> Option<Timestamp> {
+    /// The earliest date for a batch that the gateway takes now. `None` means that no payment may be taken,
+    /// because the ledger's date may be far behind.
+    ///
+    /// The batch will give a new ledger that date. So the replica keeps it and passes it on, in case the
+    /// clocks no longer agree when the batch is ordered.
+    pub(crate) fn on_batch(&mut self, clock: Clock) -> Option<Timestamp> {
+        let date = self.date_min(clock)?;
+        self.date_min.get_or_insert(LowerBound { value: since_epoch(date), as_of: clock.raw });
+        Some(date)
+    }
+
+    /// The earliest that the true date can be. A new ledger has no date to protect, so agreement is enough.
+    fn date_min(&self, clock: Clock) -> Option<Timestamp> {
         let first = || (self.stamp.date == Timestamp(0)).then(|| self.walls.agreed(clock.raw))?;
         let heard = self.recent_peers_date_min(clock.raw).map(|bound| bound.at(clock.raw));
         let known = self.date_min.map(|bound| bound.at(clock.raw).max(heard.unwrap_or_default()));

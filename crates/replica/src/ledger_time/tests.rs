@@ -235,6 +235,18 @@ fn a_new_ledger_has_no_date_until_a_majority_of_the_clocks_agree() {
 }
 
 #[test]
+fn the_date_by_which_a_new_ledger_took_a_payment_outlasts_the_clocks_agreement() {
+    let mut cluster = Cluster::with_errors(&[YEAR_MS, 0, -YEAR_MS]);
+    cluster.errors_ms[2] = 0;
+    cluster.run(1);
+    let clock = cluster.clock(1);
+    assert!(cluster.clocks[1].as_mut().unwrap().on_batch(clock).is_some());
+    cluster.stop(2..3);
+    cluster.run(10);
+    assert!(cluster.status(0).is_known && (-650..=250).contains(&cluster.cut(0)));
+}
+
+#[test]
 fn the_bounds_hold_on_a_monotonic_clock_that_drifts() {
     for rate in [0.999_8, 1.000_2] {
         let start = LowerBound { value: Duration::ZERO, as_of: Duration::ZERO };

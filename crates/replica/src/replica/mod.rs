@@ -144,7 +144,7 @@ impl Replica {
             }
             Event::Read(call, _) if standing != Standing::Active => refuse(call, standing, cx),
             Event::Submit(batch) => {
-                match self.ledger_clock.date_min(clock) {
+                match self.ledger_clock.on_batch(clock) {
                     Some(date) => self.gateway.forwarder.date_min = date,
                     None if batch.needs_date => {
                         return cx.reply(Reply::Retry(batch.call, Retry::DateInDoubt));
