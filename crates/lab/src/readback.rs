@@ -11,13 +11,14 @@ pub async fn log(operator: Client, from: Height, through: Height) -> Result<Vec<
 /// The same, as the pages that they came in.
 pub(crate) async fn log_pages(
     operator: &Client,
-    mut from: Height,
+    from: Height,
     through: Height,
 ) -> Result<Vec<LogPage>, Error> {
     let mut pages = Vec::new();
-    while from <= through {
-        let page = operator.log(from, Some(through)).await?;
-        from = page.next;
+    let mut next =
+        if from <= through { Some(operator.log(from, Some(through)).await?) } else { None };
+    while let Some(page) = next {
+        next = operator.log_after(&page).await?;
         pages.push(page);
     }
     Ok(pages)
