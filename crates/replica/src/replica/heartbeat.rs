@@ -95,7 +95,9 @@ impl Replica {
             }
         }
         self.shell.uplink.on_heartbeat(from, heartbeat.mark);
-        let time = heartbeat.time;
+        // A machine that was paused or restored has an old date, which must not outlive its restart.
+        let mut time = heartbeat.time;
+        time.date_min = time.date_min.filter(|_| self.memory.has_ever_answered(from));
         let end = BlockId { term: heartbeat.ordered_term, height: heartbeat.ordered };
         let Some(news) = self.shell.peers.on_heartbeat(from, heartbeat, now) else { return };
         if self.storage.room == Room::Exhausted {
