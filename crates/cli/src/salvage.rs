@@ -11,7 +11,9 @@ use crate::{old_files::refuse_old_files, output::show, start::Settings};
 #[command(
     after_help = "Use it when `kestrel recover` advises it. Stop the replica first, and run \
     this as its owner. It executes the history from the newest sound snapshot, or else from the \
-    genesis, which may take long. It adds one snapshot, and can be interrupted and run again."
+    genesis, which may take long. It adds one snapshot, and can be interrupted and run again. \
+    It also takes back the blocks that a leader withdrew after a pause of its machine. If that machine \
+    was restored from a snapshot with its memory, use --give-up-unreachable from the start."
 )]
 pub(crate) struct Args {
     #[command(flatten)]
@@ -34,6 +36,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     if args.give_up_unreachable {
         text +=
             " Any blocks that its log cannot reach are given up, and kept in the files `cut-*`.";
+    } else {
+        text += " Any blocks that it withdrew after a pause are back in its log.";
     }
     show(json, &json!({ "snapshot": height }), text)
 }

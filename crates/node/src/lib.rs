@@ -162,4 +162,7 @@ pub struct Options {
     /// Has the boot set aside every block on the disk that the log cannot reach. That is the operator's
     /// decision, since a disk that has lost something may hold their last copy.
     pub give_up_stranded: bool,
+    /// Whether the log takes back the blocks that its replica withdrew after a pause. Only the operator
+    /// can know that it was no restore.
+    pub take_back_withdrawn: bool,
 }

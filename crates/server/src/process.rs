@@ -197,19 +197,23 @@ pub fn with_history<T>(
 }
 
 /// Makes a snapshot out of a stopped replica's history. See [`kestrel_node::salvage`]. With `give_up`,
-/// it then sets aside the blocks that are out of reach all the same.
+/// it then sets aside the blocks that are out of reach all the same. Otherwise it takes back any that the
+/// replica withdrew after a pause.
 pub fn salvage(config: &Config, give_up: bool) -> Result<Option<kestrel_types::Header>, Failure> {
     let ((disk, _lock), options) = (lock_stopped(config)?, node_options(config));
     let (home, name) = config.genesis_file()?;
     let genesis = || Ok(kestrel_node::load_snapshot(&home, &name, options.ledger_at_boot)?.0);
     let salt = Salt(rand::random());
     let saved = kestrel_node::salvage(&disk, &options, config.id, salt, &config.keys(), genesis)?;
-    if give_up {
+    let owner = kestrel_store::Owner { cluster: options.cluster, replica: config.id };
+    let life = kestrel_store::Life { owner, ..Default::default() };
+    if give_up || !kestrel_store::Log::scan(&disk, &life)?.contents().withdrawn.is_empty() {
         // Only a boot can tell what the log reaches.
         let boot_marker = host::open_boot_marker_dir(&config.witness_dir())?;
         let _lock = DirectoryLock::take(boot_marker.path())?;
-        let (options, key) =
-            (Options { give_up_stranded: true, ..options }, config.read_signing_key()?);
+        let options =
+            Options { give_up_stranded: give_up, take_back_withdrawn: !give_up, ..options };
+        let key = config.read_signing_key()?;
         boot(config, options, key, &disk, boot_marker, ProcessClock(Instant::now()))?;
     }
     Ok(saved)

@@ -125,7 +125,8 @@ impl Plan {
             stranded.is_empty(),
             "the disks of {} hold blocks that no replica can reach, so nothing was changed. Stop \
              those replicas, and put back any snapshots that they lack. If those are gone, or the \
-             log is damaged, run `kestrel salvage --config replica.toml` on each. Start them, and \
+             log is damaged, or the machine was paused and not restored, \
+             run `kestrel salvage --config replica.toml` on each. Start them, and \
              run this again. To give those blocks up instead, and no others, add \
              --give-up-unreachable to that command: it still keeps all that it can reach",
             name_replicas(&stranded)

@@ -51,6 +51,7 @@ impl Verdict {
         // good as torn off with it.
         let may_give_up = log_state != DiskState::Stale || options.give_up_stranded;
         let cut_off = log.cut_off.last().filter(|_| !options.give_up_stranded);
+        let set_aside = cut_off.into_iter().chain(log.withdrawn.last()).map(|it| it.block.id).max();
 
         // The replica may have taken blocks from its peers without ever having been in their terms.
         let certified = certificate.as_ref().map_or(final_header.term, |it| it.claim.block.term);
@@ -67,7 +68,7 @@ impl Verdict {
                 log.hard_state
             },
             history_end: (may_give_up && has_all_that_joins).then_some(end),
-            stranded: cut_off.map(|it| it.block.id).max(log.end().filter(|_| is_cut_off)),
+            stranded: set_aside.max(log.end().filter(|_| is_cut_off)),
         }
     }
 }

@@ -73,7 +73,7 @@ impl<D: Disk> Files<D> {
         let (blocks, has_all_that_joins) = if is_cut_off {
             (Vec::new(), false)
         } else {
-            follow(&start, log, contents, history, verifier)?
+            follow(&start, log, contents, history, options, verifier)?
         };
 
         execution.finality().into_iter().for_each(|snapshot| history.skip_to_snapshot(snapshot));
@@ -130,8 +130,10 @@ fn follow<D: Disk>(
     log: &mut Log<D>,
     contents: &mut LogContents,
     history: &mut History<D>,
+    options: &Options,
     verifier: &dyn Verifier,
 ) -> io::Result<(Vec<Logged>, bool)> {
+    settle_withdrawn(log, contents, options)?;
     let mut blocks = if let Some(first) = contents.after(start.id()) {
         contents.blocks.split_off(first)
     } else {
@@ -151,6 +153,30 @@ fn follow<D: Disk>(
     unlogged.iter().flat_map(Logged::records).for_each(|record| log.append(record));
     blocks.extend(unlogged);
     Ok((blocks, is_whole))
+}
+
+/// A leader that may have been restored withdraws its last blocks. If it was only paused, it may have the last
+/// copies of acknowledged ones. So they count as stranded until it has recovered, or the operator has decided.
+fn settle_withdrawn<D: Disk>(
+    log: &mut Log<D>,
+    contents: &mut LogContents,
+    options: &Options,
+) -> io::Result<()> {
+    let Some(first) = contents.withdrawn.first() else { return Ok(()) };
+    let mut records = Vec::new();
+    if log.disk_state() != DiskState::Stale {
+        contents.withdrawn.clear();
+    } else if options.give_up_stranded {
+        log.keep_copy()?;
+        records.push(Record::Truncate(first.block.id.height.previous()));
+    } else if options.take_back_withdrawn {
+        records.extend(contents.withdrawn.iter().flat_map(Logged::records));
+    }
+    for record in records {
+        log.append(record.clone());
+        contents.apply(record);
+    }
+    Ok(())
 }
 
 /// A replica signs only what its log has synced, and a certified block is never replaced. So such a
