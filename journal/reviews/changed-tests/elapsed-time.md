@@ -32,3 +32,12 @@ Their limit on a hold's lateness fell from 970 ms to 31 ms.
 | `clocks_that_boot_ahead_stop_holds_from_expiring.py` | The operator confirms the wrong date. | Otherwise the date would not jump, and the case would show nothing. |
 | `forged_holds_from_passes_an_audit.py` | It is now `forged_elapsed_time_passes_an_audit.py`, and forges the number in the same place. | That field is gone. |
 | `the_block_that_a_restore_adds_says_when_it_was_made` | Deleted. `long_blackout_misdates_payments.py` checks the date after the restore of an old backup. | Only the retention clock read that block's `holds_from`. |
+
+## A second engineer's verdict
+
+The unit tests, the lab's check and the limits on early holds are as strict as before, or stricter. The changelog states the change of P53. Two checks are weaker than the guarantees:
+
+- **Lateness at a change of leader.** The old simulator and storm limited it. The new storm excuses whatever a new leader failed to count, and the simulator's lower limit starts again at the new leader's empty block.
+  `a_change_of_leader_loses_none_of_the_time_before_it` now holds whole replicas to that row of P53. No random run does.
+- **Backdating after a pause.** The simulator excuses the sum of all pauses for the rest of a run, so it could not see [an old date that spread](../review-of-memory-and-time.md#a-paused-machine-spreads-its-old-date).
+  The old oracle had no limit on backdating at all. A case now covers it.

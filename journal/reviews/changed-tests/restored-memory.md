@@ -10,3 +10,10 @@ The change is [restored memory](../../decisions/restored-memory.md).
 | The simulator's pause of a machine | One that brings the lost time above 0.5 s uses up one of the disks that may go back. | This follows the changed promise, and is weaker: a paused leader gives up its blocks that are not final. A restart after a shorter pause fails the seed. |
 | `paused_machine_cuts_a_hold_short.py` | The operator vouches for the paused machine. | The cluster now stalls without that, on purpose. The pause, the elections and the limit on the hold are unchanged, and the pause now reaches the raw clock too. |
 | The simulator's operator | It ends a doubt about the date also when the leader is not among the healed replicas. | The runbook does not depend on who leads. The deadlines are unchanged. |
+
+## A second engineer's verdict
+
+All are as strict, with two remarks.
+
+- The simulator's pause is weaker, as its row says, and it hid [a loss](../review-of-memory-and-time.md#a-paused-leader-withdraws-an-acknowledged-block). Two cases now pause a leader beside a full minority of disks that go back.
+- `restored_memory_loses_payment.py` passes because its copy of the marker's directory has another inode, and so says nothing of a snapshot. `restored_clock_loses_payment.py` is the one that does.

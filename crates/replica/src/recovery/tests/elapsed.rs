@@ -15,14 +15,25 @@ fn start(id: u8) -> Machine {
 
 /// Runs three replicas on a network with no delay, which may change each message.
 fn run(machines: &mut [Machine], now: &mut Duration, seconds: u32, network: fn(&mut Message)) {
+    run_on(|_, now| Clock::at(now), machines, now, seconds, network);
+}
+
+/// The same, with the `clock` of each machine at each true time.
+fn run_on(
+    clock: impl Fn(usize, Duration) -> Clock,
+    machines: &mut [Machine],
+    now: &mut Duration,
+    seconds: u32,
+    network: fn(&mut Message),
+) {
     let until = *now + seconds * SECOND;
     while *now < until {
         *now += STEP;
-        let clock = Clock::at(*now);
-        for mut envelope in Vec::from_iter(machines.iter_mut().flat_map(|it| it.step(clock))) {
+        let sent = machines.iter_mut().enumerate().flat_map(|(id, it)| it.step(clock(id, *now)));
+        for mut envelope in Vec::from_iter(sent) {
             network(&mut envelope.message);
             let to = envelope.route.to.replica.index();
-            machines[to].replica.handle(clock, Event::Message(envelope));
+            machines[to].replica.handle(clock(to, *now), Event::Message(envelope));
         }
     }
 }
@@ -70,4 +81,38 @@ fn a_batch_is_dated_no_earlier_than_its_gateway_took_it() {
         }
     });
     assert_eq!(last_times(&machines[0]).time, Clock::at(HOUR).wall);
+}
+
+/// The leader restarts half a minute after the last block, alone or together with either follower.
+#[test]
+fn a_change_of_leader_loses_none_of_the_time_before_it() {
+    for offsets in [&[0][..], &[0, 1], &[0, 2]] {
+        let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+        run(&mut machines, &mut now, 90, |_| ());
+        let leader = machines[0].replica.status(Clock::at(now)).leader.unwrap().index();
+        offsets.iter().for_each(|offset| machines[(leader + offset) % 3].restart(Clock::at(now)));
+        run(&mut machines, &mut now, 70, |_| ());
+        let times = machines[0].history.iter().filter_map(|block| block.executed.block.times());
+        let counted = Duration::from_micros(times.map(|it| it.elapsed_us).sum());
+        let passed = Duration::from_micros(last_times(&machines[0]).time.0);
+        assert!(passed > 90 * SECOND);
+        let least = passed - passed / 5000 - 10 * STEP;
+        assert!((least..=passed).contains(&counted), "{counted:?} of {passed:?}, {offsets:?}");
+    }
+}
+
+/// Only the clock that the hypervisor gives one follower is wrong. Every wall clock is right.
+#[test]
+#[should_panic(expected = "the ledger has followed one clock")]
+fn a_followers_monotonic_clock_that_jumps_ahead_moves_neither_holds_nor_the_date() {
+    let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+    run(&mut machines, &mut now, 70, |_| ());
+    let follower = (machines[0].replica.status(Clock::at(now)).leader.unwrap().index() + 1) % 3;
+    let clock =
+        |id, now| Clock { raw: now + u32::from(id == follower) * 48 * HOUR, ..Clock::at(now) };
+    run_on(clock, &mut machines, &mut now, 2, |_| ());
+    let mut times = machines[0].history.iter().filter_map(|block| block.executed.block.times());
+    let true_us = now.as_micros() as u64;
+    let is_right = times.all(|it| it.time.0.max(it.elapsed_us) <= true_us);
+    assert!(is_right, "the ledger has followed one clock");
 }

@@ -21,6 +21,18 @@ impl Verifier for Credulous {
     }
 }
 
+fn config(replicas: usize, id: u8, incarnation: Incarnation) -> Config {
+    Config {
+        id: ReplicaId(id),
+        incarnation,
+        entropy: [id; 32],
+        signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
+        verifier: Arc::new(Credulous(replicas)),
+        supported_rules: RulesSet::RELEASED,
+        tuning: Tuning::default(),
+    }
+}
+
 pub(super) struct Machine {
     pub(super) replica: Replica,
     pub(super) sync_time: Duration,
@@ -48,21 +60,27 @@ impl Machine {
         incarnation: Incarnation,
         disk: Recovered,
     ) -> Self {
-        let config = Config {
-            id: ReplicaId(id),
-            incarnation,
-            entropy: [id; 32],
-            signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
-            verifier: Arc::new(Credulous(replicas)),
-            supported_rules: RulesSet::RELEASED,
-            tuning: Tuning::default(),
-        };
         let (unsynced, headers) = (VecDeque::new(), vec![disk.final_header]);
         let synced =
             vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
-        let replica = Replica::new(config, disk, Clock::default());
+        let replica = Replica::new(config(replicas, id, incarnation), disk, Clock::default());
         let (sync_time, history, halt) = Default::default();
         Self { replica, sync_time, unsynced, synced, headers, history, halt, fetches_hang: false }
+    }
+
+    /// Replaces the process of an idle replica of three, all of whose blocks are final.
+    pub(super) fn restart(&mut self, clock: Clock) {
+        let Status { id, incarnation, final_header, .. } = self.replica.status(clock);
+        let certificate = self.history.last().and_then(|block| block.certificate.clone());
+        let mut disk = Recovered { final_header, certificate, ..disk(Current) };
+        for record in &self.synced {
+            match record {
+                Record::HardState(it) => disk.hard_state = *it,
+                Record::Generations(it) => disk.generations = *it,
+                _ => {}
+            }
+        }
+        self.replica = Replica::new(config(3, id.0, Incarnation(incarnation.0 + 100)), disk, clock);
     }
 
     /// Does the workers' part for one step, and returns what the replica sends.
