@@ -156,7 +156,7 @@ const GETS: &str = "accounts/1?token=1 accounts/1/proof?token=1 member?member=1&
     accounts/1/statement.csv?token=9&from_time_us=1&to_time_us=9999999999999999&limit=3
     holds/3?token=9 clients/0?token=1 clients/0/requests/2?token=9 receipts/3/0 header?height=2
     feed?cursor.height=1&cursor.index=0 operator/log?from_height=1&to_height=9 operator/status
-    operator/balances?cursor=1&token=1";
+    operator/balances?cursor=0&token=1";
 
 const RPCS: &str = "Ledger/Ping Ledger/SubmitTransfer Ledger/GetAccount Ledger/GetMember
     Ledger/GetHold Ledger/GetRequest Ledger/GetClient Ledger/GetHeader Ledger/GetReceipt

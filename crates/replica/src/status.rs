@@ -24,6 +24,7 @@ pub struct Status {
     #[serde(skip)]
     pub incarnation: Incarnation,
     /// What it made of its disk before it was trusted.
+    #[serde(rename = "provenance")]
     pub disk_state: DiskState,
     /// The branch of the cluster's history that it is on.
     pub timeline: Timeline,

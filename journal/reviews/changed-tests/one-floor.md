@@ -18,3 +18,7 @@ Replicas no longer delete by age or size, and [one floor](../../decisions/one-fl
 | The tests of the check at a first start, in `builds.rs`, `fetch.rs` and `bad_release.rs` | the archiver's tests of its alarms, and `upgrade_check_fails_the_health_check.py` | The check is deleted. `a_bad_copy_of_an_old_block_does_not_stop_an_upgrade` now passes. `what_a_majority_certified_on_a_bad_release_…` loses its case in which only blocks below the snapshot differ. |
 | Seven planted bugs in the retention | five in the floor and the ballast | Their code is gone. |
 | `no_advice_leads_to_a_majority_of_empty_disks_…` | the same | It searches the summary and the advice, and no longer the names of fields, of which one is now `lost_blocks`. |
+| `status_blames_no_disk_for_a_dispute` | the same | It passes over the new sentence on which disks may be replaced. |
+
+Two more tests followed other changes. `a_boot_marker_names_the_boot_of_the_kernel_…` still demands the kernel's boot id, now with the generation and the inode that the marker's name has gained.
+The fuzzer's seed for all balances has the cursor 0, since a made-up cursor is now invalid.

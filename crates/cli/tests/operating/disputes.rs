@@ -33,7 +33,10 @@ async fn status_blames_no_disk_for_a_dispute() -> Result<()> {
     let is_explained = said.contains("healthy") || said.contains("release");
     ensure!(is_explained, "{said}");
     // On a busy machine a sync may really be slow. Only the log worker's own timing can show that.
-    for line in said.lines().filter(|line| line.contains("disk")) {
+    let is_about_copies = |line: &str| {
+        line.contains(" disk may be replaced") || line.starts_with("Replace no disk now")
+    };
+    for line in said.lines().filter(|line| line.contains("disk") && !is_about_copies(line)) {
         let (id, ms) = slow_sync(line).with_context(|| said.clone())?;
         let metrics = cluster.admin_get(id, "/metrics").await?.1;
         let spent =

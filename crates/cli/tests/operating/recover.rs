@@ -45,8 +45,15 @@ async fn a_boot_marker_names_the_boot_of_the_kernel_that_it_was_written_under() 
     let marker = fs::read(
         cluster.marker_dir(ReplicaId(0)).join(format!("witness-{}-0", cluster.profile().cluster.0)),
     )?;
-    let name = blake3::hash(boot_id.trim().as_bytes());
-    assert!(marker.windows(blake3::OUT_LEN).any(|bytes| bytes == name.as_bytes()));
+    let inode =
+        std::os::unix::fs::MetadataExt::ino(&fs::metadata(cluster.marker_dir(ReplicaId(0)))?);
+    // Only a machine with VMClock has a generation.
+    let generations = [None].into_iter().chain((0..1000).map(Some));
+    let mut names =
+        generations.map(|it| blake3::hash(format!("{} {it:?} {inode}", boot_id.trim()).as_bytes()));
+    assert!(
+        names.any(|name| marker.windows(blake3::OUT_LEN).any(|bytes| bytes == name.as_bytes()))
+    );
     Ok(())
 }
 

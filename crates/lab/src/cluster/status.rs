@@ -76,6 +76,7 @@ pub struct ReplicaView {
     /// The replica.
     pub id: ReplicaId,
     /// What it made of its disk before it was trusted.
+    #[serde(rename = "provenance")]
     pub disk_state: DiskState,
     /// `suspect`, `catching_up`, `active` or `draining`.
     pub standing: String,

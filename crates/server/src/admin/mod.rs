@@ -236,7 +236,10 @@ fn timestamp(time: SystemTime) -> Timestamp {
 
 /// Open links and connections outlast the replica's certificate, but nobody can make a new one.
 fn has_certificate_ended(dispatcher: &Dispatcher, tls: &Tls) -> bool {
-    Report::median_time(&dispatcher.peers.reports()) > Some(timestamp(tls.expiry))
+    // The replica's own report may be half a second old, and from before a step of its clock.
+    let (mut reports, id) = (dispatcher.peers.reports(), dispatcher.status.borrow().id);
+    reports[id.index()].iter_mut().for_each(|own| own.at = dispatcher.process_clock.clock().wall);
+    Report::median_time(&reports) > Some(timestamp(tls.expiry))
 }
 
 /// The protocol's thread renews the status with each heartbeat.
