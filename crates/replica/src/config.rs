@@ -50,7 +50,9 @@ pub struct Recovered {
     pub certificate: Option<Certificate>,
     /// The blocks that follow the final header, in order.
     pub blocks: Vec<Block>,
-    /// The headers that the log holds for the first of them.
+    /// The blocks that it took off the end of those, as a leader that may have been restored.
+    pub withdrawn: Vec<Block>,
+    /// The headers that the log holds for the first of `blocks`.
     pub headers: Vec<Header>,
     /// The last block anywhere on the disk. Without a snapshot or a part of its log, the replica
     /// may be unable to reach it.

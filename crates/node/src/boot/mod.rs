@@ -83,8 +83,12 @@ pub fn boot<D: Disk>(
     let Replayed { final_header, certificate, tail, is_cut_off, .. } = replayed;
     tracing::info!(?disk_state, snapshot = %start.height, height = %final_header.height, "booted");
 
-    let Files { mut store, log, contents: LogContents { generations, timeline, .. }, mut history } =
-        files;
+    let Files {
+        mut store,
+        log,
+        contents: LogContents { generations, timeline, withdrawn, .. },
+        mut history,
+    } = files;
     store.timeline = timeline.clone();
     let fetch_blocks = execution.final_state().account_count() as u64 / ACCOUNTS_PER_BLOCK;
     config.tuning.snapshot_gap_blocks = config.tuning.snapshot_gap_blocks.max(fetch_blocks);
@@ -98,6 +102,7 @@ pub fn boot<D: Disk>(
         certificate,
         headers: tail.iter().map_while(|logged| logged.header).collect(),
         blocks: tail.into_iter().map(|logged| logged.block).collect(),
+        withdrawn: withdrawn.into_iter().map(|logged| logged.block).collect(),
         last_block,
     };
     let mut replica = Replica::new(config, recovered, clock);

@@ -32,6 +32,9 @@ pub(crate) struct Log {
     hard_state: HardState,
     chain: Chain,
     earlier: EarlierHeaders,
+    /// Blocks that followed the chain's end, and that the replica withdrew as a leader that may have been
+    /// restored. Each is either a rival of a block that it has forgotten, or perhaps the last copy of a final one.
+    withdrawn: VecDeque<Block>,
     /// Set if the replica started from it, and not from a certified state.
     genesis: Option<BlockId>,
     pub(crate) writer: Writer,
@@ -56,11 +59,32 @@ impl Log {
             hard_state,
             chain,
             earlier,
+            withdrawn: VecDeque::new(),
             genesis,
             writer,
             unarchived,
             unarchived_bytes: 0,
             is_sitting_out: false,
+        }
+    }
+
+    pub(crate) fn with_withdrawn(mut self, blocks: Vec<Block>) -> Self {
+        let end = self.chain.end();
+        if Block::form_chain(end, &blocks, end.term) {
+            self.withdrawn = blocks.into();
+        }
+        self
+    }
+
+    pub(crate) fn has_withdrawn(&self) -> bool {
+        !self.withdrawn.is_empty()
+    }
+
+    /// Appends the withdrawn blocks that are left. The log must rank with the best of all the replicas', so
+    /// that none of them holds a rival.
+    pub(crate) fn take_back_withdrawn(&mut self, cx: &mut Context<'_>) {
+        for block in std::mem::take(&mut self.withdrawn) {
+            self.append(block, cx);
         }
     }
 
@@ -90,6 +114,9 @@ impl Log {
         if self.chain.contains(block.id) {
             return;
         }
+        if self.withdrawn.pop_front().is_some_and(|own| own != block) {
+            self.withdrawn.clear();
+        }
         let parent = block.id.height.previous();
         self.earlier.truncate(parent);
         let undone = self.chain.truncate(parent);
@@ -116,6 +143,7 @@ impl Log {
         self.earlier.on_final(&header);
         if !self.chain.skip_to(header, cx.now) {
             self.earlier.truncate(header.height);
+            self.withdrawn.clear();
             self.writer.write(Record::Restart(header.id()));
         }
         cx.command(Command::Archive(ArchiveJob::SkipTo(Box::new(snapshot))));
@@ -126,6 +154,7 @@ impl Log {
     pub(crate) fn enter(&mut self, timeline: Timeline, me: ReplicaId) {
         assert!(timeline.first_term > self.term() || self.is_at_genesis(), "terms never fall");
         self.hard_state = HardState { term: timeline.first_term, voted_for: Some(me) };
+        self.withdrawn.clear();
         self.writer.write(Record::Timeline(timeline));
         self.writer.write(Record::HardState(self.hard_state));
     }

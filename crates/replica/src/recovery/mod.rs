@@ -100,6 +100,9 @@ impl Recovery {
         while disks.apply(log, cx, |local| self.protocol.advance(local)) {
             self.ask_due = cx.now;
         }
+        if self.way == TrustedBy::RecoveryRound && !self.is_fencing() {
+            log.take_back_withdrawn(cx);
+        }
         if self.protocol.stage != Stage::Trusted {
             self.ask(log, cx);
             return false;
@@ -299,6 +302,8 @@ pub(crate) fn answer(
         RecoveryRound::AskTerm { call } => {
             cx.send(from, Message::RecoveryRound(RecoveryRound::Term { call, term: log.term() }));
         }
+        // The caller asks again. By then this replica's own round has decided where its log ends.
+        RecoveryRound::Raise { .. } if may_take_back_blocks(log, cx) => {}
         RecoveryRound::Raise { call, above } => {
             log.set_hard_state(raised_above(above, log.hard_state()));
             let report = RecoveryRound::Raised { call, term: log.term(), end: log.chain().end() };
@@ -318,6 +323,13 @@ pub(crate) fn answer(
         | RecoveryRound::Raised { .. }
         | RecoveryRound::Tail { .. } => {}
     }
+}
+
+/// Whether withdrawn blocks may be the last copies of final ones. A log of a later term would hold those, and
+/// so two former leaders never wait for each other.
+fn may_take_back_blocks(log: &Log, cx: &Context<'_>) -> bool {
+    let term = log.chain().end().term;
+    log.has_withdrawn() && cx.peers.live(cx.now).all(|(_, peer)| peer.ordered_term <= term)
 }
 
 /// Sends the blocks that are not final here. The caller pulls those that are.

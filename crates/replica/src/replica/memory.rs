@@ -36,8 +36,9 @@ impl Replica {
     }
 
     /// A restored leader cuts blocks until it hears from a peer, under the same terms and heights as blocks
-    /// that it has forgotten. Logs are compared by those alone, so its own must not outlive this process.
-    /// It cannot tell at which block it was restored, and so gives up all of its own that are not final.
+    /// that it has forgotten. Logs are compared by those alone, so it must take its own out of its log.
+    /// It cannot tell at which block it was restored, and so withdraws all that are not final. A recovery
+    /// round takes back those that turn out to have no rival.
     pub(super) fn give_up_own_blocks(&mut self) {
         let chain = self.log.chain();
         let led = self.memory.led().filter(|led| *led == chain.end().term);

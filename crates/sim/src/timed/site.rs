@@ -92,6 +92,7 @@ impl Site {
         let recovered = Recovered {
             disk_state: DiskState::Unknown,
             clocks: None,
+            withdrawn: Vec::new(),
             generations: Generations::default(),
             timeline: Default::default(),
             hard_state: HardState::default(),

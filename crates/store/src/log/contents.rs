@@ -16,6 +16,8 @@ pub struct LogContents {
     /// The last blocks of what was cut off for damage, for as long as those files are kept. They
     /// continue any log that ends with one of them.
     pub cut_off: Vec<Logged>,
+    /// What a [`Record::Truncate`] took off the end, until other blocks have taken its place.
+    pub withdrawn: Vec<Logged>,
     /// The block before the first, if a [`Record::Restart`] names it.
     pub base: Option<BlockId>,
     /// Blocks of consecutive heights.
@@ -59,6 +61,11 @@ impl LogContents {
                     Some(count) => self.blocks.truncate(count),
                     None => (self.base, self.blocks) = (None, Vec::new()),
                 }
+                if self.withdrawn.first().is_some_and(|first| first.block == block) {
+                    self.withdrawn.remove(0);
+                } else {
+                    self.withdrawn.clear();
+                }
                 self.blocks.push(Logged { block, header: None, certificate: None });
             }
             Record::Header(header) => {
@@ -71,8 +78,13 @@ impl LogContents {
                     self.blocks[index].certificate = Some(certificate);
                 }
             }
-            Record::Truncate(height) => self.blocks.retain(|it| it.block.id.height <= height),
-            Record::Restart(base) => (self.base, self.blocks) = (Some(base), Vec::new()),
+            Record::Truncate(height) => {
+                let kept = self.blocks.partition_point(|it| it.block.id.height <= height);
+                self.withdrawn = self.blocks.split_off(kept);
+            }
+            Record::Restart(base) => {
+                (self.base, self.blocks, self.withdrawn) = (Some(base), Vec::new(), Vec::new());
+            }
         }
     }
 

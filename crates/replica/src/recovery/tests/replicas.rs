@@ -204,6 +204,7 @@ pub(super) fn disk(disk_state: DiskState) -> Recovered {
     Recovered {
         disk_state,
         clocks: None,
+        withdrawn: Vec::new(),
         hard_state,
         generations,
         timeline,

@@ -200,3 +200,34 @@ fn a_minority_of_clocks_that_jump_ahead_restarts_nobody() {
         assert!(cluster.serve(ALL), "{jumping} have jumped");
     }
 }
+
+/// The others have rebooted, and one of them holds the second block or a rival of it. Nobody else has the third.
+#[test]
+fn a_recovery_round_takes_back_withdrawn_blocks_unless_one_has_a_rival() {
+    let block = |height, bytes| Block { id: super::block(1, height), bytes };
+    let cut = |height, salt| block(height, Block::pack(BlockTime::default(), &[salt; 32], &[]));
+    let hard_state = HardState { term: Term(1), voted_for: None };
+    for (leader, has_rival) in [(0, false), (6, false), (0, true), (6, true)] {
+        let (withdrawn, second) = (vec![cut(2, 0), cut(3, 0)], cut(2, u8::from(has_rival)));
+        let start = |id: u8| {
+            let blocks = vec![block(1, Default::default())];
+            let mut disk = Recovered { hard_state, blocks, ..disk(DiskState::Unknown) };
+            if id == leader {
+                (disk.disk_state, disk.withdrawn) = (DiskState::Stale, withdrawn.clone());
+            }
+            disk.blocks.extend((id == 3).then(|| second.clone()));
+            let mut machine = Machine::one_of(7, id, Incarnation(u64::from(id) + 1), disk);
+            // The others must not go on without a leader that is slow.
+            machine.sync_time = SECOND / 2 * u32::from(id == leader);
+            machine
+        };
+        let mut cluster =
+            Cluster { machines: (0..7).map(start).collect(), clocks: Default::default() };
+        cluster.run(ALL, 10 * SECOND);
+        assert!(cluster.serve(ALL));
+        for Machine { history, .. } in &cluster.machines {
+            assert_eq!(history[1].executed.block, second);
+            assert_eq!(history[2].executed.block == withdrawn[1], !has_rival);
+        }
+    }
+}
