@@ -59,17 +59,7 @@ def strike(has_old_copy: bool) -> tuple[Cluster, int, int]:
 
 
 if __name__ == "__main__":
-    cluster, leader, before = strike(has_old_copy=False)
-    while not re.search("--continue-from|salvage", said := cluster.cli("recover", "--dir", cluster.dir)[1]):
-        time.sleep(0.2)
-    print(said)
-    if "kestrel salvage" in said:
-        cluster.stop(leader)
-        config = cluster.dir / f"replica-{leader}/replica.toml"
-        code, said = cluster.cli("salvage", "--config", config, "--set", f'witness_dir="{cluster.memory}/a{leader}"')
-        assert code == 0, said
-        cluster.start(leader)
-    cluster.recover()
+    cluster, _, before = strike(has_old_copy=False)
     paid = before - cluster.balance(0)
     print(f"{'holds' if paid == 777 else 'BUG'}: of an acknowledged 777, {paid} are paid")
     sys.exit(paid != 777)

@@ -15,7 +15,7 @@ payment's copies, and a minority of lost disks could take the rest. `kestrel rec
 | **Count them as stranded.** `recover` names the disk, and `salvage` takes them back. | Chosen, since it changes no message, file or rule. `paused_leader_drops_the_last_copy.py` shows it. |
 | Offer them in a roll call, if they continue the best log and match its bytes where the two overlap. | Not built. No replica that answered can hold a rival then, so it looks safe, but it changes the protocol and its model. |
 
-**Still open:** if the other disks are old copies and not empty, nobody runs `recover`, and the roll call loses the payment (`paused_leader_and_old_disk_lose_payment.py`). The last option would end that.
+**Fixed since,** by [taking the blocks back in the roll call](../decisions/restored-memory.md#wrong-guesses): if the other disks are old copies and not empty, nobody runs `recover`, and the roll call loses the payment (`paused_leader_and_old_disk_lose_payment.py`). The last option would end that.
 A busy leader also still refuses a vouch.
 
 ## A paused machine spreads its old date

@@ -100,7 +100,7 @@ impl<D: Disk> Worker for LogWorker<D> {
                 }
                 LogWork::Job(LogJob::Superseded) => self.log.went_back(SUPERSEDED)?,
                 LogWork::Job(LogJob::GiveUpAbove(height)) => {
-                    self.log.went_back("it gave up blocks that it may have cut after a restore")?;
+                    self.log.void_boot_marker()?;
                     self.log.append(Record::Truncate(height));
                     self.log.sync()?;
                 }

@@ -337,7 +337,7 @@ pub enum LogJob {
     Trust(WriteId),
     /// Mark the disk as gone back, and delete its boot marker: the replica has run on another.
     Superseded,
-    /// Mark the disk as gone back, and durably drop the blocks above this height.
+    /// Void the boot marker, and durably withdraw the blocks above this height.
     GiveUpAbove(Height),
     /// Keep these beside the boot marker, for the next process.
     SaveClocks(Box<Clocks>),

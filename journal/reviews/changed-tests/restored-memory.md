@@ -17,3 +17,7 @@ All are as strict, with two remarks.
 
 - The simulator's pause is weaker, as its row says, and it hid [a loss](../review-of-memory-and-time.md#a-paused-leader-withdraws-an-acknowledged-block). Two cases now pause a leader beside a full minority of disks that go back.
 - `restored_memory_loses_payment.py` passes because its copy of the marker's directory has another inode, and so says nothing of a snapshot. `restored_clock_loses_payment.py` is the one that does.
+
+## After the review
+
+`paused_leader_drops_the_last_copy.py` no longer runs `salvage` and `recover`. The same faults must now cost no payment with no operator at all.

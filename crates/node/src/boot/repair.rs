@@ -164,7 +164,7 @@ fn settle_withdrawn<D: Disk>(
 ) -> io::Result<()> {
     let Some(first) = contents.withdrawn.first() else { return Ok(()) };
     let mut records = Vec::new();
-    if log.disk_state() != DiskState::Stale {
+    if log.disk_state() == DiskState::Current {
         contents.withdrawn.clear();
     } else if options.give_up_stranded {
         log.keep_copy()?;

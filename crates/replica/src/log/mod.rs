@@ -80,8 +80,7 @@ impl Log {
         !self.withdrawn.is_empty()
     }
 
-    /// Appends the withdrawn blocks that are left. The log must rank with the best of all the replicas', so
-    /// that none of them holds a rival.
+    /// Appends the withdrawn blocks that are left. No replica may hold a rival of them.
     pub(crate) fn take_back_withdrawn(&mut self, cx: &mut Context<'_>) {
         for block in std::mem::take(&mut self.withdrawn) {
             self.append(block, cx);

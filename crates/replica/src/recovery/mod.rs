@@ -100,7 +100,8 @@ impl Recovery {
         while disks.apply(log, cx, |local| self.protocol.advance(local)) {
             self.ask_due = cx.now;
         }
-        if self.way == TrustedBy::RecoveryRound && !self.is_fencing() {
+        // A round has given it the best log, or the operator says that it was only paused. A barrier leaves none.
+        if !self.is_fencing() {
             log.take_back_withdrawn(cx);
         }
         if self.protocol.stage != Stage::Trusted {

@@ -93,8 +93,6 @@ impl Replica {
         let (me, now) = (Endpoint { replica: id, incarnation }, clock.monotonic);
         let replicas = verifier.replicas();
         let earlier = EarlierHeaders::new(certificate.is_some().then_some(&final_header), headers);
-        let withdrawn =
-            if disk_state == DiskState::Stale { recovered.withdrawn } else { Vec::new() };
         let mut clocks = recovered.clocks.unwrap_or_default();
         // A replica that does not rely on its boot marker need not account for time that it has lost.
         if disk_state != DiskState::Current || recovered.clocks.is_none() {
@@ -104,7 +102,7 @@ impl Replica {
         let ledger_clock = LedgerClock::new(id, replicas, chain.last_stamp(), clock);
         Self {
             log: Log::new(hard_state, chain, earlier, certificate.is_some())
-                .with_withdrawn(withdrawn),
+                .with_withdrawn(recovered.withdrawn),
             mode: Mode::Recovering(Recovery::new(disk_state, now), Default::default()),
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
