@@ -55,6 +55,7 @@ def strike(has_old_copy: bool) -> tuple[Cluster, int, int]:
     while "the replica restarts" not in (cluster.home / f"{leader}.log").read_text():
         time.sleep(0.2)
     cluster.start(signer, absent)
+    assert cluster.ready(*ALL)
     return cluster, leader, before
 
 

@@ -21,3 +21,4 @@ All are as strict, with two remarks.
 ## After the review
 
 `paused_leader_drops_the_last_copy.py` no longer runs `salvage` and `recover`. The same faults must now cost no payment with no operator at all.
+Both cases now wait until the replicas that they have just started are ready, since a read could find a port still closed.
