@@ -18,7 +18,7 @@ The files follow, but never above the newest snapshot or one on loan. A gap abov
 |---|---|---|
 | Who checks the header's hash? | Execution cannot, since it has no history. Each replica could check before it deletes, but a wrong floor would already be final. **The gateway** checks it before ordering. | A wrong archive then changes nothing. A stream cannot wait for the disk, so it refuses the command. |
 | How is an archiver key known? | A flag in the key's row changes the stored rows, and needs a look at the state before each call. A reserved member could collide with a real one, and would gain rights by it. **A range of the operator's key ids.** | A collision only loses rights. The ledger and the gateway share one predicate, `Batch::suits_its_key`. |
-| Does a floor force a snapshot? | **No.** | At most one interval between snapshots, about a million requests, stays on the disk. |
+| Does a floor force a snapshot? | No, at first. **Yes, if it lies above the last one.** | Otherwise a million requests can stay on a full disk, which [never reaches its next snapshot](../reviews/review-of-the-archive.md). |
 
 The first version listed archiver keys among the operator's keys. A program that adds "the highest id plus one", as `kestrel member keys add` did, would then have made an archiver key by mistake. They have lists of their own.
 

@@ -108,7 +108,10 @@ impl ExecutionWorker {
         for (index, block) in blocks.iter().enumerate() {
             let (parent, header) = (*self.ledger.final_header(), &block.executed.header);
             self.ledger.finalize(header.height);
-            if self.is_snapshot_due(&parent, header) {
+            let floor = self.final_state().globals().floor;
+            if self.is_snapshot_due(&parent, header)
+                || may_save && self.schedule.is_due_for_floor(&self.last_snapshot, floor)
+            {
                 self.last_snapshot = *header;
                 if may_save {
                     let snapshot = (self.ledger.checkpoint(), prove_first(&blocks[index..]));
