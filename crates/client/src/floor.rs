@@ -10,6 +10,8 @@ use crate::{
 
 /// Each further attempt means that another sender has taken the number first.
 const ATTEMPTS_MAX: usize = 16;
+/// A retirement cannot be undone, so these are added to the key's client number until one is not retired.
+const CLIENT_OFFSETS: [u64; 4] = [0, 1 << 53, 1 << 63, u64::MAX << 32];
 
 /// How much history a replica holds, and how much its settings ask the archiver to leave there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,8 +45,18 @@ impl Client {
     ///
     /// The floor only rises, so a repeat is harmless, and the call chooses its own sequence number.
     pub async fn set_floor(&self, height: Height, parent: Digest) -> Result<Outcome, Error> {
-        let client = self.identity().floor_client();
         let operation = Operation::Admin(Admin::SetFloor { height, parent }.into());
+        for offset in CLIENT_OFFSETS {
+            match self.submit_next(self.identity().floor_client() + offset, &operation).await {
+                Err(Error::Retired) => {}
+                result => return result,
+            }
+        }
+        Err(Error::Retired)
+    }
+
+    /// Sends an operation that may be repeated, under the client's next sequence number.
+    async fn submit_next(&self, client: u64, operation: &Operation) -> Result<Outcome, Error> {
         for _ in 0..ATTEMPTS_MAX {
             let request =
                 Request { seq: self.next_seq(client).await?, operation: operation.clone() };

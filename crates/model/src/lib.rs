@@ -307,10 +307,10 @@ fn credited_or_debited(operation: &Operation) -> Vec<AccountId> {
     operation.payments().iter().flat_map(|payment| [payment.from, payment.to]).collect()
 }
 
-/// An archiver key is in force only for batches that set floors, under the client that bears its number.
+/// An archiver key is in force only for batches that set floors, under a client whose low half is its number.
 fn is_beyond_its_key(batch: &Batch) -> bool {
     let is_floor = |request: &Request| matches!(&request.operation, Operation::Admin(it) if matches!(**it, Admin::SetFloor { .. }));
     batch.client.member.0 == 0
         && batch.key.0 / 1000 == 4_000_000
-        && (batch.client.number != u64::from(batch.key.0) || !batch.requests.iter().all(is_floor))
+        && (batch.client.number as u32 != batch.key.0 || !batch.requests.iter().all(is_floor))
 }

@@ -29,10 +29,15 @@ impl Identity {
         self.member == MemberId::OPERATOR && KeyId::ARCHIVER.contains(&self.key)
     }
 
-    /// The client number under which the key raises the floor. An archiver key has no other, so it cannot
-    /// use up the operator's sequence numbers.
+    /// The client number under which the key raises the floor, unless the operator has retired it.
     pub fn floor_client(self) -> u64 {
         if self.is_archiver() { self.key } else { KeyId::ARCHIVER.end }.0.into()
+    }
+
+    /// Whether a number has the same low 32 bits as [`Self::floor_client`]. An archiver key has only these
+    /// clients. So it cannot use up the operator's sequence numbers, and it outlasts the retirement of a span.
+    pub fn is_floor_client(self, number: u64) -> bool {
+        number % (1 << 32) == self.floor_client()
     }
 }
 

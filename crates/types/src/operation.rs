@@ -156,7 +156,7 @@ impl Batch {
     pub fn suits_its_key(&self) -> bool {
         let sender = Identity { member: self.client.member, key: self.key };
         !sender.is_archiver()
-            || self.client.number == sender.floor_client()
+            || sender.is_floor_client(self.client.number)
                 && self.requests.iter().all(|request| request.operation.floor().is_some())
     }
 

@@ -131,7 +131,7 @@ impl Service {
             Ok(pb::GetClientResponse { next_seq, used, ..found })
         };
         let timeline = self.timeline();
-        if request.member.is_some() || request.client != key.identity.floor_client() {
+        if request.member.is_some() || !key.identity.is_floor_client(request.client) {
             refuse_archiver(key)?;
         }
         let found = self.view_with_any_key(key, request.token, look).await?;
