@@ -17,3 +17,18 @@ Replicas no longer delete by age or size, and [one floor](../../decisions/one-fl
 | The simulator's oracle of retention, and the outside check's `is_aged` | the same | Both are exact now. No gap may stay, and `too old` needs a floor. The seeds are drawn anew, so three tests in `known_seeds.rs` no longer meet the cases that they were named for, and are deleted. |
 | The tests of the check at a first start, in `builds.rs`, `fetch.rs` and `bad_release.rs` | the archiver's tests of its alarms, and `upgrade_check_fails_the_health_check.py` | The check is deleted. `a_bad_copy_of_an_old_block_does_not_stop_an_upgrade` now passes. `what_a_majority_certified_on_a_bad_release_…` loses its case in which only blocks below the snapshot differ. |
 | Seven planted bugs in the retention | five in the floor and the ballast | Their code is gone. |
+
+## The check
+
+A reviewer who did not write the change listed every test that has gone since `bf15cd4`, and read the ports in the store, the node, the operating tests and the simulator's oracle.
+The deleted tests of the retention clock were judged by their names, and the changed Python cases were not compared.
+
+| Rows | As strict? |
+|---|---|
+| The retention clock, the peers' word, and the three seeds | Yes. No clock and no peer's history deletes anything, and the oracle no longer excuses a replica that lags. |
+| The store's tests, and `uneven_retention.rs` | Yes. |
+| I8 and V6 | Weaker on purpose: a start now has the ballast. `a_limit_on_size_frees_a_disk_wherever_it_filled`, in which a gap is being filled, had gone without a port or a row. It is now `a_floor_frees_a_disk_wherever_it_filled`. |
+| `full_disk.rs` | Yes. The restored disk may now refuse members where it had to exit, but its payments must then settle. No test there had a floor above the snapshot, which `floor_above_the_snapshot_frees_nothing.py` adds. |
+| One full disk | Weaker on purpose: it can no longer be freed while the other replicas keep the history. |
+
+The reviewer changed one test. `what_the_replicas_call_too_old_is_in_every_copy_although_two_archivers_race` now waits for a snapshot that has the raised floor, since a restore takes its floor from there. Its assertions are the same.

@@ -15,3 +15,10 @@ exits with 65, and `audit` fails at that block. That is `assert_alarm` in `crate
 | `check/cases/rollback_past_wrong_results.py` | The same file | The same fault. It must be found while the faulty release runs, after the rollback, and by a new archive. |
 
 One promise is weaker on purpose: a release that is rolled back past a snapshot now serves, and only a cluster with an archiver is told.
+
+## The check
+
+A reviewer who did not write the change read the new tests against the list of those that have gone. They plant the same faults and demand more, namely the block, the evidence and a frozen floor. There are two exceptions.
+
+- No test crashes the archiver at each point of an alarm. By the code, the alarm is stored before the block is, and no snapshot follows an unexecuted block, so a crash can only repeat the check.
+- `a_wrong_verdict_is_noticed_on_a_rebuilt_disk` and `…_between_a_gap_and_the_next_state` have no row. The archiver does not depend on any one replica's disk, so they have nothing left to test.

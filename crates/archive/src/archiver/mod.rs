@@ -183,8 +183,9 @@ impl Session<'_> {
             }
             pipeline::run(session, executor);
         });
-        let failure = self.failure.lock().take();
-        failure.map_or_else(|| floor.finish(&self), Err)
+        self.failure.lock().take().map_or(Ok(()), Err)?;
+        scrubber::complete(&self);
+        floor.finish(&self)
     }
 
     fn options(&self) -> &Options {

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use kestrel_client::Error;
 use kestrel_store::history::StoredBlock;
@@ -18,7 +18,7 @@ use super::{
     execute::{Executor, SnapshotJob, may_execute_again},
     source::Run,
 };
-use crate::storage::PACK_BLOCKS;
+use crate::{Unsuitable, storage::PACK_BLOCKS};
 
 /// A pack ends with the run that brings it to this size.
 const PACK_BYTES: usize = 16 << 20;
@@ -77,6 +77,9 @@ fn fetch(
                 has_failed = true;
                 session.pause(RETRY_PAUSE)?;
                 continue;
+            }
+            Err(error) if error.is::<Unsuitable>() && session.archive.reach(after)? > after => {
+                bail!("another archiver has gone ahead of this one");
             }
             blocks => blocks?,
         };

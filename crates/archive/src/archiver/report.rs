@@ -3,7 +3,7 @@
 use std::{
     net::TcpListener,
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::Result;
@@ -25,7 +25,8 @@ pub struct Report {
     pub archived_height: Height,
     /// The time of that block.
     pub archived_time_us: Timestamp,
-    /// How long ago that was, by the archiver's clock.
+    /// How long ago that was, by the archiver's clock. The ledger's date may be ahead of that clock, so this
+    /// is at least the time since a pack was last stored.
     pub lag_seconds: u64,
     /// The last block that it has executed and stored, unless it is not executing.
     pub executed_height: Option<Height>,
@@ -39,6 +40,8 @@ pub struct Report {
     pub alarms: Vec<String>,
     /// What is wrong with each location whose last write failed.
     pub failing_copies: Vec<String>,
+    /// Whether a location may still lack objects, because it was replaced or has failed.
+    pub is_incomplete: bool,
     /// How many copies of objects it has replaced.
     pub repaired: u64,
     /// The last failure, unless a pack has been stored since.
@@ -55,11 +58,21 @@ impl Report {
         });
         let error = self.error.iter().map(|it| format!("The archiver is held up: {it}."));
         let copies = self.failing_copies.iter().map(|it| format!("A copy is failing: {it}."));
+        let filling = self.is_incomplete.then(|| {
+            "A copy of the archive is incomplete. Replace no other until it has been filled.".into()
+        });
         let floor = self.floor_obstacle.iter().map(|it| format!("The floor cannot rise: {it}."));
         let state = self.snapshot_height.is_none().then(|| {
             "The archive has no snapshot yet, so it cannot be audited or restored.".into()
         });
-        alarms.chain(lag).chain(state).chain(error).chain(copies).chain(floor).collect()
+        alarms
+            .chain(lag)
+            .chain(state)
+            .chain(error)
+            .chain(copies)
+            .chain(filling)
+            .chain(floor)
+            .collect()
     }
 
     fn metrics(&self) -> String {
@@ -84,6 +97,7 @@ impl Report {
                 "Locations whose last write failed",
                 self.failing_copies.len() as u64,
             ),
+            ("incomplete", "Whether a location may still lack objects", self.is_incomplete.into()),
             ("repaired_objects", "Copies of objects replaced since the start", self.repaired),
         ] {
             registry.register(name, help, ConstGauge::new(value));
@@ -99,19 +113,37 @@ pub(super) struct Progress {
     pub(super) copies: Arc<Copies>,
     report: Mutex<Report>,
     snapshot_bytes: Mutex<u64>,
+    /// When a pack was last stored, or else when the archiver started.
+    stored_at: Mutex<Instant>,
+    /// [`Copies::flaws`], when every location was last known to hold every object.
+    flaws_fixed: Mutex<u64>,
 }
 
 impl Progress {
     pub(super) fn new(copies: Arc<Copies>) -> Self {
-        Self { copies, report: Mutex::default(), snapshot_bytes: Mutex::default() }
+        let (report, snapshot_bytes, flaws_fixed) = Default::default();
+        Self { copies, report, snapshot_bytes, stored_at: Instant::now().into(), flaws_fixed }
     }
 
     pub(super) fn report(&self) -> Report {
         let report = self.report.lock().clone();
         let archived_at = UNIX_EPOCH + Duration::from_micros(report.archived_time_us.0);
-        let lag_seconds = archived_at.elapsed().unwrap_or_default().as_secs();
+        let lag_seconds = archived_at
+            .elapsed()
+            .unwrap_or_default()
+            .max(self.stored_at.lock().elapsed())
+            .as_secs();
         let (failing_copies, repaired) = (self.copies.failures(), self.copies.repaired());
-        Report { lag_seconds, failing_copies, repaired, ..report }
+        let is_incomplete = self.is_incomplete();
+        Report { lag_seconds, failing_copies, is_incomplete, repaired, ..report }
+    }
+
+    pub(super) fn is_incomplete(&self) -> bool {
+        self.copies.flaws() > *self.flaws_fixed.lock()
+    }
+
+    pub(super) fn note_complete(&self, flaws: u64) {
+        *self.flaws_fixed.lock() = flaws;
     }
 
     pub(super) fn archived(&self) -> Height {
@@ -130,6 +162,7 @@ impl Progress {
     }
 
     pub(super) fn note_archived(&self, last: &Header) {
+        *self.stored_at.lock() = Instant::now();
         let mut report = self.report.lock();
         (report.archived_height, report.archived_time_us, report.error) =
             (last.height, last.time, None);
@@ -176,4 +209,27 @@ pub(super) fn serve(progress: Arc<Progress>, listener: TcpListener) -> Result<()
     let listener = RUNTIME.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
     RUNTIME.spawn(axum::serve(listener, routes).into_future());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::{Location, Medium};
+
+    #[test]
+    fn a_stalled_archive_lags_although_the_ledgers_date_is_ahead() -> Result<()> {
+        let (store, medium) = (Arc::new(InMemory::new()), Medium::Replicated);
+        let copies = Copies::new(vec![Location { name: "memory".into(), store, medium }])?;
+        let progress = Progress::new(Arc::new(copies));
+        let tomorrow = UNIX_EPOCH.elapsed()? + Duration::from_hours(24);
+        let time = Timestamp(tomorrow.as_micros() as u64);
+        progress.note_archived(&Header { height: Height(1), time, ..Header::default() });
+        let is_behind = || progress.report().problems().iter().any(|it| it.contains("behind"));
+        assert!(!is_behind());
+        *progress.stored_at.lock() -= 2 * LAG_MAX;
+        assert!(is_behind());
+        Ok(())
+    }
 }

@@ -24,15 +24,7 @@ pub(super) fn run(session: &Session<'_>) -> Result<()> {
     let interval = session.options().flush_interval;
     thread::scope(|scope| {
         // A location that was replaced must not wait for the slow pass.
-        scope.spawn(|| {
-            session.stage(|| {
-                loop {
-                    let begun = Instant::now();
-                    pass(session, Height(0), Depth::Names);
-                    session.pause((interval * NAMES_REST).max(10 * begun.elapsed()))?;
-                }
-            });
-        });
+        scope.spawn(|| session.stage(|| keep_complete(session)));
         // Reading everything may take weeks. If each start began at the bottom, the top might never be read.
         let from = RandomState::new().hash_one(()) % session.progress().archived().next().0;
         pass(session, Height(from), Depth::Contents);
@@ -43,14 +35,45 @@ pub(super) fn run(session: &Session<'_>) -> Result<()> {
     })
 }
 
-fn pass(session: &Session<'_>, from: Height, depth: Depth) {
+/// Compares the listings now and then, and as soon as a location that was found wanting works again.
+fn keep_complete(session: &Session<'_>) -> Result<()> {
+    let (interval, archive) = (session.options().flush_interval, &session.archive);
+    loop {
+        let begun = Instant::now();
+        complete(session);
+        let due = Instant::now() + (interval * NAMES_REST).max(10 * begun.elapsed());
+        while Instant::now() < due {
+            session.pause(interval)?;
+            // This finds a device that was replaced. One that is dead is reported by the next write.
+            _ = archive.repair_records();
+            if session.progress().is_incomplete() && archive.copies.failures().is_empty() {
+                break;
+            }
+        }
+    }
+}
+
+/// Gives each location the objects that it lacks. Only a pass that finds nothing to do shows that none is left.
+pub(super) fn complete(session: &Session<'_>) {
+    for _ in 0..2 {
+        let flaws = session.archive.copies.flaws();
+        if pass(session, Height(0), Depth::Names) && session.archive.copies.flaws() == flaws {
+            return session.progress().note_complete(flaws);
+        }
+    }
+}
+
+/// Says whether it got to the end. Packs that are still being written are left alone.
+fn pass(session: &Session<'_>, from: Height, depth: Depth) -> bool {
     let rate = session.options().scrub_bytes_per_second as f64;
     let pace = |bytes| session.pause(Duration::from_secs_f64(bytes as f64 / rate));
+    let heights = from..=session.progress().archived();
     let scrubbed =
-        session.archive.scrub_from(from, depth, &pace, &mut |loss| replace(session, &loss));
-    if let (Err(error), Ok(())) = (scrubbed, session.pause(Duration::ZERO)) {
+        session.archive.scrub_range(heights, depth, &pace, &mut |loss| replace(session, &loss));
+    if let (Err(error), Ok(())) = (&scrubbed, session.pause(Duration::ZERO)) {
         tracing::warn!("the scrub was cut short: {error:#}");
     }
+    scrubbed.is_ok()
 }
 
 /// Replaces what is lost from the cluster, or else raises an alarm.

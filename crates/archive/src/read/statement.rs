@@ -98,6 +98,12 @@ impl Reader {
                 let before =
                     self.archive.read_pack(&pack)?.partition_point(|it| it.header.time < time);
                 let height = Height(pack.first.0 + before as u64);
+                // Names and headers have led here unchecked, and a wrong one would cut the period short.
+                ensure!(
+                    self.proven_time(height)? >= time
+                        && (height == self.first || self.proven_time(height.previous())? < time),
+                    "the archive's names do not agree with its blocks near height {height}"
+                );
                 // Blocks from before the archive began may have that time too.
                 return Ok(if height == self.first {
                     Height(1).max(height.previous())
@@ -107,6 +113,12 @@ impl Reader {
             }
         }
         anyhow::bail!("the archive has lost blocks near that time: give heights instead")
+    }
+
+    fn proven_time(&self, height: Height) -> Result<Timestamp> {
+        let finality = finality_of(&self.archive.blocks_at(height)?)?;
+        finality.verify(&self.keys).with_context(|| format!("block {height}"))?;
+        Ok(finality.header.time)
     }
 }
 

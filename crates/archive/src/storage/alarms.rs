@@ -70,8 +70,11 @@ impl Archive {
 
     /// Records an alarm, unless the same finding already stands or has been accepted.
     pub(crate) fn raise(&self, alarm: &Alarm) -> Result<()> {
-        let mut known = self.alarms()?.into_iter().chain(self.accepted()?);
-        if !known.any(|it| (it.kind, it.height) == (alarm.kind, alarm.height)) {
+        let is_here = |it: &Alarm| (it.kind, it.height) == (alarm.kind, alarm.height);
+        // A loss that has grown begins at the same height, but the operator has not accepted it.
+        let is_same =
+            |it: &Alarm| is_here(it) && (it.kind != AlarmKind::Loss || it.summary == alarm.summary);
+        if !self.alarms()?.iter().any(is_here) && !self.accepted()?.iter().any(is_same) {
             tracing::error!("ALARM: {alarm}. The floor is frozen");
             self.copies.put(&format!("{ALARMS}/{:013}", alarm.height), alarm)?;
         }

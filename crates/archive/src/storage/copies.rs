@@ -44,6 +44,7 @@ pub(crate) struct Copies {
     /// The locations whose last write failed, and why.
     failing: Mutex<BTreeMap<String, String>>,
     repaired: AtomicU64,
+    failed_writes: AtomicU64,
 }
 
 fn hash(bytes: &[u8]) -> String {
@@ -80,7 +81,8 @@ async fn read(location: &Location, name: &str) -> Result<Option<Bytes>> {
 impl Copies {
     pub(crate) fn new(locations: Vec<Location>) -> Result<Self> {
         ensure!(!locations.is_empty(), "no archive was named");
-        Ok(Self { locations, failing: Mutex::default(), repaired: AtomicU64::new(0) })
+        let (failing, repaired, failed_writes) = Default::default();
+        Ok(Self { locations, failing, repaired, failed_writes })
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -95,6 +97,11 @@ impl Copies {
     /// How many copies of objects have been written again.
     pub(crate) fn repaired(&self) -> u64 {
         self.repaired.load(Ordering::Relaxed)
+    }
+
+    /// How often a location has been seen to lack an object. Each time, it may lack others too.
+    pub(crate) fn flaws(&self) -> u64 {
+        self.repaired() + self.failed_writes.load(Ordering::Relaxed)
     }
 
     /// Fails unless the locations are enough to take the place of the replicas.
@@ -113,6 +120,7 @@ impl Copies {
             Ok(()) => self.failing.lock().remove(&location.name),
             Err(error) => {
                 tracing::warn!("{error:#}");
+                self.failed_writes.fetch_add(1, Ordering::Relaxed);
                 self.failing.lock().insert(location.name.clone(), format!("{error:#}"))
             }
         };

@@ -7,6 +7,8 @@ use kestrel_types::Height;
 
 use super::{Alarm, AlarmKind, Archive, Lost};
 
+const END: Height = Height(u64::MAX);
+
 /// How closely a scrub looks at packs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Depth {
@@ -53,7 +55,7 @@ impl Archive {
     /// Reads every copy of every object at full speed, and replaces those that are damaged or missing.
     pub fn scrub(&self) -> Result<Scrubbed> {
         let mut problems = Vec::new();
-        self.scrub_from(Height(0), Depth::Contents, &|_| Ok(()), &mut |loss| {
+        self.scrub_range(Height(0)..=END, Depth::Contents, &|_| Ok(()), &mut |loss| {
             problems.push(loss.alarm().summary);
             Ok(())
         })?;
@@ -61,25 +63,32 @@ impl Archive {
         Ok(Scrubbed { repaired: self.copies.repaired(), problems })
     }
 
-    /// Scrubs from a height to the end. `pace` is told how many bytes of each location were just read.
-    pub(crate) fn scrub_from(
+    /// Repairs the few small objects that every location has had from the start.
+    pub(crate) fn repair_records(&self) -> Result<()> {
+        self.records()?.iter().try_for_each(|name| self.copies.repair(name).map(drop))
+    }
+
+    /// Scrubs these heights. `pace` is told how many bytes of each location were just read.
+    pub(crate) fn scrub_range(
         &self,
-        from: Height,
+        heights: RangeInclusive<Height>,
         depth: Depth,
         pace: &dyn Fn(u64) -> Result<()>,
         on_loss: &mut dyn FnMut(Loss) -> Result<()>,
     ) -> Result<()> {
         // A location that does not answer may hold what seems lost.
         let own = Self { may_skip: false, ..self.clone() };
-        own.records()?.iter().try_for_each(|name| own.copies.repair(name).map(drop))?;
+        own.repair_records()?;
         let Some(first) = own.first()? else { return Ok(()) };
-        own.scrub_packs(from.max(first), depth, pace, on_loss)?;
-        own.scrub_snapshots(from, depth, pace, on_loss)?;
+        own.scrub_packs(first.max(*heights.start())..=*heights.end(), depth, pace, on_loss)?;
+        own.scrub_snapshots(heights, depth, pace, on_loss)?;
         // What a recovery gave up is evidence. It is repaired, but the ledger does not depend on it.
         for timeline in own.timelines()?.into_iter().filter(|it| *it != self.timeline) {
             let points = self.timeline.branch_points.iter().filter(|it| timeline.admits(**it));
             let from = points.map(|it| it.height).fold(first, Ord::max);
-            own.clone().in_timeline(timeline).scrub_packs(from, depth, pace, &mut |_| Ok(()))?;
+            own.clone()
+                .in_timeline(timeline)
+                .scrub_packs(from..=END, depth, pace, &mut |_| Ok(()))?;
         }
         Ok(())
     }
@@ -92,13 +101,13 @@ impl Archive {
 
     fn scrub_packs(
         &self,
-        mut next: Height,
+        heights: RangeInclusive<Height>,
         depth: Depth,
         pace: &dyn Fn(u64) -> Result<()>,
         on_loss: &mut dyn FnMut(Loss) -> Result<()>,
     ) -> Result<()> {
-        let mut finder = self.finder();
-        loop {
+        let (mut finder, (mut next, last)) = (self.finder(), heights.into_inner());
+        while next <= last {
             let Some(pack) = finder.holding(next)? else {
                 let Some(end) = self.end_of_loss(next)? else { return Ok(()) };
                 // The pack may have been written since its directory was listed.
@@ -115,16 +124,17 @@ impl Archive {
             pace(if depth == Depth::Contents { pack.bytes() } else { 0 })?;
             next = pack.last.height.next();
         }
+        Ok(())
     }
 
     fn scrub_snapshots(
         &self,
-        from: Height,
+        heights: RangeInclusive<Height>,
         depth: Depth,
         pace: &dyn Fn(u64) -> Result<()>,
         on_loss: &mut dyn FnMut(Loss) -> Result<()>,
     ) -> Result<()> {
-        for snapshot in self.snapshots()?.iter().filter(|it| it.height >= from) {
+        for snapshot in self.snapshots()?.iter().filter(|it| heights.contains(&it.height)) {
             let scrub = || {
                 self.copies.repair(&snapshot.name)?;
                 let listed = self.list(&format!("state/{:013}", snapshot.height))?.objects;

@@ -66,6 +66,7 @@ pub(super) fn run(args: FollowArgs, json: bool) -> Result<ExitCode> {
                 [vec![summarize(&report)], report.problems()].concat().join("\n"),
             )?;
             let is_well = report.failing_copies.is_empty()
+                && !report.is_incomplete
                 && report.floor_obstacle.is_none()
                 && report.snapshot_height.is_some();
             return Ok(if report.alarms.is_empty() { u8::from(!is_well) } else { ALARM }.into());

@@ -1,5 +1,7 @@
 //! What lets the floor rise, and what holds it.
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -11,6 +13,11 @@ async fn what_the_replicas_call_too_old_is_in_every_copy_although_two_archivers_
     let last = pay(&cluster, 1..=60).await?[59];
     archivers[0].until(|it| it.floor > last.height).await?;
     until_too_old(&cluster, last).await?;
+    // A restore goes by the floor in the archive's last snapshot. Each look at the floor adds a block.
+    let raised_by = bank(&cluster)?.header(None).await?.0.height;
+    let is_saved = || archivers[0].archiver.report().snapshot_height >= Some(raised_by);
+    let saved = || async { floor(&cluster).await.ok().filter(|_| is_saved()) };
+    eventually(saved).await.context("it saves no snapshot")?;
     drop(archivers);
     assert_holds(&cluster, &COPIES, 60).await?;
 
@@ -117,4 +124,61 @@ async fn an_archive_that_begins_late_says_so_and_one_that_the_floor_has_passed_s
         ended.assert_says(1, "the period may begin earlier");
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_still_rises_after_the_operator_has_retired_its_old_clients() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    kestrel(&cluster, "member retire-clients 0 --first 1000 --last 999999999999").await?;
+    let early = pay(&cluster, 1..=2).await?[1].height;
+    kestrel(&cluster, &once("--to a")).await?;
+    kestrel(&cluster, &format!("floor raise --to {early} --yes")).await?;
+    assert_eq!(floor(&cluster).await?, early);
+    let late = pay(&cluster, 3..=3).await?[0];
+    Embedded::start(&cluster, KEEP_NOTHING)?.until(|it| it.floor > late.height).await?;
+    until_too_old(&cluster, late).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_holds_the_history_that_restore_names_although_the_floor_had_passed_it()
+-> Result<()> {
+    let old = Cluster::launch(spec(1)).await?;
+    let places = pay(&old, 1..=50).await?;
+    kestrel(&old, "backup --out whole").await?;
+    kestrel(&old, &once("--to a")).await?;
+    let raised = places[49].height;
+    kestrel(&old, &format!("floor raise --to {raised} --yes")).await?;
+    until_too_old(&old, places[0]).await?;
+    kestrel(&old, "backup --after whole --out increment").await?;
+    kestrel(&old, &once("--to a --snapshot-seconds 0")).await?;
+
+    for (dir, options, first) in [("recent", "", raised), ("all", " --from-height 1", Height(1))] {
+        let summary = kestrel(&old, &format!("restore a --dir {dir}{options}")).await?;
+        let home = RealDisk::new(old.dir().join(dir).join("replica-0"))?;
+        let (ledger, _) =
+            kestrel_node::load_snapshot(&home, "genesis.snapshot", Default::default())?;
+        assert_eq!(summary["first_height"], first.0);
+        assert_eq!(ledger.final_state().globals().floor, first);
+    }
+
+    let backups = vec![old.dir().join("whole"), old.dir().join("increment")];
+    let genesis = Genesis::Backup(backups, old.dir());
+    let new = Cluster::launch(Spec { genesis, ..spec(3) }).await?;
+    assert_eq!(pay(&new, 1..=51).await?[..50], places, "a retry gets its first outcome");
+    kestrel(&new, &once("--to a")).await?;
+    assert_holds(&new, &["a"], 51).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_archiver_goes_on_after_another_has_raised_the_floor_past_it() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    let paused = spawn(command(&cluster, "archive --to a --flush-ms 20")?)?;
+    let pid = paused.id().and_then(|it| Pid::from_raw(it as i32)).context("it has ended")?;
+    archived(&cluster, pay(&cluster, 1..=1).await?[0].height).await?;
+    kill_process(pid, Signal::STOP)?;
+    let last = pay(&cluster, 2..=80).await?[78];
+    Embedded::start(&cluster, KEEP_NOTHING)?.until(|it| it.floor > last.height).await?;
+    until_too_old(&cluster, last).await?;
+    kill_process(pid, Signal::CONT)?;
+    archived(&cluster, pay(&cluster, 81..=81).await?[0].height).await
 }

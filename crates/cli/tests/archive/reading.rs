@@ -150,3 +150,18 @@ async fn history_that_every_replica_has_lost_is_filled_from_the_archive() -> Res
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_time_in_a_packs_name_does_not_shorten_a_statement() -> Result<()> {
+    let (cluster, places) = three_spans().await?;
+    let time = bank(&cluster)?.header(Some(places[25].height)).await?.0.time;
+    let period = format!("--from a --since {}", jiff::Timestamp::from_microsecond(time.0 as i64)?);
+    assert_eq!(changes(&cluster, &period).await?, Vec::from_iter(26..=60));
+    let pack = &files(&cluster.dir().join("a/blocks"))[1];
+    let name = pack.file_name().context("it has no name")?.to_string_lossy();
+    let mut fields = Vec::from_iter(name.split('-'));
+    fields[3] = "1";
+    fs::rename(pack, pack.with_file_name(fields.join("-")))?;
+    run(&cluster, &format!("archive statement 20 {period}")).await?.assert_says(1, "do not agree");
+    Ok(())
+}

@@ -76,3 +76,65 @@ async fn a_snapshot_lost_everywhere_gives_way_to_the_one_before() -> Result<()> 
     }
     Ok(())
 }
+
+/// Thirty payments. The first three each have a pack of their own, and only the archive still holds them.
+async fn with_the_only_copies() -> Result<Cluster> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    for amount in 1..=3 {
+        pay(&cluster, amount..=amount).await?;
+        kestrel(&cluster, &once("--to a --to b --to c --to d --snapshot-seconds 0")).await?;
+    }
+    let last = pay(&cluster, 4..=30).await?[26];
+    kestrel(&cluster, &once("--to a --to b --to c --to d")).await?;
+    kestrel(&cluster, &format!("floor raise --to {} --yes", last.height)).await?;
+    let operator = cluster.client(MemberId::OPERATOR)?;
+    let gone = || async {
+        operator.export_history(Height(1), Height(15)).await.ok().filter(Vec::is_empty)
+    };
+    eventually(gone).await.context("the replica still has them")?;
+    Ok(cluster)
+}
+
+fn replace_device(cluster: &Cluster, name: &str) -> Result<()> {
+    let device = cluster.dir().join(name);
+    fs::rename(&device, device.with_extension("old"))?;
+    Ok(fs::create_dir_all(device)?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn devices_that_are_replaced_between_single_runs_lose_nothing() -> Result<()> {
+    let cluster = with_the_only_copies().await?;
+    for name in COPIES {
+        replace_device(&cluster, name)?;
+        kestrel(&cluster, &once("--to a --to b --to c --to d")).await?;
+    }
+    assert_holds(&cluster, &COPIES, 30).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn devices_that_are_replaced_whenever_the_archiver_is_well_again_lose_nothing() -> Result<()>
+{
+    let cluster = with_the_only_copies().await?;
+    let archiver = Embedded::start(&cluster, KEEP_NOTHING)?;
+    let mut report = archiver.until(|it| it.problems().is_empty()).await?;
+    for (name, amount) in COPIES.into_iter().zip(31..) {
+        replace_device(&cluster, name)?;
+        let height = pay(&cluster, amount..=amount).await?[0].height;
+        let has_noticed = |it: &Report| it.floor > height && it.repaired > report.repaired;
+        report = archiver.until(|it| has_noticed(it) && it.problems().is_empty()).await?;
+    }
+    drop(archiver);
+    assert_holds(&cluster, &COPIES, 34).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_loss_that_grows_after_it_was_accepted_is_a_new_alarm() -> Result<()> {
+    let cluster = with_the_only_copies().await?;
+    for pack in &files(&cluster.dir().join("a/blocks"))[..2] {
+        fs::remove_file(pack)?;
+        run(&cluster, &once("--to a")).await?.assert_says(65, "has lost blocks 1 to");
+        kestrel(&cluster, "archive resolve 1 --accept --from a").await?;
+        kestrel(&cluster, &once("--to a")).await?;
+    }
+    Ok(())
+}

@@ -121,3 +121,28 @@ fn nothing_is_deleted_without_a_floor_or_above_the_snapshot() {
     let oldest = History::open(disk, options(1)).unwrap().reader().extent().oldest;
     assert!((130..=151).contains(&oldest.0));
 }
+
+/// The disk fills at any moment, while one segment takes new blocks and another fills a gap. The start has
+/// only the ballast, which for a short history is at least half as large.
+#[test]
+fn a_floor_frees_a_disk_wherever_it_filled() {
+    let chain = Chain::random(12, 200);
+    let heights = (1..=10).chain((1..=90).flat_map(|step| [110 + step, 111 - step]));
+    for capacity in (10_000..56_000).step_by(211) {
+        let disk = SimDisk::new();
+        let large = HistoryOptions { segment_blocks_max: 60, ..options(1) };
+        let mut history = History::open(disk.clone(), large).unwrap();
+        disk.limit_capacity(capacity);
+        heights.clone().try_for_each(|it| history.append(chain.block(it))).unwrap_err();
+        let ballast = history.reader().extent().bytes / 2;
+        drop(history);
+        let full = disk.used_bytes();
+        disk.limit_capacity(full + ballast);
+        let freed = History::open(disk.clone(), large).and_then(|mut history| {
+            history.raise_floor(Height(111));
+            while history.trim(NO_SNAPSHOT_NEEDS_ANY)? {}
+            Ok(disk.used_bytes() < full)
+        });
+        assert!(matches!(freed, Ok(true)), "the disk filled at {capacity} bytes: {freed:?}");
+    }
+}
