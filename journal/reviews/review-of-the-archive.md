@@ -6,7 +6,7 @@ It attacked [the archive](../decisions/archive.md) and [the floor](../decisions/
 
 | Finding | Fix | Test |
 |---|---|---|
-| **Replacing the archive's four devices in turn lost the only copies.** `--once` never filled a new device, and exited with 0. A running archiver began up to ten minutes later, and called itself well meanwhile. | Both fill it at once. The report has a problem until a whole pass has found nothing to do. | `devices_that_are_replaced_…`, two tests |
+| **Replacing the archive's four devices in turn lost the only copies.** `--once` never filled a new device, and exited with 0. The audit then called the rest sound. A running archiver began up to ten minutes later, and called itself well meanwhile. | Both fill it at once. The report has a problem until a whole pass has found nothing to do. | `devices_that_are_replaced_…`, two tests |
 | **A restore deleted the history that it said it had kept,** if the old floor had passed it. | The floor's author met this too, and a restore now sets the floor. | `a_restored_cluster_holds_the_history_that_restore_names_…` |
 | **A full cluster had no way out** if its history lay above its last snapshot. With members refused, the next was up to 45 days away. | A floor above the last snapshot brings another. | `floor_above_the_snapshot_frees_nothing.py` |
 | **Retiring a span of the operator's clients ended `set_floor` for ever,** for the archiver and by hand. | A key has every client with the same low 32 bits, and the client tries four that lie far apart. Exempting one client from retirement would have broken the promise that a retired client settles nothing. | `the_floor_still_rises_after_the_operator_has_retired_its_old_clients` |

@@ -13,11 +13,9 @@ async fn what_the_replicas_call_too_old_is_in_every_copy_although_two_archivers_
     let last = pay(&cluster, 1..=60).await?[59];
     archivers[0].until(|it| it.floor > last.height).await?;
     until_too_old(&cluster, last).await?;
-    // A restore goes by the floor in the archive's last snapshot. Each look at the floor adds a block.
+    // A restore knows of the floor only once the block that raised it is archived.
     let raised_by = bank(&cluster)?.header(None).await?.0.height;
-    let is_saved = || archivers[0].archiver.report().snapshot_height >= Some(raised_by);
-    let saved = || async { floor(&cluster).await.ok().filter(|_| is_saved()) };
-    eventually(saved).await.context("it saves no snapshot")?;
+    archivers[0].until(|it| it.archived_height >= raised_by).await?;
     drop(archivers);
     assert_holds(&cluster, &COPIES, 60).await?;
 
@@ -150,7 +148,7 @@ async fn a_restored_cluster_holds_the_history_that_restore_names_although_the_fl
     kestrel(&old, &format!("floor raise --to {raised} --yes")).await?;
     until_too_old(&old, places[0]).await?;
     kestrel(&old, "backup --after whole --out increment").await?;
-    kestrel(&old, &once("--to a --snapshot-seconds 0")).await?;
+    kestrel(&old, &once("--to a")).await?;
 
     for (dir, options, first) in [("recent", "", raised), ("all", " --from-height 1", Height(1))] {
         let summary = kestrel(&old, &format!("restore a --dir {dir}{options}")).await?;
