@@ -1,6 +1,7 @@
 # A review of the archive and the floor
 
 It attacked [the archive](../decisions/archive.md) and [the floor](../decisions/one-floor.md). Every finding came from reading the code, and was then given a test.
+The loss of the devices under `--once`, the full cluster, the retirement and the short statement were also reproduced on real processes before their fixes.
 
 ## What broke
 
