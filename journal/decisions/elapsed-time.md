@@ -52,6 +52,7 @@ A new ledger takes its first date from agreement alone. `kestrel restore` confir
 - The first rule for a large step trusted any replica that still had a count. One machine that was paused through a blackout would then have overruled six right clocks. A majority must now know the date at first hand.
 - Readings expire after a second, but a paused machine's second spans the pause. For that second it still saw four stale clocks agree. A peer's recent bound now overrides them.
 - A new ledger's gateway took a payment by the clocks' agreement, and did not keep that date. The agreement ended before the payment was ordered, so its block was dated 5.07 s back (seed 543). The gateway now keeps the date and passes it on.
+- Between a new ledger's first stamped block and the next heartbeat, its replicas doubted the date (seed 2302). They now consult the clocks as that block arrives.
 - With a clock that gains exactly 200 parts in a million, 14 of 400 seeds counted one nanosecond too much, through rounding. The bound now takes off two.
 - The simulator took a block to be cut when it was first written or sent. For a lone replica that does not speculate, that is up to 2 ms later, which the old margin of 0.4 s had hidden.
 

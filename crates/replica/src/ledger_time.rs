@@ -119,6 +119,10 @@ impl LedgerClock {
     pub(crate) fn follow(&mut self, stamp: Stamp, clock: Clock) {
         if std::mem::replace(&mut self.stamp, stamp).block != stamp.block {
             self.stamp_age = LowerBound { value: Duration::ZERO, as_of: clock.raw };
+            // A new ledger's first date ends its exemption, and must leave no doubt until the next heartbeat.
+            if self.date_min.is_none() {
+                self.consult_walls(clock.raw);
+            }
         }
     }
 

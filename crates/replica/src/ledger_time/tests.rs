@@ -232,6 +232,7 @@ fn a_new_ledger_has_no_date_until_a_majority_of_the_clocks_agree() {
     cluster.errors_ms[2] = 0;
     cluster.run(1);
     assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
+    assert!((0..3).all(|id| cluster.status(id).is_known), "its first date leaves no doubt");
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! Wall clocks that jump ahead and back, machines whose clocks stand still, and the operator's remedy.
 
-use kestrel_types::{Admin, Operation, ReplicaId, Timestamp, quorum};
+use kestrel_types::{Admin, DATE_JUMP_MAX, Operation, ReplicaId, Timestamp, quorum};
 
 use super::Fault;
 use crate::{
     event_queue::Moment,
     process::WorkerThread,
     raw_clock::LOST_TIME_MAX,
-    rng::ms,
+    rng::{ms, us},
     world::{Happening, World},
 };
 
@@ -66,7 +66,10 @@ impl World {
         self.trace.note(self.now(), format_args!("the operator sees {:?}", status.date));
         self.machines.iter_mut().for_each(|machine| machine.wall.set_right(&mut self.rng));
         let date = Timestamp(self.true_time().as_micros() as u64);
-        if status.date.clocks.is_some_and(|clocks| clocks.0.abs_diff(date.0) < 60_000_000) {
+        let needs_jump = self.true_time() > us(status.date.ledger.0) + DATE_JUMP_MAX;
+        if needs_jump
+            && status.date.clocks.is_some_and(|clocks| clocks.0.abs_diff(date.0) < 60_000_000)
+        {
             self.command(replica, Operation::Admin(Admin::ConfirmDate { date }.into()));
         }
     }
