@@ -101,7 +101,8 @@ impl Replica {
         let chain = Chain::new(final_header, blocks, supported_rules, now);
         let ledger_clock = LedgerClock::new(id, replicas, chain.last_stamp(), clock);
         Self {
-            log: Log::new(hard_state, chain, earlier, certificate.is_some()),
+            log: Log::new(hard_state, chain, earlier, certificate.is_some())
+                .with_withdrawn(recovered.withdrawn),
             mode: Mode::Recovering(Recovery::new(disk_state, now), Default::default()),
             gateway: Gateway::new(me, final_header.height, &tuning),
             certifier: Certifier::new(signer, verifier, certificate, &tuning),
