@@ -166,6 +166,8 @@ impl Replica {
     fn send_heartbeats(&mut self, map: Map) {
         self.follow_stamps();
         let pre_vote = self.pre_vote();
+        // The review may have just put the pre-vote off, and it must then be announced again.
+        self.announced.2 = pre_vote.is_some();
         let (leader, cx) = (self.mode.voter().and_then(Voter::as_leader), self.shell.context());
         let leader = leader.map(|it| (it, self.health.successors(&map.without(cx.id()), &cx)));
         let (clock, chain) = (self.shell.clock, self.log.chain());
