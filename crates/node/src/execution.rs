@@ -10,23 +10,10 @@ use kestrel_ledger::{FinalState, Ledger, QueuedBlock};
 use kestrel_replica::{ArchiveJob, Event, ExecutionJob};
 use kestrel_types::{Executed, FinalBlock, Finality, Header, Height, RulesSet, TimeState};
 
-use crate::{ArchiveWork, Fatal, Options, Schedule, SnapshotWork, Work, Worker};
+use crate::{ArchiveWork, ExecutionWork, Fatal, Options, Schedule, SnapshotWork, Work, Worker};
 
 /// Takes a result to the replica from any thread.
 pub type Outlet = Arc<dyn Fn(Event) + Send + Sync>;
-
-/// A look at the final state and the proof of its header, which is `None` at genesis.
-pub type Inspection = Box<dyn FnOnce(&FinalState<'_>, Option<&Finality>) + Send>;
-
-/// A job for the [`ExecutionWorker`].
-pub enum ExecutionWork {
-    /// From the replica.
-    Job(ExecutionJob),
-    /// A read. It holds up execution, so it must take microseconds.
-    Inspect(Inspection),
-    /// The state of a fetched snapshot, to hold until [`ExecutionJob::Install`].
-    Stage(Box<(Ledger, Finality)>),
-}
 
 /// Executes, undoes and finalises blocks, and picks the moments for snapshots.
 pub struct ExecutionWorker {

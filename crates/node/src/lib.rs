@@ -23,79 +23,24 @@ mod log;
 mod salvage;
 mod snapshots;
 mod space;
+mod work;
 
 use std::time::Duration;
 
-pub use archive::{ArchiveWork, ArchiveWorker, Resolver};
+pub use archive::{ArchiveWorker, Resolver};
 pub use boot::boot;
-pub use execution::{ExecutionWork, ExecutionWorker, Inspection, Outlet};
+pub use execution::{ExecutionWorker, Outlet};
 pub use fatal::Fatal;
-use kestrel_replica::{
-    ArchiveJob, Command, Envelope, Event, Notice, Replica, Reply, SnapshotJob, Unresolved,
-};
+use kestrel_replica::Replica;
 use kestrel_store::{Disk, HistoryOptions, HistoryReader, LogOptions};
 use kestrel_types::ClusterId;
-pub use log::{LogWork, LogWorker};
+pub use log::LogWorker;
 pub use salvage::{open_history, salvage};
 pub use snapshots::{
-    Schedule, SnapshotOptions, SnapshotReader, SnapshotWork, SnapshotWorker, load_snapshot,
-    save_snapshot,
+    Schedule, SnapshotOptions, SnapshotReader, SnapshotWorker, load_snapshot, save_snapshot,
 };
-
 pub use space::SpaceOptions;
-
-/// What a replica or a worker hands on. Each kind has its own first-in, first-out queue.
-pub enum Work {
-    /// For the replica.
-    Replica(Event),
-    /// For the [`LogWorker`].
-    Log(LogWork),
-    /// For the [`ExecutionWorker`].
-    Execution(ExecutionWork),
-    /// For the [`ArchiveWorker`].
-    Archive(ArchiveWork),
-    /// For the [`Resolver`].
-    Resolve(Unresolved),
-    /// For the [`SnapshotWorker`].
-    Snapshot(SnapshotWork),
-    /// For a peer.
-    Send(Envelope),
-    /// For a client.
-    Reply(Reply),
-    /// For the operator.
-    Notice(Notice),
-}
-
-impl Work {
-    /// The size of a worker's job that may be dropped: a tick, or a peer's message. Nothing holds
-    /// these back while that worker is stalled, and their senders try again.
-    pub fn losable_bytes(&self) -> Option<usize> {
-        match self {
-            Self::Archive(ArchiveWork::Job(ArchiveJob::Message(_, bytes)))
-            | Self::Snapshot(SnapshotWork::Job(SnapshotJob::Message(_, bytes))) => {
-                Some(bytes.len())
-            }
-            Self::Archive(ArchiveWork::Job(ArchiveJob::Tick(_) | ArchiveJob::Serve(..)))
-            | Self::Snapshot(SnapshotWork::Job(SnapshotJob::Tick(_))) => Some(0),
-            _ => None,
-        }
-    }
-}
-
-impl From<Command> for Work {
-    fn from(command: Command) -> Self {
-        match command {
-            Command::Send(envelope) => Self::Send(envelope),
-            Command::Reply(reply) => Self::Reply(reply),
-            Command::Log(job) => Self::Log(LogWork::Job(job)),
-            Command::Execute(job) => Self::Execution(ExecutionWork::Job(job)),
-            Command::Archive(job) => Self::Archive(ArchiveWork::Job(job)),
-            Command::Snapshot(job) => Self::Snapshot(SnapshotWork::Job(job)),
-            Command::Notice(notice) => Self::Notice(notice),
-            Command::Halt(reason) => Self::Log(LogWork::Halt(reason)),
-        }
-    }
-}
+pub use work::{ArchiveWork, ExecutionWork, Inspection, LogWork, SnapshotWork, Work};
 
 /// Does one kind of slow work.
 pub trait Worker: Send {

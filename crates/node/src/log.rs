@@ -6,22 +6,11 @@ use kestrel_replica::{Event, Halt, LogJob};
 use kestrel_store::{Disk, Log};
 use kestrel_types::{BlockId, Height, Record};
 
-use crate::{Fatal, SnapshotWork, Work, Worker, divergence::Reporter};
+use crate::{Fatal, LogWork, SnapshotWork, Work, Worker, divergence::Reporter};
 
 /// Lazy records get a sync of their own once they come to this much.
 const LAZY_BYTES_MAX: usize = 1 << 20;
 const SUPERSEDED: &str = "the replica has run on another disk since";
-
-/// A job for the [`LogWorker`].
-#[derive(Debug)]
-pub enum LogWork {
-    /// From the replica.
-    Job(LogJob),
-    /// A snapshot at this height is durable, and so is the history up to it.
-    Compact(Height),
-    /// Keep any evidence, and stop.
-    Halt(Halt),
-}
 
 impl LogWork {
     /// Whether it writes blocks, or declares that the replica has all that it needs of them.

@@ -20,10 +20,9 @@ use std::time::Duration;
 use kestrel_types::{
     BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, ReplicaId, TimeState, Timestamp,
 };
-use serde::{Deserialize, Serialize};
 
 use self::wall_clocks::{Interval, READING_AGE_MAX, WallClocks};
-use crate::interface::Clock;
+use crate::{interface::Clock, message::TimeReport};
 
 /// A monotonic clock gains or loses at most one part in this many, as Spanner's TrueTime assumes.
 const DRIFT_DIVISOR: u32 = 5000;
@@ -38,19 +37,6 @@ const TICK_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// It cuts one this often in any case, and whenever the date has to jump by this much. A blackout forgets
 /// the time since the last block, and this bounds that time.
 const TICK_INTERVAL_MAX: Duration = Duration::from_mins(1);
-
-/// What a replica says of the time in each heartbeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimeReport {
-    /// Its wall clock, which may be wrong.
-    pub wall: Timestamp,
-    /// Its lower bound on the true date, if it has one.
-    pub date_min: Option<Timestamp>,
-    /// Whether it has itself seen a majority of the wall clocks agree with that bound.
-    pub is_first_hand: bool,
-    /// At least this long ago, the last stamped block of its log was cut.
-    pub stamp_age_us: u64,
-}
 
 /// The last block of a log that carries times. A new leader's empty block carries none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -66,7 +66,6 @@ pub use clocks::{ClockReading, Clocks};
 pub use config::*;
 pub use flow::{Admission, Bottleneck, Capacity};
 pub use interface::*;
-pub use ledger_time::TimeReport;
 pub use message::*;
 pub use recovery::protocol as recovery_protocol;
 pub use replica::Replica;

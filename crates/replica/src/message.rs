@@ -13,7 +13,6 @@ use crate::storage::Storage;
 use crate::{
     clocks::ClockReading,
     flow::{Admission, Capacity},
-    ledger_time::TimeReport,
 };
 
 /// No encoded [`Envelope`] is longer, whatever the default [`Tuning`](crate::Tuning) lets through.
@@ -239,6 +238,19 @@ pub struct Heartbeat {
     pub unheard_by: u8,
     /// What its executor and its disk can do.
     pub capacity: Capacity,
+}
+
+/// What a replica says of the time in each heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeReport {
+    /// Its wall clock, which may be wrong.
+    pub wall: Timestamp,
+    /// Its lower bound on the true date, if it has one.
+    pub date_min: Option<Timestamp>,
+    /// Whether it has itself seen a majority of the wall clocks agree with that bound.
+    pub is_first_hand: bool,
+    /// At least this long ago, the last stamped block of its log was cut.
+    pub stamp_age_us: u64,
 }
 
 /// Some of the replicas.

@@ -15,7 +15,7 @@ use kestrel_types::{Certificate, Height, Verifier};
 
 use self::backfill::Backfill;
 pub use self::resolve::Resolver;
-use crate::{Fatal, SnapshotWork, Work, Worker};
+use crate::{ArchiveWork, Fatal, SnapshotWork, Work, Worker};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
 /// signature checks; each that it goes without lengthens its receipts by a header.
@@ -25,18 +25,6 @@ const STRETCH_MAX: usize = 6;
 /// or to span this much of the log's time. A pull takes a round trip, and one that brings less than
 /// the cluster has added meanwhile never gains ground.
 const SPAN_US_MIN: u64 = 500_000;
-
-/// What the archive worker's queue holds.
-pub enum ArchiveWork {
-    /// A job from the replica.
-    Job(ArchiveJob),
-    /// Once the history reaches this height, sync it and pass the job on to the snapshot worker.
-    SyncThen(Height, SnapshotWork),
-    /// A snapshot at this height is durable, so it needs no block below it.
-    SnapshotSaved(Height),
-    /// The oldest snapshot that is on loan. Its borrower will need the blocks above it next.
-    SnapshotLent(Option<Height>),
-}
 
 /// Keeps the final history, and shares it with peers.
 pub struct ArchiveWorker<D: Disk> {

@@ -21,14 +21,16 @@ pub use file::{load_snapshot, save_snapshot};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Room, Route, SnapshotJob};
 use kestrel_store::{Disk, snapshot::Anchor};
-use kestrel_types::{Finality, Height, RulesSet, Timeline, Verifier, codec};
+use kestrel_types::{Finality, Height, RulesSet, Verifier, codec};
 use message::Message;
 pub use schedule::Schedule;
 use shredder::Shredder;
 pub use store::SnapshotReader;
 pub(crate) use store::SnapshotStore;
 
-use crate::{ArchiveWork, ExecutionWork, Fatal, LogWork, Options, Work, Worker, space::Space};
+use crate::{
+    ArchiveWork, ExecutionWork, Fatal, LogWork, Options, SnapshotWork, Work, Worker, space::Space,
+};
 
 /// The pace of the [`SnapshotWorker`].
 #[derive(Clone, Copy, Debug)]
@@ -55,20 +57,6 @@ impl Default for SnapshotOptions {
             timeout: Duration::from_secs(1),
         }
     }
-}
-
-/// A job for the [`SnapshotWorker`].
-pub enum SnapshotWork {
-    /// From the replica.
-    Job(SnapshotJob),
-    /// Save this state, unless the last is not done with. The history is durable up to it.
-    Save(Box<(Checkpoint, Finality)>),
-    /// The snapshots have made them obsolete: durably remove these segments of the log.
-    Discard(Vec<String>),
-    /// The history is durable: the snapshot that was fetched may go into the store.
-    HistorySynced,
-    /// The replica has entered this timeline.
-    Entered(Timeline),
 }
 
 /// Saves, serves and fetches snapshots.

@@ -13,71 +13,24 @@
 //! ```
 
 use std::{
-    collections::BTreeMap,
     io, mem,
     sync::{Arc, mpsc},
     thread,
 };
 
-use kestrel_types::{Certificate, Digest, Executed, FinalBlock, Finality, Height, Verifier};
+use kestrel_types::{Digest, Executed, FinalBlock, Finality, Height, Verifier};
 
+use super::tails::{FORMAT, PREFIX, hashes, read};
 use crate::{
     Disk,
     history::{CopyProgress, History, HistoryReader, StoredBlock},
-    version::Format,
 };
-
-const FORMAT: Format = Format { kind: *b"KSTLTAIL", version: 1 };
-const PREFIX: &str = "tail-";
 
 impl<D: Disk> HistoryReader<D> {
     /// What the writer last said of its copying.
     pub fn copy_progress(&self) -> CopyProgress {
         *self.shared.copy_progress.lock()
     }
-}
-
-/// What is remembered of the tails on disk.
-#[derive(Default)]
-pub(in crate::history) struct Tails {
-    /// The hashes of each file's headers.
-    files: BTreeMap<String, BTreeMap<Height, Digest>>,
-    /// That of the newest snapshot. Tails hold none, and no later block may exist to prove them.
-    certificate: Option<Certificate>,
-    /// The highest height in a file that could not be read. It is left for the next start.
-    pub(in crate::history) unread_through: Height,
-}
-
-impl Tails {
-    pub(in crate::history) fn open(disk: &impl Disk) -> io::Result<Self> {
-        let mut tails = Self::default();
-        for name in disk.list()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
-            // A draft was interrupted, so no snapshot has replaced the log that it was made from.
-            if name.ends_with(".draft") {
-                disk.remove(&name)?;
-                continue;
-            }
-            match read(disk, &name).or_else(|_| read(disk, &name)) {
-                Ok(blocks) => _ = tails.files.insert(name, hashes(&blocks)),
-                Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
-                Err(error) => {
-                    tracing::warn!(%error, "passing over a tail that cannot be read");
-                    let last = name.split('-').nth(1).and_then(|it| it.parse().ok());
-                    tails.unread_through = tails.unread_through.max(last.unwrap_or_default());
-                }
-            }
-        }
-        Ok(tails)
-    }
-}
-
-/// The blocks of a tail, or none if it is damaged.
-fn read(disk: &impl Disk, name: &str) -> io::Result<Vec<StoredBlock>> {
-    Ok(FORMAT.read(disk, name)?.unwrap_or_default())
-}
-
-fn hashes(blocks: &[StoredBlock]) -> BTreeMap<Height, Digest> {
-    blocks.iter().map(|block| (block.header.height, block.header.hash())).collect()
 }
 
 impl<D: Disk> History<D> {

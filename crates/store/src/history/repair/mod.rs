@@ -2,6 +2,8 @@
 
 pub(super) mod fill;
 pub(super) mod lineage;
+pub(super) mod progress;
 pub(super) mod salvage;
 pub(super) mod scrub;
+pub(super) mod tails;
 pub(super) mod unproven;
