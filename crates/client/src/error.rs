@@ -40,7 +40,7 @@ pub enum Error {
     #[error("retired: the operator has retired this client number")]
     Retired,
     /// The request [named a timeline](crate::Client::submit_in) that a recovery or a restore has ended.
-    /// This attempt recorded nothing. An earlier one may have been kept, so look the number up.
+    /// It **may have settled** before that, even in this very call, so look the number up.
     #[error("recovered: the cluster has been recovered or restored since the request's timeline")]
     Recovered,
     /// The cluster lacks blocks that were final, or this is the older of two ledgers. Payments that were
@@ -69,6 +69,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The error for a replica that serves a timeline which is known to have ended.
+    pub(crate) fn second_ledger() -> Self {
+        Self::Forked("the replica serves a timeline from before the last recovery".into())
+    }
+
     /// The error for a problem that no retry would repair.
     pub(crate) fn lasting(problem: &Problem) -> Option<Self> {
         let detail = problem.detail.as_str().into();

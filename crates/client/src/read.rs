@@ -5,7 +5,7 @@ use std::ops::Deref;
 use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
     Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
-    MemberId, MemberLimits, Operation, Request, Seq, Timestamp,
+    MemberId, MemberLimits, Operation, Request, Seq, TimelineId, Timestamp,
 };
 use serde::{Serialize, Serializer};
 
@@ -208,8 +208,14 @@ impl Client {
             token: read.token,
             even_if_retired,
         };
+        // A timeline that ends during the read is no sign of a second ledger.
+        let known = self.timeline();
         let response =
             self.call(request, |to, it| async { ledger(to).get_client(it).await }).await?;
+        let timeline = TimelineId(response.timeline());
+        if timeline != known && self.0.shared.token.has_ended(timeline) {
+            return Err(Error::second_ledger());
+        }
         self.finish_read(read, response.height);
         Ok(response)
     }

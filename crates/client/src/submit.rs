@@ -96,6 +96,11 @@ impl Client {
         tag: u64,
     ) -> Result<(), Error> {
         check(&request)?;
+        // A second ledger may still serve that timeline, and would record the request.
+        if origin.timeline.is_some_and(|it| self.0.shared.token.has_ended(it)) {
+            self.0.shared.coverage.miss();
+            return Err(Error::Recovered);
+        }
         if self.0.shared.enqueue(Instant::now(), sink, origin, request, tag)? {
             self.nudge();
         }

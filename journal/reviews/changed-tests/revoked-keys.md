@@ -9,3 +9,5 @@
 | Three replicas, and the balance had to be below the theft. | Three and seven replicas. Every replica must show the exact balance, with an honest payment before the theft kept, also after a restart. The history must pass an audit. | It is stricter. |
 
 The cases and one test no longer pass `--closed` to `kestrel recover`. The flag did nothing, and is deleted.
+
+**Checked by someone else:** the new test is stricter. An operator who names no key still gets the theft executed, after a warning that lists its key.

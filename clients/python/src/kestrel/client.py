@@ -26,7 +26,7 @@ from .model import (
     Statement,
     whole,
 )
-from .outbox import End
+from .outbox import SECOND_LEDGER, End
 from .profile import Profile
 from .proof import BalanceProof, Receipt
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
@@ -164,6 +164,10 @@ class Client:
         )
         if not (wire := [model.wire_request(*request) for request in requests]):
             return []
+        # A second ledger may still serve that timeline, and would record them.
+        if timeline in self._continuity.ended:
+            detail = "the cluster has been recovered since the request's timeline"
+            return [self._note_error(errors.Recovered(detail)) for _ in wire]
         ends = self._driver.submit(client, wire, self._deadline_s, timeline, after_height)
         return [self._result(request.seq, end) for request, end in zip(wire, ends, strict=True)]
 
@@ -234,7 +238,11 @@ class Client:
     def _used(self, client: int, even_if_retired: bool = True) -> ledger_pb2.GetClientResponse:
         """The numbers that `client` has used, read linearizably."""
         request = ledger_pb2.GetClientRequest(client=whole(client), even_if_retired=even_if_retired)
+        # A timeline that ends during the read is no sign of a second ledger.
+        ended = self._continuity.ended.copy()
         reply = self._read("Ledger/GetClient", request, ledger_pb2.GetClientResponse)
+        if reply.timeline in ended:
+            raise errors.Forked(SECOND_LEDGER)
         self._observe(reply.height)
         return reply
 

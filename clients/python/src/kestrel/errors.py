@@ -48,10 +48,10 @@ class Invalid(KestrelError):
     """The call is malformed. This says nothing of earlier attempts under the number."""
 
 
-class Recovered(Invalid):
+class Recovered(KestrelError):
     """The request named a timeline that a recovery or a restore has ended.
 
-    This attempt recorded nothing. An earlier one may have been kept, so look the number up.
+    It may have settled before that, even in this very call, so look the number up.
     """
 
 

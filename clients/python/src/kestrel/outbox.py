@@ -21,6 +21,7 @@ OVERTAKEN = (
     "not yet known: the cluster has been recovered, and may have forgotten a refusal. "
     "Send the request again only if you have not replaced it"
 )
+SECOND_LEDGER = "the replica serves a timeline from before the last recovery"
 
 End = Answer | errors.KestrelError
 
@@ -181,5 +182,5 @@ def _outside(batch: Batch, is_fork: bool, detail: str) -> errors.KestrelError:
     if batch.timeline is not None:
         return errors.Recovered(detail)
     if is_fork:
-        return errors.Forked("the replica serves a timeline from before the last recovery")
+        return errors.Forked(SECOND_LEDGER)
     return errors.Unknown(OVERTAKEN)

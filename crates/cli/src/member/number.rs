@@ -223,7 +223,7 @@ impl Submitted {
                 (5, (undecided("too_old", &error), format!("{error}\n{advice}")))
             }
             Err(error @ Error::Recovered) => {
-                let advice = "Nothing was recorded now. `kestrel request` shows whether an earlier attempt was kept.";
+                let advice = "It may have settled before that, even in this run. Look it up with `kestrel request`:";
                 (5, (undecided("recovered", &error), format!("{error}\n{advice}")))
             }
             Err(error @ Error::Forked(_)) => (5, (undecided("forked", &error), error.to_string())),

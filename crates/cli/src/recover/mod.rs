@@ -86,7 +86,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
         let uncertified = replicas.uncertified(&disks, &disks[best.index()], &args.revoked).await?;
-        ensure_choice(&uncertified, &args, "nothing was changed")?;
+        ensure_choice(&disks[best.index()], &uncertified, &args, "nothing was changed")?;
         replicas.close(&layout, args.key.as_deref()).await?;
         disks = replicas.inspect_at_rest(deadline).await?;
     }
@@ -105,7 +105,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             };
             let effect = "the replicas were only closed to members";
             ensure_height(&disks, confirmed, effect)?;
-            ensure_choice(&uncertified, &args, effect)?;
+            ensure_choice(best, &uncertified, &args, effect)?;
             let mut text = aftermath(height, &args);
             let cut_after = uncertified.cut_after().filter(|_| args.cut).or(best.cut_after());
             if let Some(kept) = cut_after {
@@ -151,7 +151,15 @@ fn ensure_height(disks: &[Disk], confirmed: Height, effect: &str) -> Result<()> 
     Ok(())
 }
 
-fn ensure_choice(uncertified: &Uncertified, args: &Args, effect: &str) -> Result<()> {
+fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &str) -> Result<()> {
+    if let Some(kept) = best.cut_after().filter(|_| uncertified.cut_after().is_none()) {
+        ensure!(
+            !args.keep,
+            "an earlier run began to cut the logs after height {}, and --keep cannot undo that, so \
+             {effect}. To finish the cut, run this command again without --keep",
+            kept.height
+        );
+    }
     ensure!(
         uncertified.cut_after().is_none() || args.cut || args.keep,
         "a revoked key has uncertified requests, so {effect}. Run this command again, and add --cut \
@@ -374,4 +382,22 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         final_time: header.time,
         history_missing_blocks: response.history_missing_blocks,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_order_to_keep_does_not_finish_an_interrupted_cut() {
+        let kept = BlockId { term: Term(5), height: Height(10) };
+        let timeline = Timeline::default().branch(kept, kept.term, 0).unwrap();
+        let log_end = BlockId { term: timeline.first_term, height: kept.height.next() };
+        let best = Disk { log_end, timeline, ..Disk::default() };
+        for keep in [false, true] {
+            let (dir, continue_from, revoked, cut, key, timeout) = Default::default();
+            let args = Args { dir, continue_from, revoked, cut, keep, key, timeout };
+            assert_eq!(ensure_choice(&best, &Uncertified::default(), &args, "").is_err(), keep);
+        }
+    }
 }

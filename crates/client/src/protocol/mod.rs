@@ -308,7 +308,7 @@ impl Protocol {
         let error = if draft.origin.is_named {
             Error::Recovered
         } else if self.shared.token.has_ended(present) {
-            Error::Forked("the replica serves a timeline from before the last recovery".into())
+            Error::second_ledger()
         } else {
             let (waited, troubles) = (now - draft.begun, self.view().troubles);
             Error::Unknown(Arc::new(Delay { waited, obstacle: Obstacle::Recovered, troubles }))
