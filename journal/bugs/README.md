@@ -113,6 +113,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Q3: One faulty gateway unseated one leader after another](consensus/Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
+| [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 
 ## Recovery
 

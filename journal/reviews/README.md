@@ -7,11 +7,14 @@ Each review attacked a change, and was not made by that change's author. A findi
 
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
+- [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
 - [A review of the tree for balance proofs, and of the fixes at the edge](review-of-balance-proofs.md).
 - [A review of the links' windows and four other fixes](review-of-link-windows.md).
+- [A review of restored memory, elapsed time and the date](review-of-memory-and-time.md).
 - [A review of the first repairs](review-of-repairs.md).
 - [A review of retention by age](review-of-retention-by-age.md).
 - [A review of the fixes to retention, backups and starts](review-of-store-fixes.md).
+- [A review of the archive and the floor](review-of-the-archive.md).
 - [A review of the repairs at the edge](review-of-the-edge.md).
 - [A review of three changes to the election](review-of-the-election.md).
 - [A review of the logbook's fence, and of the clients' repairs](review-of-the-fence.md).
@@ -21,3 +24,4 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A seventh review of recovery](seventh-recovery-review.md). The old cluster's history could replace a restored cluster's own, and a power cut could strand blocks. A start now checks every file first, and continues its log from the history.
 - [A sixth review of recovery](sixth-recovery-review.md). Files of a later timeline that was given up still spread, and the runbook for a restore has gaps.
 - [A third review of recovery](third-recovery-review.md). What `recover` tells members, retention that differs between replicas, and full disks.
+- [A review of timelines in requests, checked tokens and cuts](timelines-and-cuts.md).
