@@ -2,7 +2,7 @@
 
 **Summary:** Two promises were broken, and both have since been fixed. No payment was lost or answered wrongly. The judge had become more lenient in four places, of which three are tightened.
 
-[The list of promises](../../check/promise-list.md) grew from 92 rows to 132. Every run used a release build of df679ddf, so **the fixes that came after that commit were not checked**.
+[The list of promises](../../check/promise-list.md) grew from 92 rows to 132. The runs used a release build of df679ddf. **The fixes that came after that commit had only [a short repeat](#the-repeat-at-67a57eef).**
 Every replica was its own process. The runs shared four cores of a machine with three to eight runnable threads for each core. Nothing ran at 60,000 transfers a second, and no machine was restored with its memory.
 
 ## What was broken
@@ -59,6 +59,15 @@ These scripts are not in the repository. All held.
 |---|---|
 | The old README's and `integrating.md`'s examples, but for those in Rust, and the old tests of the Python and minimal clients | 317 passed. Some need no cluster, such as the 56 of the old vectors |
 | 174 commands, help pages and HTTP answers, with 19 old settings, compared with an old cluster's by exit code, flags, JSON fields and metric series | With the new command line only `provenance` and the announced `interim` differed. The old one also failed as said above |
+
+## The repeat at 67a57eef
+
+| Run | Result |
+|---|---|
+| `check/run --seed 8109 --seconds 0 --rate 1500 --workers 2` | held, over 41,109 calls |
+| The storm of 8104 and its archiver, with `--seed 8108 --seconds 70 --disasters 0.2` | held, over 88,084 calls and one recovery. It had no backup left to restore |
+| A restore from backups on both sides of a raised floor, for P80 | held. A first try timed out, because it started three of the new cluster's seven replicas |
+| The 174 comparisons with the new command line, for P131 | only the announced `interim` differed |
 
 ## Rows that were weakened since bf15cd4
 
