@@ -1,5 +1,7 @@
 //! The route against scripted replicas, a millisecond at a time.
 
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
 use super::*;
 
 const ROUND_TRIPS_MS: [u64; 4] = [60, 2, 40, 120];
@@ -32,9 +34,9 @@ struct World {
 }
 
 impl World {
-    fn settled() -> Self {
+    fn new() -> Self {
         let now = Instant::now();
-        let mut world = Self {
+        Self {
             route: Route::new(now, [true; 4].into_iter(), 0.5),
             now,
             health: [Health::Well; 4],
@@ -45,7 +47,11 @@ impl World {
             wake_at: Some(now),
             pings: 0,
             reconnect_spread_ms: 0,
-        };
+        }
+    }
+
+    fn settled() -> Self {
+        let mut world = Self::new();
         world.run(3_000);
         world
     }
@@ -364,4 +370,26 @@ fn it_abandons_batches_only_at_an_unusable_replica_and_only_once_they_can_go_els
     world.health[SPARE.index()] = Health::Well;
     world.run(2_100);
     assert_eq!((world.route.current(), world.owed[NEAREST.index()]), (Some(SPARE), 0));
+}
+
+#[test]
+fn it_settles_once_one_replica_serves_whatever_went_wrong_before() {
+    const HEALTHS: [Health; 4] = [Health::Well, Health::Paused, Health::Dead, Health::CutOff];
+    for seed in 0..200 {
+        let (mut world, rng) = (World::new(), &mut StdRng::seed_from_u64(seed));
+        world.reconnect_spread_ms = CROWD_SPREAD_MS;
+        for _ in 0..6 {
+            world.health = world.health.map(|_| *HEALTHS.choose(rng).unwrap());
+            world.run(*[5, 50, 200, 700, 6_000].choose(rng).unwrap());
+            // The client's own process may stall too.
+            world.now += Duration::from_millis(*[0, 0, 300, 8_000].choose(rng).unwrap());
+        }
+        world.health[seed as usize % 4] = Health::Well;
+        // A stall can pass for a long round trip, and that replica may then be silent for as long.
+        let settles = (0..60_000).any(|_| {
+            world.run(1);
+            world.route.is_settled()
+        });
+        assert!(settles, "seed {seed}: {:?}", world.route.troubles());
+    }
 }
