@@ -143,7 +143,10 @@ impl Load {
                 Client::new(&profile, key, options)?
             };
             let ready = tokio::time::timeout(TIMEOUT, client.ready()).await;
-            ready.with_context(|| format!("member {member} could not connect"))??;
+            ready.with_context(|| {
+                let logs = venue.cluster.as_ref().map(|it| it.logs()).unwrap_or_default();
+                format!("member {member} could not connect: {}\n{logs}", client.troubles())
+            })??;
             anyhow::Ok((member, client))
         };
         let mut members = load.traffic.members();
