@@ -19,6 +19,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
+| [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 
 ## Backup
 
@@ -271,6 +272,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T16: a test asked a replica for its reason while a peer was silent](tests/T16-readiness-in-a-silence.md) | fixed |
 | [T17: a test cut off a replica that no longer led](tests/T17-lead-moves-before-the-cut.md) | fixed |
 | [T18: the storm's judge rejected true errors after a recovery](tests/T18-judge-rejects-a-void-token.md) | fixed |
+| [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
 
 ## Upgrades

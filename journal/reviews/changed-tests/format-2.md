@@ -12,3 +12,12 @@
 | `a_sealed_certificate_without_the_names_for_tokens_is_refused_by_name` | none | Only builds before 0.1.0 issued such a certificate, and the check was deleted. |
 | `the_format_is_pinned` of the log and of snapshots, and `both_ends_learn_of_an_unknown_wire_version` | The same tests, with new pinned bytes | Those bytes include the version numbers, which are now 6, 5 and 5. |
 | `a_replica_boots_on_every_disk_and_loses_nothing` reads every block from the booted replica | It reads those below the floor from the unbooted files | The pinned log now raises the floor, so the replica gives those blocks up on purpose. |
+
+## The check
+
+A reviewer who did not write the change compared each row with the old test, and did not run them. `crates/cli/tests/migrate` was not read.
+
+- The three golden tests of format 1 demand the same last header and the same blocks as the old boot did, and also each block's root and each table's bytes. They fail if the files of 0.1.0 are missing.
+- The new version numbers and pinned bytes are as strict. So is the test of the sealed line.
+- The tests with no successor test what this build no longer does.
+- The boot test still compares every block. It takes the floor from the booted state, whose header it has compared with the pinned one.

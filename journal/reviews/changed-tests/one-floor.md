@@ -37,3 +37,17 @@ The deleted tests of the retention clock were judged by their names, and the cha
 | One full disk | Weaker on purpose: it can no longer be freed while the other replicas keep the history. |
 
 The reviewer changed one test. `what_the_replicas_call_too_old_is_in_every_copy_although_two_archivers_race` now waits until the archive holds the block that raised the floor, since a restore takes its floor from there. Its assertions are the same.
+
+## The check of the later changes
+
+A second reviewer, who wrote none of them, read these changes and did not run them.
+
+| Change | As strict? |
+|---|---|
+| The wait in `…_although_two_archivers_race` | For the restore, yes: an archive cannot know of a floor whose block it lacks. For the copies it is a little weaker, since they are now examined after the archiver has caught up. One that raised the floor first and stored the blocks afterwards would pass. The old test could catch that only by winning a race, and `a_dead_device_holds_the_floor_…` demands that the floor waits for every copy. |
+| `status_blames_no_disk_for_a_dispute` | Yes. The filter matches only the three fixed sentences on copies. Each is a paragraph of its own, and none blames a disk. |
+| `a_boot_marker_names_the_boot_of_the_kernel_…` | Yes. Every name that it accepts holds the kernel's boot id. |
+| The fuzzer's cursor | `the_seeds_are_answered` demands the same. The contract of 0.1.0 allowed only zero or a page's `next`, so 1 was never promised. |
+| The three deleted tests of seeds | Yes. Each pinned replicas that disagreed on their retention, which they no longer decide. |
+| The deleted tests of the retention clock, judged by their names | Yes, apart from the full disk above. The port runs with the clock at zero and far ahead, and rolls back a floor that is not final. |
+| The deleted tests of the first start, judged by their names and by the change to `bad_release.rs` | Weaker on purpose, as [their page](wrong-results-move-to-the-archiver.md) says. Those with no port test spared blocks, waypoints and a log line, which are all gone. |

@@ -22,3 +22,6 @@ All are as strict, with two remarks.
 
 `paused_leader_drops_the_last_copy.py` no longer runs `salvage` and `recover`. The same faults must now cost no payment with no operator at all.
 Both cases now wait until the replicas that they have just started are ready, since a read could find a port still closed.
+
+A reviewer who wrote neither change read both, and did not run them. Both are stricter. The faults, their timing and the demand for the 777 are the same, no operator helps, and all three replicas must become ready.
+The cases read only after that, so they say nothing of a read during the recovery.
