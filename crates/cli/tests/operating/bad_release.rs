@@ -5,10 +5,12 @@
 
 use anyhow::Context;
 use kestrel_lab::cluster::{Status, kestrel_binary};
+use kestrel_types::Height;
 
 use super::*;
 
 const DISPUTE: &str = "an earlier start computed another header";
+const SNAPSHOT_BLOCKS: u64 = 20;
 
 /// The program, with `kestrel <label> v1` changed. It is made once for each cluster.
 pub(super) fn build(cluster: &Cluster, label: &str) -> Result<PathBuf> {
@@ -28,7 +30,8 @@ pub(super) fn build(cluster: &Cluster, label: &str) -> Result<PathBuf> {
 /// A cluster in which the first replicas run a release that hashes requests differently. It has had
 /// no request yet, so nothing on their disks gives that release away.
 async fn with_latent_fault(bad_count: usize) -> Result<(Cluster, Vec<ReplicaId>, PathBuf)> {
-    let cluster = Cluster::launch(spec(7).set("storage.snapshot_interval_blocks=20")).await?;
+    let snapshots = format!("storage.snapshot_interval_blocks={SNAPSHOT_BLOCKS}");
+    let cluster = Cluster::launch(spec(7).set(&snapshots)).await?;
     let (bad, program) =
         (Vec::from_iter(cluster.ids().take(bad_count)), build(&cluster, "request")?);
     bad.iter().for_each(|id| cluster.install(*id, Some(&program)));
@@ -99,6 +102,16 @@ async fn headers_that_a_bad_release_logged_for_an_uncertified_tail_are_overruled
     assert_nothing_lost(&cluster, paid).await
 }
 
+/// Pays one cent just after a snapshot's height, so that the blocks of a few reads and elections do
+/// not bury it under the next one. A start replays only the blocks above its snapshot.
+async fn pay_above_a_snapshot(cluster: &Cluster) -> Result<Height> {
+    let client = client(cluster)?;
+    let payment = client.sender().await?.number(one_cent());
+    // Each linearizable read adds a block.
+    while client.header(None).await?.0.height.0 % SNAPSHOT_BLOCKS > 1 {}
+    Ok(payment.send().await?.place.height)
+}
+
 /// Members have been told those results, so going back would be a fork. With one payment, its
 /// certificate is in no log yet.
 #[tokio::test]
@@ -107,14 +120,17 @@ async fn what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes
     let cases = [(4, true), (7, true), (7, false)];
     for (count, is_loaded) in cases {
         let (cluster, bad, program) = with_latent_fault(count).await?;
-        let first = client(&cluster)?.sender().await?.number(one_cent()).send().await?.place.height;
-        let paid = 1 + if is_loaded { pay_a_while(&cluster).await? } else { 0 };
+        let first = pay_above_a_snapshot(&cluster).await?;
+        let (paid, last) = match is_loaded {
+            true => (2 + pay_a_while(&cluster).await?, pay_above_a_snapshot(&cluster).await?),
+            false => (1, first),
+        };
         let certified = client(&cluster)?.header(Some(first)).await?.0;
         for id in cluster.ids().skip(count) {
             assert_eq!(cluster.exited(id).await?.code(), Some(65));
         }
         for &id in &bad {
-            cluster.status_until(id, |it| it.replica.final_height() >= first).await?;
+            cluster.status_until(id, |it| it.replica.final_height() >= last).await?;
         }
         let all = Vec::from_iter(cluster.ids());
         for _ in 0..2 {
