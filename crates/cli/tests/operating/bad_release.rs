@@ -108,8 +108,13 @@ async fn pay_above_a_snapshot(cluster: &Cluster) -> Result<Height> {
     let client = client(cluster)?;
     let payment = client.sender().await?.number(one_cent());
     // Each linearizable read adds a block.
-    while client.header(None).await?.0.height.0 % SNAPSHOT_BLOCKS > 1 {}
-    Ok(payment.send().await?.place.height)
+    let is_early = || async {
+        (client.header(None).await.ok()?.0.height.0 % SNAPSHOT_BLOCKS <= 1).then_some(())
+    };
+    eventually(is_early).await.context("reads do not reach the next snapshot's height")?;
+    let height = payment.send().await?.place.height;
+    ensure!((1..SNAPSHOT_BLOCKS / 2).contains(&(height.0 % SNAPSHOT_BLOCKS)), "paid at {height}");
+    Ok(height)
 }
 
 /// Members have been told those results, so going back would be a fork. With one payment, its
