@@ -38,3 +38,21 @@ It saves a fifth of the timed simulation. We had expected the fault seeds to gai
 ## Planted bugs
 
 As patches, the 138 bugs broke whenever a line within three of theirs changed. Each is now the exact text to replace, with only as much context as makes it unique.
+
+## Measured
+
+A run from a fresh clone at `67a57eef` took 21 min 33 s on 32 cores, with the crates and Debian's packages already downloaded. A few clusters and one test build ran beside it.
+Two steps failed: [a test of a bad release](../reviews/changed-tests/bad-release-at-a-snapshot.md), and [one scenario on one seed](../bugs/consensus/H15-every-copy-is-lost.md).
+
+| Step | Seconds | CPU seconds |
+|---|--:|--:|
+| The test build; the release build | 181; 407 | 3,141; 1,802 |
+| The Rust tests on real time; the cases | 295; 219 | 2,526; 1,160 |
+| The simulator's own tests | 124 | 2,030 |
+| The scenarios on 20 seeds | 1,051 | 9,207 |
+| The overloads | 706 | 7,795 |
+| The fault seeds | 281 | 4,203 |
+
+The simulator alone takes 12 minutes of all 32 cores, and the real-time steps 3.5 more. So a warm run cannot reach 15 minutes without a cheaper simulator.
+
+An earlier run shared the machine with several builds, at load averages of 100 to 430. There an attack test and the outside check's flood gave up, and the simulator made little progress.

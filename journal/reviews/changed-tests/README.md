@@ -9,6 +9,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 <!-- `check/docs --write` generates the rest of this page. -->
 
 - [Changed tests: the review of T6's test](T6-members-reads.md).
+- [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [Changed tests: harnesses](harnesses.md).
