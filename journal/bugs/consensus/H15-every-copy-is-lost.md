@@ -8,6 +8,7 @@ The p99 is unchanged, and every transfer is answered.
 ## The cause
 
 A trace of the packets shows four losses, each of a full datagram, at the times when one fragment of a block was on its way from the leader, 3, to replica 0.
+The trace names no fragments, so that they were one fragment is inferred from their times and sizes.
 
 | Copy | Path | Lost at |
 |---|---|---|
@@ -24,6 +25,7 @@ that meets one of CI's 20 seeds after about one change of the protocol in ten, s
 ## What could be done
 
 Nothing was tried. The test keeps its limits and its seeds, and `.ci/scenario-seeds.expected` lists this failure.
+A second reader found that the first form of that check would have passed any failure of the test on that seed. It now demands the exact message and exit code.
 
 | Option | By arithmetic |
 |---|---|
