@@ -6,6 +6,7 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 
 - [The attacks](attacks.md). 28 attackers in processes of their own, and what each did before and after the defences.
 - [The baseline](baseline.md). The first commit that did the whole job, against which later work is measured.
+- [The cost of ending the known losses](cost-of-ending-the-known-losses.md). Against `bf15cd4`, commit `67a57eef` used about 7% more CPU at peak, and its median stall after a silent leader was 18 ms longer. No other median was worse. Three runs of each cannot establish differences this small.
 - [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
 - [On separate machines](separate-machines.md). The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden.
 - [From the baseline to the floor, and to a million a second](speed.md). One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation.
