@@ -56,3 +56,5 @@ Two steps failed: [a test of a bad release](../reviews/changed-tests/bad-release
 The simulator alone takes 12 minutes of all 32 cores, and the real-time steps 3.5 more. So a warm run cannot reach 15 minutes without a cheaper simulator.
 
 An earlier run shared the machine with several builds, at load averages of 100 to 430. There an attack test and the outside check's flood gave up, and the simulator made little progress.
+
+With everything built, `.ci/quick` took 29 s.
