@@ -1,6 +1,6 @@
 """A program replays its logbook from the start, after a recovery has lost a refusal and the payment that replaced it.
 
-Promised (docs/integrating.md): submitting a name again is safe. The page excepts this case.
+Promised (docs/integrating.md): submitting a name again is safe.
 What happens: a logbook keeps no answers, so it sends the refused name in the new timeline. Both names settle.
 """
 

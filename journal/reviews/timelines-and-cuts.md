@@ -9,7 +9,7 @@ Someone who did not write them read these changes, and then tried them on three 
 | A first run of `kestrel transfer --timeline` said "Nothing was recorded now" of a payment that it had made. Both clients documented the same, and Python's error was an `Invalid`. | The recovery kept the first send, and the client's own retry was told `recovered`. | `recovered` says that the request may have settled, and is no `Invalid`. | `recovered_command_has_paid.py` |
 | With the new profile, a logbook paid one invoice in both of two ledgers. | Only a call that named no timeline was kept out of an ended one. A logbook names whichever the cluster reports. | The clients neither accept nor send an ended timeline. | `logbook_pays_in_the_second_ledger.py` |
 | `recover --keep` would finish a cut that an earlier run had begun, although other disks still held the blocks. This was only read. | The unfinished cut took precedence over the flag. | It refuses. | `an_order_to_keep_does_not_finish_an_interrupted_cut` |
-| A program that replays its logbook after a recovery pays a refused name and its replacement. | A logbook keeps no answers. | **Open.** Both logbooks would have to record refusals in their file. | `replayed_logbook_pays_a_refused_name.py` |
+| A program that replays its logbook after a recovery pays a refused name and its replacement. | A logbook keeps no answers. | Fixed. Both logbooks sync a refusal to their file before they report it, and afterwards only look that number up. | `replayed_logbook_pays_a_refused_name.py` |
 
 The first could also have ended as unknown whenever the client had sent the batch twice. That was not chosen: the caller must look the number up either way,
 and "unknown" would tell it to repeat a call that can never succeed.

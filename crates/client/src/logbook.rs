@@ -9,11 +9,16 @@
 //! kestrel logbook v4 member 1 client 7 id 5f0c…     the heading: 32 random hex digits, and the stamp
 //! 3fa81c02 + invoice-17                             has number 1, and begins a group
 //! 91b7d4e0*= invoice-18                             has number 2, and ends a group that is bound
+//! 5be0a1f3 ! 2 90 0 insufficient_funds              number 2 was refused, at place 90:0
 //! 07c55a9d + invoi                                  torn, so never sent: dropped
 //! ```
 //!
 //! A line starts with 8 hex digits of its *link*: the BLAKE3 hash of the link before it, in hex, and
 //! the line from its `+` or `=` on. The link before the first line is the file's id.
+//!
+//! A refusal is synced before it is reported, and its number is never sent again. A recovery may lose
+//! the refusal, and the name would then be paid beside its replacement. Such a line is outside the
+//! chain: the link before it is the file's id, and no line follows from it.
 //!
 //! A client number belongs to one file for ever. Before the file gives out any number, it *claims*
 //! the client number: it sends its id under sequence number 0, as the reference of a transfer of
@@ -36,7 +41,7 @@ use std::{
     sync::Arc,
 };
 
-use kestrel_types::{Operation, Seq};
+use kestrel_types::{Operation, Outcome, Place, Refusal, Seq};
 use parking_lot::Mutex;
 
 use self::binder::{Binder, Groups, Line, STAR, Stamp};
@@ -46,10 +51,11 @@ const NAME_BYTES_MAX: usize = 256;
 const CHECK_DIGITS: usize = 8;
 const NEW_GROUP: &str = "+ ";
 const SAME_GROUP: &str = "= ";
+const REFUSAL: &str = "! ";
 
 /// A file that maps the application's names for its payments to one client's sequence numbers.
 pub struct Logbook {
-    names: Names,
+    names: Arc<Mutex<Names>>,
     binder: Binder,
     is_retired: bool,
 }
@@ -117,7 +123,7 @@ impl Logbook {
         path: impl AsRef<Path>,
     ) -> Result<Self, LogbookError> {
         let owner = format!("member {} client {number}", client.identity().member);
-        let names = Names::open(path.as_ref(), &owner)?;
+        let names = Arc::new(Mutex::new(Names::open(path.as_ref(), &owner)?));
         let (binder, is_retired) = Binder::start(client, number, &names).await?;
         Ok(Self { names, binder, is_retired })
     }
@@ -130,10 +136,11 @@ impl Logbook {
     /// [`Error::Logbook`] if a copy of this file has bound other names. The copy may then have
     /// made this payment, and this file is of no more use.
     pub fn number(&mut self, name: &str, operation: Operation) -> Result<Named, LogbookError> {
-        if self.is_retired && !self.names.seqs.contains_key(name) {
+        let mut names = self.names.lock();
+        if self.is_retired && !names.seqs.contains_key(name) {
             return Err(LogbookError::UnknownName);
         }
-        let seq = self.names.seq(name)?;
+        let seq = names.seq(name)?;
         Ok(Named { seq, operation, binder: self.binder.clone() })
     }
 }
@@ -171,6 +178,7 @@ struct Names {
     id: String,
     /// The numbers from 1 up, with no gap.
     seqs: HashMap<Box<str>, Seq>,
+    refusals: HashMap<Seq, Decision>,
     groups: Arc<Mutex<Groups>>,
     /// Where the next line goes. Whatever follows is torn, and is cut off only then.
     length: u64,
@@ -211,14 +219,16 @@ impl Names {
             file: Some(file),
             id: stamp.id.clone(),
             seqs: HashMap::new(),
+            refusals: HashMap::new(),
             groups: Arc::default(),
             length: (prefix.len() + first.len() + 1) as u64,
             is_torn: false,
         };
         while let Some(line) = lines.next() {
             // A power cut may spoil the last. If that one was bound, the ledger refuses the file.
-            if names.read(line).is_none() && lines.peek().is_some() {
-                return Err(LogbookError::Damaged(names.seqs.len() + 2));
+            let is_sound = names.read_refusal(line).or_else(|| names.read(line)).is_some();
+            if !is_sound && lines.peek().is_some() {
+                return Err(LogbookError::Damaged(names.seqs.len() + names.refusals.len() + 2));
             }
         }
         names.is_torn = names.length < bytes.len() as u64;
@@ -249,6 +259,49 @@ impl Names {
         Some(())
     }
 
+    /// Takes in the next line, if it is a sound refusal.
+    fn read_refusal(&mut self, line: &[u8]) -> Option<()> {
+        let (check, rest) = str::from_utf8(line).ok()?.split_once(' ')?;
+        let words = Vec::from_iter(rest.strip_prefix(REFUSAL)?.split(' '));
+        let [seq, height, index, code] = words[..] else { return None };
+        if link(&self.id, rest)[..CHECK_DIGITS] != *check {
+            return None;
+        }
+        let place = Place { height: height.parse().ok()?, index: index.parse().ok()? };
+        let outcome = Outcome::Refused(*Refusal::ALL.iter().find(|it| it.code() == code)?);
+        self.refusals.insert(seq.parse().ok()?, Decision { outcome, place });
+        self.length += line.len() as u64 + 1;
+        Some(())
+    }
+
+    /// Makes a decision durable, if it is a refusal.
+    fn record_refusal(&mut self, seq: Seq, decision: Decision) -> io::Result<()> {
+        if let Decision { outcome: Outcome::Refused(refusal), place } = decision
+            && !self.refusals.contains_key(&seq)
+        {
+            let rest =
+                format!("{REFUSAL}{seq} {} {} {}", place.height, place.index, refusal.code());
+            let line = format!("{} {rest}\n", &link(&self.id, &rest)[..CHECK_DIGITS]);
+            self.groups.lock().require_sound()?;
+            self.write(&line)?;
+            self.refusals.insert(seq, decision);
+        }
+        Ok(())
+    }
+
+    /// Puts `line` in place of all that follows the last sound one.
+    fn write(&mut self, line: &str) -> io::Result<()> {
+        let mut file = self.file.take().ok_or_else(|| io::Error::other("a write has failed"))?;
+        if std::mem::take(&mut self.is_torn) {
+            file.0.set_len(self.length)?;
+        }
+        // A group may yet be bound without this line, and the file would then differ from that.
+        append(&mut file, line).inspect_err(|_| _ = file.0.set_len(self.length))?;
+        self.file = Some(file);
+        self.length += line.len() as u64;
+        Ok(())
+    }
+
     fn next(&self) -> Seq {
         Seq(self.seqs.len() as u64 + 1)
     }
@@ -261,22 +314,14 @@ impl Names {
             return Err(LogbookError::InvalidName);
         }
         self.groups.lock().require_sound()?;
-        let mut file = self.file.take().ok_or_else(|| io::Error::other("a write has failed"))?;
+        let (groups, star_offset) = (self.groups.clone(), self.length + CHECK_DIGITS as u64);
         // The lock keeps the group from being closed between the choice of the mark and its entry.
-        let (seq, mut groups) = (self.next(), self.groups.lock());
+        let (seq, mut groups) = (self.next(), groups.lock());
         let is_new_group = !groups.is_open();
         let rest = [if is_new_group { NEW_GROUP } else { SAME_GROUP }, name].concat();
         let link = link(groups.last_link().unwrap_or(&self.id), &rest);
-        if std::mem::take(&mut self.is_torn) {
-            file.0.set_len(self.length)?;
-        }
-        let line = format!("{} {rest}\n", &link[..CHECK_DIGITS]);
-        // The group may yet be bound without this name, and the file would then differ from that.
-        append(&mut file, &line).inspect_err(|_| _ = file.0.set_len(self.length))?;
-        self.file = Some(file);
-        let star_offset = self.length + CHECK_DIGITS as u64;
+        self.write(&format!("{} {rest}\n", &link[..CHECK_DIGITS]))?;
         groups.add(Line { seq, link, star_offset, has_star: false }, is_new_group);
-        self.length += line.len() as u64;
         self.seqs.insert(name.into(), seq);
         Ok(seq)
     }
@@ -326,6 +371,32 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_refusal_is_read_back_and_leaves_the_chain_of_names_alone() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("logbook");
+        let mut names = Names::open(&path, OWNER).unwrap();
+        let place = Place { height: kestrel_types::Height(90), index: 3 };
+        let refused = Decision { outcome: Outcome::Refused(Refusal::InsufficientFunds), place };
+        for (name, outcome) in [("a", refused.outcome), ("b", Outcome::Settled)] {
+            let seq = names.seq(name).unwrap();
+            names.record_refusal(seq, Decision { outcome, place }).unwrap();
+        }
+        let last = link(&link(&names.id, "+ a"), "= b");
+        drop(names);
+        let names = Names::open(&path, OWNER).unwrap();
+        assert_eq!(names.refusals, HashMap::from([(Seq(1), refused)]));
+        assert_eq!(names.groups.lock().last_link(), Some(&last[..]));
+        drop(names);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(
+            &path,
+            text.replace(" ! 1 90 3 insufficient_funds\n", " ! 2 90 3 insufficient_funds\n"),
+        )
+        .unwrap();
+        assert!(matches!(Names::open(&path, OWNER), Err(LogbookError::Damaged(3))));
+    }
+
     /// A power cut kept only the second of a line's two sectors.
     #[test]
     fn a_bad_last_line_stays_until_a_new_name_takes_its_place() {
@@ -350,6 +421,7 @@ mod tests {
             file,
             id: String::new(),
             seqs: HashMap::new(),
+            refusals: HashMap::new(),
             groups: Arc::default(),
             length: 0,
             is_torn: false,

@@ -3,10 +3,15 @@
 kestrel logbook v4 member 1 client 7 id 5f0c...   the heading: 32 random hex digits, and the stamp
 3fa81c02 + invoice-17                             has number 1, and begins a group
 91b7d4e0*= invoice-18                             has number 2, and ends a group that is bound
+5be0a1f3 ! 2 90 0 insufficient_funds              number 2 was refused, at place 90:0
 07c55a9d + invoi                                  torn, so never sent: dropped
 
 A line starts with 8 hex digits of its link: the BLAKE3 hash of the link before it, in hex, and the
 line from its `+` or `=` on. The link before the first line is the file's id.
+
+A refusal is synced before it is reported, and its number is never sent again. A recovery may lose
+the refusal, and the name would then be paid beside its replacement. Such a line is outside the
+chain: the link before it is the file's id, and no line follows from it.
 
 A client number belongs to one file for ever. Before the file gives out any number, it claims the
 client number: it sends its id under sequence number 0, as the reference of a transfer of nothing,
@@ -65,7 +70,7 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import Conflict, LogbookError, Recovered, Retired, TooOld
-from .model import Decision, Operation, Place, Recorded, Transfer, whole
+from .model import Decision, Operation, Place, Recorded, Transfer, whole, wire_request
 from .v1.ledger_pb2 import GetClientResponse
 
 # Far above the number of any name, and exact in any JSON reader.
@@ -76,6 +81,7 @@ BINDINGS_CHECKED = 8
 # Marks and pledges lie from here up to the bindings.
 MARKS = 1 << 51
 CHECK_DIGITS, NEW_GROUP, SAME_GROUP, STAR, NO_STAR = 8, b"+ ", b"= ", b"*", b" "
+REFUSAL = re.compile(rb"(\w{8}) (! (\d+) (\d+) (\d+) (\w+))")
 
 FIND_THEM = "Its payments may have been made: find them in the feed before you pay any again"
 # The ledger no longer knows how far a retired client's numbers went, so nothing shows that the file
@@ -167,6 +173,7 @@ class Logbook:
         self._client, self._number, self._lock = client, whole(number), threading.RLock()
         self._path, self._pid, self._is_retired = path, os.getpid(), False
         self._seqs = dict[bytes, int]()
+        self._refusals = dict[int, Decision]()
         # The last line of each group.
         self._groups = list[Line]()
         # The last group takes more names until its binding is first sent.
@@ -225,10 +232,51 @@ class Logbook:
             if is_sound and rest[len(NEW_GROUP) :] not in self._seqs:
                 self._enter(rest, link, start.endswith(STAR))
             # A power cut may spoil the last. If it was bound, the ledger refuses the file.
-            elif nth < len(lines):
+            elif not self._read_refusal(line) and nth < len(lines):
                 raise LogbookError(f"line {nth + 1} of {path} is damaged. {FIND_THEM}")
         # The last process may have sent its binding.
         self._is_group_open = False
+
+    def _refusal_check(self, rest_of_line: bytes) -> bytes:
+        return blake3(self._id.encode() + rest_of_line).hexdigest()[:CHECK_DIGITS].encode()
+
+    def _read_refusal(self, line: bytes) -> bool:
+        """Takes in the next line, if it is a sound refusal."""
+        parts = REFUSAL.fullmatch(line)
+        if not parts or parts[1] != self._refusal_check(parts[2]):
+            return False
+        place = Place(int(parts[4]), int(parts[5]))
+        self._length += len(line) + 1
+        self._refusals[int(parts[3])] = Decision(place, parts[6].decode())
+        return True
+
+    def _record_refusal(self, seq: int, decision: Decision) -> None:
+        height, position = decision.place
+        rest = f"! {seq} {height} {position} {decision.refusal}".encode()
+        line = self._refusal_check(rest) + NO_STAR + rest
+        with self._lock:
+            if seq in self._refusals:
+                return
+            self._require_open()
+            try:
+                self._write(line + b"\n")
+                self._read_refusal(line)
+            except BaseException:
+                self.close()
+                raise
+
+    def _decide(self, known: Known, seq: int, operation: Operation) -> Decision:
+        """A name that was refused is only looked up, since a recovery may have lost the refusal."""
+        refusal = self._refusals.get(seq)
+        if not refusal:
+            return self._send(known, seq, operation)
+        try:
+            found = self._client.status(self._number, seq, "linearizable")
+        except Retired:
+            return refusal
+        if found and wire_request(seq, found.operation) != wire_request(seq, operation):
+            raise Conflict
+        return found.decision if found else refusal
 
     def _link(self, rest_of_line: bytes) -> str:
         before = self._groups[-1].link if self._groups else self._id
@@ -644,13 +692,13 @@ class Logbook:
     def submit(self, name: str, operation: Operation) -> Decision:
         """Sends `operation` under the number of `name`, which is one line of up to 256 bytes.
 
-        Calling it again is always safe.
+        Calling it again is always safe. A name that was refused is never sent again.
         """
         seq, known = self._bind(name)
         while True:
             answer: Decision | Recovered
             try:
-                answer = self._send(known, seq, operation)
+                answer = self._decide(known, seq, operation)
             except Recovered as error:
                 answer = error
             except (Conflict, Retired):
@@ -662,4 +710,6 @@ class Logbook:
                 if isinstance(answer, Recovered):
                     raise answer
                 self._check_feed(known, answer.place.height)
+                if not answer.settled:
+                    self._record_refusal(seq, answer)
                 return answer

@@ -35,10 +35,16 @@
 //! A recovery may lose a retirement too, so the logbook of a retired client number names the timeline
 //! like any other.
 
-use std::{collections::BTreeSet, fs::File, io, mem, os::unix::fs::FileExt, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    fs::File,
+    io, mem,
+    os::unix::fs::FileExt,
+    sync::{Arc, Weak},
+};
 
 use kestrel_api::pb;
-use kestrel_types::{ClusterId, Height, Operation, Seq, TimelineId};
+use kestrel_types::{ClusterId, Height, Operation, Outcome, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -262,13 +268,17 @@ impl Binder {
     pub(super) async fn start(
         client: &Client,
         number: u64,
-        names: &Names,
+        names: &Arc<Mutex<Names>>,
     ) -> Result<(Self, bool), LogbookError> {
+        let claim = remark(format!("logbook {}", names.lock().id));
+        let groups = names.lock().groups.clone();
         let mut task = Task {
             client: client.clone(),
             number,
-            claim: remark(format!("logbook {}", names.id)),
-            groups: names.groups.clone(),
+            claim,
+            groups,
+            refusals: names.lock().refusals.clone(),
+            names: Arc::downgrade(names),
             known: Known::default(),
             openings: 0,
         };
@@ -326,6 +336,10 @@ struct Task {
     number: u64,
     claim: Operation,
     groups: Arc<Mutex<Groups>>,
+    /// Those in the file, for payments that outlive it.
+    refusals: HashMap<Seq, Decision>,
+    /// Gone once the logbook is closed.
+    names: Weak<Mutex<Names>>,
     known: Known,
     /// How often the file has been checked against the ledger.
     openings: u64,
@@ -359,7 +373,8 @@ impl Task {
                             Err(_) => 0,
                         };
                         let checked = self.check_feed(below, &mut reading).await;
-                        _ = payment.done.send(checked.and(answer));
+                        let answer = checked.and(answer).and_then(|it| self.keep(payment.seq, it));
+                        _ = payment.done.send(answer);
                     }
                     // It has no answer, or one that a recovery may have lost.
                     _ => self.send(payment),
@@ -372,9 +387,40 @@ impl Task {
         seq <= self.groups.lock().last_seq(self.known.bound)
     }
 
+    /// A refusal may be reported only once the file has it.
+    fn keep(&mut self, seq: Seq, decision: Decision) -> Result<Decision, Error> {
+        if decision.outcome != Outcome::Settled && !self.refusals.contains_key(&seq) {
+            let names = self.names.upgrade().ok_or_else(|| io::Error::other("it has been closed"));
+            let kept = names.and_then(|names| names.lock().record_refusal(seq, decision));
+            kept.map_err(LogbookError::Io)?;
+            self.refusals.insert(seq, decision);
+        }
+        Ok(decision)
+    }
+
+    /// A name that was refused is only looked up, since a recovery may have lost the refusal.
     fn send(&self, payment: Payment) {
-        let origin = self.known.fence(self.number);
-        let answer = self.client.submit_from(origin, payment.seq, payment.operation.clone());
+        let (seq, operation) = (payment.seq, payment.operation.clone());
+        let Some(&refusal) = self.refusals.get(&seq) else {
+            let origin = self.known.fence(self.number);
+            return self.await_answer(payment, self.client.submit_from(origin, seq, operation));
+        };
+        let (client, number) = (self.client.clone(), self.number);
+        self.await_answer(payment, async move {
+            match client.status(number, seq, Freshness::Linearizable).await {
+                Ok(Some(found)) if found.operation == operation => Ok(found.decision),
+                Ok(Some(_)) => Err(Error::Conflict),
+                Ok(None) | Err(Error::Retired) => Ok(refusal),
+                Err(error) => Err(error),
+            }
+        });
+    }
+
+    fn await_answer(
+        &self,
+        payment: Payment,
+        answer: impl Future<Output = Result<Decision, Error>> + Send + 'static,
+    ) {
         let (queue, openings) = (payment.binder.0.clone(), self.openings);
         let may_hide_pledges = self.known.feed_checked.is_some();
         tokio::spawn(async move {
@@ -696,7 +742,7 @@ impl Task {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::{Height, Outcome, Place};
+    use kestrel_types::{Height, Place};
 
     use super::*;
 
