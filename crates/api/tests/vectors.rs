@@ -6,6 +6,7 @@ use std::error::Error;
 use kestrel_api::{json, pb};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Options};
 use kestrel_model::block;
+use kestrel_types::Roster;
 use kestrel_types::*;
 use serde_json::{Value, json};
 
@@ -31,7 +32,8 @@ fn each_vector_verifies_or_fails_as_it_says() {
 
 /// The name of what `proof` proves.
 fn verify(proof: &Value) -> Result<&'static str, Box<dyn Error>> {
-    let keys = ClusterKeys { cluster: CLUSTER, keys: public_keys().collect(), timeline: None };
+    let keys =
+        ClusterKeys { cluster: CLUSTER, roster: Roster::founding(public_keys()), timeline: None };
     if proof.get("account").is_some() {
         BalanceProof::try_from(json::decode::<pb::BalanceProof>(proof)?)?.verify(&keys)?;
         Ok("balance")

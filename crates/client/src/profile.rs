@@ -23,7 +23,7 @@ use std::{
 };
 
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, REPLICAS_MAX, ReplicaId, Timeline, VerifyingKey,
+    ClusterId, ClusterKeys, Digest, REPLICAS_MAX, ReplicaId, Roster, Timeline, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -142,8 +142,8 @@ impl Profile {
 
     /// What receipts and proofs are checked against.
     pub fn keys(&self) -> ClusterKeys {
-        let keys = self.replicas.iter().map(|replica| replica.public_key).collect();
-        ClusterKeys { cluster: self.cluster, keys, timeline: self.timeline.clone() }
+        let roster = Roster::founding(self.replicas.iter().map(|replica| replica.public_key));
+        ClusterKeys { cluster: self.cluster, roster, timeline: self.timeline.clone() }
     }
 }
 

@@ -79,10 +79,10 @@ mod tests {
         let file = json::parse(include_bytes!("../../../docs/receipts.vectors.json")).unwrap();
         let bytes = |it: &Value| hex::FromHex::from_hex(it.as_str().unwrap()).unwrap();
         let keys = file["public_keys"].as_array().unwrap().iter();
-        let keys = keys.map(|key| VerifyingKey::from_bytes(&bytes(key)).unwrap()).collect();
+        let keys = keys.map(|key| VerifyingKey::from_bytes(&bytes(key)).unwrap());
         let keys = ClusterKeys {
             cluster: ClusterId(Digest(bytes(&file["cluster"]))),
-            keys,
+            roster: kestrel_types::Roster::founding(keys),
             timeline: None,
         };
         let valid = file["vectors"].as_array().unwrap().iter().filter(|it| it["valid"] == true);

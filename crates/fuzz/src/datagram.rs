@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_transport::{Class, DATAGRAM_BYTES_MAX, Estimate, LinkKey, Output, Transport};
-use kestrel_types::ReplicaId;
+use kestrel_types::{ReplicaId, ReplicaSet};
 
 const MS: Duration = Duration::from_millis(1);
 const MESSAGES: [(Class, usize); 4] =
@@ -11,7 +11,7 @@ const MESSAGES: [(Class, usize); 4] =
 
 /// One of three replicas, all of whose links and paths are up.
 fn transport(id: u8) -> Transport {
-    let mut transport = Transport::new(ReplicaId(id), 3, u64::MAX);
+    let mut transport = Transport::new(ReplicaId(id), ReplicaSet::first(3), u64::MAX);
     for peer in (0..3).filter(|&peer| peer != id).map(ReplicaId) {
         transport.set_path(peer, Some(Estimate { round_trip: 10 * MS, window_bytes: 1 << 20 }));
         for class in [Class::Ordered, Class::Signal] {

@@ -7,6 +7,7 @@ use kestrel_model::key;
 use kestrel_node::{Fatal, Node, Options, Schedule, Work, Worker};
 use kestrel_replica::{Clock, Config, Envelope, Tuning};
 use kestrel_store::{HistoryOptions, LogOptions, SimDisk};
+use kestrel_types::ReplicaSet;
 use kestrel_types::*;
 
 pub(crate) const REPLICAS: u8 = 3;
@@ -15,8 +16,8 @@ pub(crate) const REPLICAS: u8 = 3;
 struct Credulous;
 
 impl Verifier for Credulous {
-    fn replicas(&self) -> usize {
-        REPLICAS.into()
+    fn voters(&self) -> ReplicaSet {
+        ReplicaSet::first(REPLICAS.into())
     }
 
     fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {

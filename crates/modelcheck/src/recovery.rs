@@ -2,7 +2,7 @@
 //! [`rules::Protocol`]. This module only carries its messages, in every possible order.
 
 use kestrel_replica::recovery_protocol::{self as rules, Local, PeerState};
-use kestrel_types::{DiskState, HardState, ReplicaId, Term};
+use kestrel_types::{DiskState, HardState, ReplicaId, ReplicaSet, Term};
 
 use crate::{
     Protocol, faults,
@@ -160,7 +160,7 @@ pub(crate) fn apply(
     let mut recovery = replica.recovery().unwrap_or(trusted);
     let mut local = Local {
         id: ReplicaId(id),
-        replicas: protocol.bounds.replicas.into(),
+        voters: ReplicaSet::first(protocol.bounds.replicas.into()),
         disk_state: replica.disk.disk_state,
         generations: replica.disk.generations(),
         has_generation: replica.fresh.is_none(),

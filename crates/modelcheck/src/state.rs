@@ -2,8 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
-use kestrel_replica::recovery_protocol::{self as rules, ReplicaSet};
-use kestrel_types::{BlockId, DiskState, Generations, Height, ReplicaId};
+use kestrel_replica::recovery_protocol as rules;
+use kestrel_types::{BlockId, DiskState, Generations, Height, ReplicaId, ReplicaSet};
 
 use crate::{
     Bounds,

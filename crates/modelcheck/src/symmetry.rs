@@ -2,8 +2,8 @@
 
 use std::hash::{Hash, Hasher};
 
-use kestrel_replica::recovery_protocol::{self as rules, ReplicaSet};
-use kestrel_types::ReplicaId;
+use kestrel_replica::recovery_protocol as rules;
+use kestrel_types::{ReplicaId, ReplicaSet};
 
 use crate::state::{Cluster, Disk, REPLICAS_MAX, Replica, Stage};
 

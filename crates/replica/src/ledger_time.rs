@@ -18,7 +18,7 @@ mod wall_clocks;
 use std::time::Duration;
 
 use kestrel_types::{
-    BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, ReplicaId, TimeState, Timestamp,
+    BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, ReplicaId, ReplicaSet, TimeState, Timestamp,
 };
 
 use self::wall_clocks::{Interval, READING_AGE_MAX, WallClocks};
@@ -87,10 +87,10 @@ pub(crate) struct LedgerClock {
 
 impl LedgerClock {
     /// The clock of a replica that has just started, and whose log has this last `stamp`.
-    pub(crate) fn new(me: ReplicaId, replicas: usize, stamp: Stamp, clock: Clock) -> Self {
+    pub(crate) fn new(me: ReplicaId, voters: ReplicaSet, stamp: Stamp, clock: Clock) -> Self {
         Self {
             me,
-            walls: WallClocks::new(replicas),
+            walls: WallClocks::new(voters),
             date_min: None,
             peers_date_min: None,
             is_first_hand: false,

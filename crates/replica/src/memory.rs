@@ -17,7 +17,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{ReplicaId, Term, quorum};
+use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, Term};
 
 use crate::{
     clocks::{ClockReading, Clocks, LOST_TIME_MAX},
@@ -43,7 +43,7 @@ pub(crate) struct MemoryCheck {
     /// When this process sent its latest heartbeats, in order.
     sent: VecDeque<Duration>,
     /// By id, for the peer's present incarnation.
-    peers: Vec<Peer>,
+    peers: ReplicaMap<Peer>,
     doubt: Option<Doubt>,
 }
 
@@ -69,7 +69,7 @@ struct Doubt {
     since: Duration,
     lost: Duration,
     /// By id: whether the peer's clock agrees with this machine's. An accusation is never taken back.
-    agrees: Vec<Option<bool>>,
+    agrees: ReplicaMap<Option<bool>>,
 }
 
 impl Peer {
@@ -91,8 +91,8 @@ impl Peer {
 }
 
 impl MemoryCheck {
-    pub(crate) fn new(clocks: Clocks, replicas: usize) -> Self {
-        let peers = (0..replicas).map(|_| Peer::default()).collect();
+    pub(crate) fn new(clocks: Clocks, voters: ReplicaSet) -> Self {
+        let peers = voters.map(|_| Peer::default());
         Self { clocks, saved: None, sent: VecDeque::new(), peers, doubt: None }
     }
 
@@ -107,13 +107,13 @@ impl MemoryCheck {
 
     /// A link to or from the peer is new, as those of a restored machine are.
     pub(crate) fn challenge(&mut self, peer: ReplicaId, now: Duration) {
-        let peer = &mut self.peers[peer.index()];
+        let peer = &mut self.peers[peer];
         (peer.challenged_at, peer.linked_at) = (now, now);
     }
 
     /// The peer has started again, or this replica has left the timeline of its messages.
     pub(crate) fn forget(&mut self, peer: ReplicaId) {
-        self.peers[peer.index()] = Peer::default();
+        self.peers[peer] = Peer::default();
     }
 
     /// What must go with this message to the peer's present incarnation.
@@ -123,7 +123,7 @@ impl MemoryCheck {
         message: &Message,
         clock: Clock,
     ) -> Option<Box<Greeting>> {
-        let peer = &self.peers[to.index()];
+        let peer = &self.peers[to];
         let is_challenged = peer.is_silent(clock.monotonic) || !peer.has_answered();
         (is_challenged || matches!(message, Message::Heartbeat(_))).then(|| {
             Box::new(Greeting {
@@ -148,13 +148,13 @@ impl MemoryCheck {
         }
         if let Some(doubt) = &self.doubt {
             match &mut envelope.message {
-                Message::Heartbeat(heartbeat) if doubt.agrees[from.index()] != Some(false) => {
+                Message::Heartbeat(heartbeat) if doubt.agrees[from] != Some(false) => {
                     (heartbeat.vote, heartbeat.certificate) = (None, None);
                 }
                 _ => return Ok(None),
             }
         }
-        let peer = &mut self.peers[from.index()];
+        let peer = &mut self.peers[from];
         if peer.is_silent(now.saturating_sub(stretch)) {
             peer.challenged_at = now;
         }
@@ -162,7 +162,7 @@ impl MemoryCheck {
             peer.answered = peer.answered.max(greeting.heard);
             self.note_clock(from, greeting.own_clock, clock);
         }
-        let peer = &mut self.peers[from.index()];
+        let peer = &mut self.peers[from];
         if let Message::Heartbeat(heartbeat) = &mut envelope.message {
             if peer.heard.is_none_or(|(sent, _)| sent < heartbeat.sent) {
                 peer.heard = Some((heartbeat.sent, now));
@@ -180,7 +180,7 @@ impl MemoryCheck {
 
     /// The next of the peer's messages that need no longer be held back.
     pub(crate) fn release(&mut self, from: ReplicaId) -> Option<Envelope> {
-        let Peer { held, held_bytes, answered, .. } = &mut self.peers[from.index()];
+        let Peer { held, held_bytes, answered, .. } = &mut self.peers[from];
         let (_, envelope) =
             held.pop_front_if(|(challenged_at, _)| Some(*challenged_at) <= *answered)?;
         *held_bytes -= size(&envelope);
@@ -189,13 +189,13 @@ impl MemoryCheck {
 
     /// Whether the peer's present incarnation has passed the check against any greeting of this process.
     pub(crate) fn has_ever_answered(&self, peer: ReplicaId) -> bool {
-        self.peers[peer.index()].answered.is_some()
+        self.peers[peer].answered.is_some()
     }
 
     /// Whether this machine has lost time, going by the peer's recent greetings. A late message can feign
     /// that, so it only tells why a process that must stop in any case is out of date.
     pub(crate) fn is_behind(&self, peer: ReplicaId, now: Duration) -> bool {
-        self.peers[peer.index()].ahead_at.is_some_and(|at| now - at < DOUBT_TIMEOUT)
+        self.peers[peer].ahead_at.is_some_and(|at| now - at < DOUBT_TIMEOUT)
     }
 
     /// Runs whenever heartbeats are sent. Returns the clocks if they are to be saved.
@@ -210,12 +210,12 @@ impl MemoryCheck {
     /// Decides on an accusation, once enough peers have spoken or the time is up.
     pub(crate) fn decide(&mut self, now: Duration) -> Result<(), Restored> {
         let Some(Doubt { since, lost, agrees }) = &self.doubt else { return Ok(()) };
-        let count = |word| agrees.iter().filter(|said| **said == Some(word)).count();
-        let majority = quorum(agrees.len());
+        let count = |word| agrees.values().filter(|said| **said == Some(word)).count();
+        let majority = agrees.ids().quorum();
         if count(true) + 1 >= majority {
             self.clocks.series = self.clocks.series.wrapping_add(1);
             self.doubt = None;
-        } else if agrees.len() - count(false) < majority || now - *since >= DOUBT_TIMEOUT {
+        } else if agrees.ids().len() - count(false) < majority || now - *since >= DOUBT_TIMEOUT {
             return Err(Restored::LostTime(*lost));
         }
         Ok(())
@@ -236,12 +236,12 @@ impl MemoryCheck {
         };
         if let Some(lost) = own.lost_against(least) {
             let new =
-                || Doubt { since: clock.monotonic, lost, agrees: vec![None; self.peers.len()] };
-            self.doubt.get_or_insert_with(new).agrees[from.index()] = Some(false);
+                || Doubt { since: clock.monotonic, lost, agrees: self.peers.ids().map(|_| None) };
+            self.doubt.get_or_insert_with(new).agrees[from] = Some(false);
         } else if let Some(doubt) =
             self.doubt.as_mut().filter(|it| greeting.heard >= Some(it.since))
         {
-            doubt.agrees[from.index()].get_or_insert(true);
+            doubt.agrees[from].get_or_insert(true);
         }
         Ok(())
     }
@@ -254,7 +254,7 @@ impl MemoryCheck {
     /// The old reading is the evidence against a challenged peer, so it stays until that has answered.
     fn note_clock(&mut self, from: ReplicaId, reading: ClockReading, clock: Clock) {
         let Clock { monotonic: now, raw, .. } = clock;
-        let (peer, most) = (&mut self.peers[from.index()], self.clocks.most(from, raw));
+        let (peer, most) = (&mut self.peers[from], self.clocks.most(from, raw));
         if most.is_some_and(|most| most.lost_against(reading).is_some()) {
             peer.ahead_at = Some(now);
         }
@@ -277,8 +277,7 @@ impl MemoryCheck {
             }
             (old, new) => old != new,
         };
-        saved.series != self.clocks.series
-            || (0..self.peers.len() as u8).map(ReplicaId).any(has_changed)
+        saved.series != self.clocks.series || self.peers.ids().iter().any(has_changed)
     }
 }
 

@@ -10,13 +10,13 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{
-    Generations, Incarnation, ReplicaId, RulesSet, Support, Term, Timeline, quorum,
+    Generations, Incarnation, ReplicaId, ReplicaMap, ReplicaSet, RulesSet, Support, Term, Timeline,
 };
 
 use crate::{
     config::Tuning,
     interface::Command,
-    message::{Challenge, Endpoint, Envelope, Heartbeat, Message, ReplicaSet, Route, Standing},
+    message::{Challenge, Endpoint, Envelope, Heartbeat, Message, Route, Standing},
 };
 
 /// Round trips kept for each peer: two seconds' worth at the default heartbeat.
@@ -43,8 +43,8 @@ pub(crate) struct Peers {
     timeline: Timeline,
     /// The newest rules that this replica can run.
     supported_rules: RulesSet,
-    /// By id. This replica's own entry stays blank.
-    peers: Vec<Peer>,
+    /// This replica's own entry stays blank.
+    peers: ReplicaMap<Peer>,
     /// The newest that is known of each replica.
     generations: Generations,
     /// A peer that has been silent for this long is taken to be gone.
@@ -113,12 +113,12 @@ pub(crate) struct News {
 impl Peers {
     pub(crate) fn new(
         (me, timeline): (Endpoint, Timeline),
-        replicas: usize,
+        voters: ReplicaSet,
         generations: Generations,
         supported_rules: RulesSet,
         tuning: &Tuning,
     ) -> Self {
-        let peers = (0..replicas).map(|_| Peer::default()).collect();
+        let peers = voters.map(|_| Peer::default());
         let silence = tuning.election_timeout + 2 * tuning.heartbeat_interval;
         let heartbeat_interval = tuning.heartbeat_interval;
         let margins = (tuning.election_timeout / 5, tuning.election_timeout);
@@ -138,13 +138,13 @@ impl Peers {
     /// From now on only the peers in this timeline are heard.
     pub(crate) fn enter(&mut self, timeline: Timeline) {
         self.timeline = timeline;
-        self.peers.iter_mut().for_each(|peer| peer.heard = None);
+        self.peers.values_mut().for_each(|peer| peer.heard = None);
     }
 
     /// Lets a message through only if both its ends are current.
     pub(crate) fn screen(&mut self, envelope: Envelope, commands: &mut Vec<Command>) -> Screened {
         let (Route { from, to, timeline }, me) = (envelope.route, self.me);
-        let peer = self.peers.get_mut(from.replica.index());
+        let peer = self.peers.get_mut(from.replica);
         let Some(peer) = peer.filter(|_| from.replica != me.replica && to.replica == me.replica)
         else {
             return Screened::Dropped;
@@ -174,7 +174,7 @@ impl Peers {
 
     /// Whether this is a challenge that will be answered, from the process that is believed.
     pub(crate) fn is_challenge(&self, Envelope { route, message, .. }: &Envelope) -> bool {
-        let believed = self.peers.get(route.from.replica.index()).and_then(|it| it.incarnation);
+        let believed = self.peers.get(route.from.replica).and_then(|it| it.incarnation);
         matches!(message, Message::Hello(_))
             && believed == Some(route.from.incarnation)
             && is_meant_for(self.me, route.to)
@@ -226,16 +226,16 @@ impl Peers {
 
     /// Runs at every heartbeat.
     pub(crate) fn review(&mut self, now: Duration) {
-        for peer in &mut self.peers {
+        for peer in self.peers.values_mut() {
             peer.lapses.retain(|(ended, _)| now - *ended < LAPSES_KEPT_FOR);
         }
         let is_there =
             |it: &&Peer| it.heard.as_ref().is_some_and(|(_, at)| now - *at < 2 * STRETCH_MAX);
         let own = [Duration::ZERO];
         let mut lapses =
-            Vec::from_iter(self.peers.iter().filter(is_there).map(Peer::usual_lapse).chain(own));
+            Vec::from_iter(self.peers.values().filter(is_there).map(Peer::usual_lapse).chain(own));
         lapses.sort_unstable();
-        let needed = lapses.get(quorum(self.replicas()) - 1).copied().unwrap_or_default();
+        let needed = lapses.get(self.voters().quorum() - 1).copied().unwrap_or_default();
         self.stretch = (2 * needed).min(STRETCH_MAX);
     }
 
@@ -247,7 +247,7 @@ impl Peers {
         commands: &mut Vec<Command>,
     ) {
         for replica in self.others() {
-            let peer = &mut self.peers[replica.index()];
+            let peer = &mut self.peers[replica];
             peer.doubted = None;
             let heard =
                 peer.heard.as_ref().filter(|(_, at)| now - *at < self.silence + self.stretch);
@@ -272,7 +272,7 @@ impl Peers {
         heartbeat: Heartbeat,
         now: Duration,
     ) -> Option<News> {
-        let peer = &mut self.peers[from.index()];
+        let peer = &mut self.peers[from];
         if peer.heard.as_ref().is_some_and(|(last, _)| last.sent > heartbeat.sent) {
             return None;
         }
@@ -296,19 +296,19 @@ impl Peers {
     }
 
     pub(crate) fn on_disconnected(&mut self, id: ReplicaId, now: Duration) {
-        self.peers[id.index()].disconnected_at = Some(now);
+        self.peers[id].disconnected_at = Some(now);
     }
 
     /// From when a peer is suspected of having failed, if its next message is `due` then. That is far
     /// sooner than it stops being live, so a mistake must cost little.
     pub(crate) fn suspected_from(&self, id: ReplicaId, due: Duration) -> Duration {
-        let peer = &self.peers[id.index()];
+        let peer = &self.peers[id];
         peer.disconnected_at.unwrap_or(due + peer.margin(self.margins) + self.stretch)
     }
 
     /// The same, by its heartbeats alone.
     pub(crate) fn is_suspected(&self, id: ReplicaId, now: Duration) -> bool {
-        let heard = self.peers[id.index()].heard.as_ref();
+        let heard = self.peers[id].heard.as_ref();
         heard.is_none_or(|(_, at)| self.suspected_from(id, *at + self.heartbeat_interval) <= now)
     }
 
@@ -318,7 +318,7 @@ impl Peers {
 
     /// Whether these are the lives of all the replicas, as far as this one knows.
     pub(crate) fn are_current(&self, incarnations: &[Incarnation]) -> bool {
-        let known = |id: ReplicaId| match self.peers[id.index()].incarnation {
+        let known = |id: ReplicaId| match self.peers[id].incarnation {
             _ if id == self.me.replica => Some(self.me.incarnation),
             theirs => theirs,
         };
@@ -333,12 +333,12 @@ impl Peers {
         self.supported_rules
     }
 
-    pub(crate) fn replicas(&self) -> usize {
-        self.peers.len()
+    pub(crate) fn voters(&self) -> ReplicaSet {
+        self.peers.ids()
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        (0..self.peers.len() as u8).map(ReplicaId)
+        self.peers.ids().iter()
     }
 
     pub(crate) fn others(&self) -> impl Iterator<Item = ReplicaId> + use<> {
@@ -347,20 +347,20 @@ impl Peers {
     }
 
     pub(crate) fn route(&self, to: ReplicaId) -> Option<Route> {
-        let incarnation = self.peers[to.index()].incarnation?;
+        let incarnation = self.peers[to].incarnation?;
         let to = Endpoint { replica: to, incarnation };
         Some(Route { from: self.me, to, timeline: self.timeline.first_term })
     }
 
     /// The peer's last heartbeat, however old.
     pub(crate) fn last_heartbeat(&self, id: ReplicaId) -> Option<&Heartbeat> {
-        self.peers[id.index()].heard.as_ref().map(|(heartbeat, _)| heartbeat)
+        self.peers[id].heard.as_ref().map(|(heartbeat, _)| heartbeat)
     }
 
     /// The peer's last heartbeat, if each of the two has heard from the other lately, and no other
     /// process has taken the peer's place.
     pub(crate) fn live_heartbeat(&self, id: ReplicaId, now: Duration) -> Option<&Heartbeat> {
-        let (heartbeat, at) = self.peers[id.index()].heard.as_ref()?;
+        let (heartbeat, at) = self.peers[id].heard.as_ref()?;
         let is_live = now - *at < self.silence + self.stretch && heartbeat.echo.is_some();
         (is_live && !self.is_replaced(id, heartbeat)).then_some(heartbeat)
     }
@@ -422,13 +422,13 @@ impl Peers {
 
     /// The least recent round trip, which leaves out queueing and jitter.
     pub(crate) fn round_trip(&self, id: ReplicaId) -> Option<Duration> {
-        let samples = &self.peers[id.index()].round_trips;
+        let samples = &self.peers.get(id)?.round_trips;
         samples.iter().min().copied().filter(|_| samples.len() >= SAMPLES_MIN)
     }
 
     /// By how much the last round trip exceeded that.
     pub(crate) fn queue_time(&self, id: ReplicaId) -> Option<Duration> {
-        Some(*self.peers[id.index()].round_trips.front()? - self.round_trip(id)?)
+        Some(*self.peers[id].round_trips.front()? - self.round_trip(id)?)
     }
 
     /// The least round trip, but a peer that is not measured yet is taken to be far.
@@ -441,15 +441,16 @@ impl Peers {
         self.live(now).map(|(id, _)| self.round_trip_or_far(id)).max().unwrap_or(UNMEASURED)
     }
 
+    /// Indexed by id.
     pub(crate) fn round_trips(&self) -> Vec<Option<Duration>> {
-        self.all().map(|id| self.round_trip(id)).collect()
+        self.voters().span().map(|id| self.round_trip(id)).collect()
     }
 
     /// How far the least round trip of a link may be off: its distance to the lower quartile, on
     /// the worst of the live links.
     pub(crate) fn uncertainty(&self, now: Duration) -> Duration {
         let spread = |id: ReplicaId| {
-            let mut samples = Vec::from(self.peers[id.index()].round_trips.clone());
+            let mut samples = Vec::from(self.peers[id].round_trips.clone());
             samples.sort_unstable();
             Some(*samples.get(samples.len() / 4)? - samples[0])
         };

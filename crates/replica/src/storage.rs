@@ -3,7 +3,7 @@
 //! Only a block can raise the floor and so free space, and a block takes a majority. So members are refused
 //! while a majority still has room for the operator's commands, as under etcd's NOSPACE alarm.
 
-use kestrel_types::{Height, quorum};
+use kestrel_types::{Height, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
 /// How much room a replica's disk has.
@@ -32,10 +32,10 @@ pub struct Storage {
 
 impl Storage {
     /// Decides whether to refuse members, given the peers that are in touch and active.
-    pub(crate) fn review(&mut self, peers: impl Iterator<Item = Self>, replicas: usize) {
+    pub(crate) fn review(&mut self, peers: impl Iterator<Item = Self>, voters: ReplicaSet) {
         let (ample, short): (Vec<_>, Vec<_>) =
             peers.chain([*self]).partition(|it| it.room == Room::Ample);
-        self.refuses_members = !short.is_empty() && ample.len() < quorum(replicas);
+        self.refuses_members = !short.is_empty() && ample.len() < voters.quorum();
     }
 
     /// Whether to let blocks go by, given the peers that serve. Members' traffic would use up the last
@@ -61,7 +61,7 @@ mod tests {
         ] {
             let with = |room: &Room| Storage { room: *room, ..Storage::default() };
             let mut storage = with(&own);
-            storage.review(peers.iter().map(with), 7);
+            storage.review(peers.iter().map(with), ReplicaSet::first(7));
             assert_eq!(storage.refuses_members, is_refused, "{own:?} {peers:?}");
         }
     }

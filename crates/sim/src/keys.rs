@@ -1,7 +1,9 @@
 //! Signatures. Real ones would take nine tenths of a run's time, so most runs use a stand-in that
 //! binds the same things and is merely forgeable, which no replica tries.
 
-use kestrel_types::{Claim, ClusterId, ClusterKeys, ReplicaId, Signature, SigningKey, Verifier};
+use kestrel_types::{
+    Claim, ClusterId, ClusterKeys, ReplicaId, ReplicaSet, Roster, Signature, SigningKey, Verifier,
+};
 
 /// The signing keys of a whole cluster.
 pub(crate) enum Keys {
@@ -12,8 +14,8 @@ pub(crate) enum Keys {
 impl Keys {
     pub(crate) fn ed25519(cluster: ClusterId, replicas: usize) -> Self {
         let secrets: Vec<_> = (0..replicas).map(|id| SigningKey::from([id as u8; 32])).collect();
-        let keys = secrets.iter().map(SigningKey::verifying_key).collect();
-        Self::Ed25519(ClusterKeys { cluster, keys, timeline: None }, secrets)
+        let roster = Roster::founding(secrets.iter().map(SigningKey::verifying_key));
+        Self::Ed25519(ClusterKeys { cluster, roster, timeline: None }, secrets)
     }
 
     pub(crate) fn sign(&self, claim: &Claim, signer: ReplicaId) -> Signature {
@@ -30,10 +32,10 @@ impl Keys {
 }
 
 impl Verifier for Keys {
-    fn replicas(&self) -> usize {
+    fn voters(&self) -> ReplicaSet {
         match self {
-            Self::Ed25519(keys, _) => keys.replicas(),
-            Self::StandIn { replicas } => *replicas,
+            Self::Ed25519(keys, _) => keys.voters(),
+            Self::StandIn { replicas } => ReplicaSet::first(*replicas),
         }
     }
 

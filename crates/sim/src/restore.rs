@@ -67,7 +67,7 @@ impl Past {
     fn write(&self, disk: &SimDisk, founding: Header, keys: &Keys) {
         let endorsed = self.kept[self.floor.0 as usize..].iter().map(|executed| {
             let claim = Claim::of(&executed.header);
-            let signers = (0..quorum(keys.replicas()) as u8).map(ReplicaId);
+            let signers = (0..quorum(keys.voters().len()) as u8).map(ReplicaId);
             let signatures = signers.map(|id| (id, keys.sign(&claim, id))).collect();
             let certificate = Some(Certificate { claim, signatures });
             FinalBlock { executed: executed.clone(), certificate }

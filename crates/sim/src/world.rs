@@ -115,7 +115,7 @@ impl World {
         let clients = Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect());
         let draw_past = || Past::draw(scenario.first_ledger(), &clients.ids(), &mut rng);
         let past = scenario.restored.then(draw_past);
-        let chain = Chain::new(scenario.first_ledger(), keys.replicas());
+        let chain = Chain::new(scenario.first_ledger(), keys.voters().len());
         let new_machine = |rng: &mut Rng| {
             let mut machine = Machine::default();
             machine.wall.set_right(rng);

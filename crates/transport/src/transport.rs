@@ -3,7 +3,7 @@
 use std::{iter, time::Duration};
 
 use bytes::Bytes;
-use kestrel_types::{ReplicaId, TokenBucket, codec};
+use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, TokenBucket, codec};
 
 use crate::{
     losses::Losses,
@@ -37,7 +37,7 @@ pub enum Output {
 pub struct Transport {
     id: ReplicaId,
     /// By id. The replica's own entry stays empty.
-    peers: Vec<Peer>,
+    peers: ReplicaMap<Peer>,
     uplink: TokenBucket,
     losses: Losses,
     outputs: Vec<Output>,
@@ -53,31 +53,31 @@ struct Peer {
 
 impl Transport {
     /// For replica `id`, whose site can send `uplink_bytes_per_second` to all the others together.
-    pub fn new(id: ReplicaId, replicas: usize, uplink_bytes_per_second: u64) -> Self {
+    pub fn new(id: ReplicaId, replicas: ReplicaSet, uplink_bytes_per_second: u64) -> Self {
         let rate = UPLINK_SHARE * uplink_bytes_per_second as f64;
         let uplink = TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
-        let peers = iter::repeat_with(Peer::default).take(replicas).collect();
+        let peers = replicas.map(|_| Peer::default());
         Self { id, peers, uplink, losses: Losses::default(), outputs: Vec::new() }
     }
 
     /// A stream to a peer has opened, or closed. What the one before had not delivered is lost.
     pub fn set_outbound(&mut self, to: ReplicaId, class: Class, key: Option<LinkKey>) {
-        self.peers[to.index()].senders[class as usize] = key.map(Sender::new);
+        self.peers[to].senders[class as usize] = key.map(Sender::new);
     }
 
     /// A stream from a peer has opened, in place of any earlier one.
     pub fn open_inbound(&mut self, from: ReplicaId, class: Class, key: LinkKey) {
-        self.peers[from.index()].receivers[class as usize] = Some(Receiver::new(from, class, key));
+        self.peers[from].receivers[class as usize] = Some(Receiver::new(from, class, key));
     }
 
     /// That stream has closed. Nothing more of it is delivered, whatever is still on its way.
     pub fn close_inbound(&mut self, from: ReplicaId, class: Class, key: &LinkKey) {
-        self.peers[from.index()].receivers[class as usize].take_if(|it| it.is_for(key));
+        self.peers[from].receivers[class as usize].take_if(|it| it.is_for(key));
     }
 
     /// The path to a peer has opened or been measured anew, or else has closed.
     pub fn set_path(&mut self, peer: ReplicaId, estimate: Option<Estimate>) {
-        let path = &mut self.peers[peer.index()].path;
+        let path = &mut self.peers[peer].path;
         match estimate {
             Some(estimate) => path.get_or_insert_default().set_estimate(estimate),
             None => *path = None,
@@ -88,7 +88,7 @@ impl Transport {
     pub fn send(&mut self, now: Duration, to: ReplicaId, class: Class, message: Bytes) {
         let (size, is_redundant) = (message.len(), self.is_redundant(now));
         let is_path_up = self.is_path_up(now, to);
-        let Peer { senders, path, .. } = &mut self.peers[to.index()];
+        let Peer { senders, path, .. } = &mut self.peers[to];
         let Some(sender) = &mut senders[class as usize] else { return };
         let message = sender.number(message);
         let has_room =
@@ -122,7 +122,7 @@ impl Transport {
         message: Bytes,
         deliveries: &mut Vec<Delivery>,
     ) -> Result<(), OutOfOrder> {
-        let receiver = self.peers[from.index()].receivers[class as usize].as_mut();
+        let receiver = self.peers[from].receivers[class as usize].as_mut();
         let receiver = receiver.filter(|receiver| receiver.is_for(key));
         receiver.map_or(Ok(()), |receiver| receiver.on_stream(number, message, deliveries))
     }
@@ -137,7 +137,7 @@ impl Transport {
         has_room: impl Fn(Class) -> bool,
         deliveries: &mut Vec<Delivery>,
     ) {
-        let Peer { senders, path: Some(path), .. } = &mut self.peers[peer.index()] else { return };
+        let Peer { senders, path: Some(path), .. } = &mut self.peers[peer] else { return };
         let Ok(Packet { number, report, ack, fragments }) = codec::decode(bytes) else { return };
         self.losses.on_packet(path.hear(now, number, report));
         if let (Some(sender), Some(ack)) = (&mut senders[Class::Ordered as usize], ack) {
@@ -146,7 +146,7 @@ impl Transport {
         for fragment in fragments {
             if fragment.to != self.id {
                 self.relay(now, peer, fragment);
-            } else if let Some(origin) = self.peers.get_mut(fragment.from.index())
+            } else if let Some(origin) = self.peers.get_mut(fragment.from)
                 && let Some(receiver) = &mut origin.receivers[fragment.class as usize]
                 && has_room(fragment.class)
             {
@@ -165,7 +165,7 @@ impl Transport {
             self.repair(now, to);
             if self.path(to).and_then(Path::due).is_some_and(|due| due <= now) {
                 let report = report.get_or_insert_with(|| self.report(now));
-                let receiver = self.peers[to.index()].receivers[Class::Ordered as usize].as_ref();
+                let receiver = self.peers[to].receivers[Class::Ordered as usize].as_ref();
                 let ack = receiver.map(Receiver::ack);
                 let packets = self.path_mut(to).pack(now, report, ack);
                 let datagram = |it| Output::Datagram { to, bytes: codec::encode(it).into() };
@@ -178,7 +178,7 @@ impl Transport {
     /// When there will next be something to send.
     pub fn deadline(&self) -> Option<Duration> {
         let timers = |peer: &Peer| [peer.repair_due(), peer.path.as_ref().and_then(Path::due)];
-        self.peers.iter().flat_map(timers).flatten().min()
+        self.peers.values().flat_map(timers).flatten().min()
     }
 
     /// Whether packets have lately been lost, so that copies are sent.
@@ -200,7 +200,7 @@ impl Transport {
 
     /// Hands the stream what datagrams have not delivered in time.
     fn repair(&mut self, now: Duration, to: ReplicaId) {
-        let peer = &mut self.peers[to.index()];
+        let peer = &mut self.peers[to];
         while peer.repair_due().is_some_and(|due| due <= now) {
             let lost = peer.senders[Class::Ordered as usize].as_mut().and_then(Sender::take_oldest);
             self.outputs.extend(lost.map(|message| stream(to, Class::Ordered, message)));
@@ -269,7 +269,7 @@ impl Transport {
     /// Messages on the stream are charged too. A load that the path cannot carry then stays on the
     /// stream, and does not move to and fro.
     fn charge(&mut self, now: Duration, peer: ReplicaId, bytes: usize) {
-        let path = self.peers[peer.index()].path.as_mut().map(|path| &mut path.allowance);
+        let path = self.peers[peer].path.as_mut().map(|path| &mut path.allowance);
         for bucket in iter::once(&mut self.uplink).chain(path) {
             bucket.charge(now, bytes as f64);
             // An overload should soon be forgotten.
@@ -279,20 +279,21 @@ impl Transport {
 
     fn report(&self, now: Duration) -> Report {
         let heard = |peer| self.path(peer).filter(|path| path.report(now).is_some());
-        let round_trips_ms = self.ids().map(|peer| heard(peer).map(Path::round_trip_ms)).collect();
+        let round_trips_ms =
+            self.peers.ids().span().map(|peer| heard(peer).map(Path::round_trip_ms)).collect();
         Report { outage_ms: self.losses.outage_ms(), round_trips_ms }
     }
 
     fn path(&self, peer: ReplicaId) -> Option<&Path> {
-        self.peers.get(peer.index())?.path.as_ref()
+        self.peers.get(peer)?.path.as_ref()
     }
 
     fn path_mut(&mut self, peer: ReplicaId) -> &mut Path {
-        self.peers[peer.index()].path.as_mut().expect("the caller has seen the path")
+        self.peers[peer].path.as_mut().expect("the caller has seen the path")
     }
 
     fn ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        (0..self.peers.len() as u8).map(ReplicaId)
+        self.peers.ids().iter()
     }
 }
 

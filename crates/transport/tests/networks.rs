@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kestrel_transport::*;
-use kestrel_types::ReplicaId;
+use kestrel_types::{ReplicaId, ReplicaSet};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const MS: Duration = Duration::from_millis(1);
@@ -47,7 +47,8 @@ fn key(from: usize, to: usize, class: Class) -> LinkKey {
 
 impl Network {
     fn new(seed: u64, loss: f64, uplink: u64) -> Self {
-        let mut transports = Vec::from_iter((0..3).map(|it| Transport::new(id(it), 3, uplink)));
+        let mut transports =
+            Vec::from_iter((0..3).map(|it| Transport::new(id(it), ReplicaSet::first(3), uplink)));
         for (from, to) in pairs() {
             transports[from].set_path(id(to), Some(ESTIMATE));
             for class in CLASSES {

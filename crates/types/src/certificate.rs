@@ -2,39 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use ed25519_dalek::Signer;
 pub use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ClusterId, Digest, Epoch, Header, ReplicaId, Timeline, quorum};
-
-/// What a vote says: this block has this header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Claim {
-    /// The block.
-    pub block: BlockId,
-    /// The hash of its header.
-    pub header: Digest,
-}
-
-impl Claim {
-    /// The claim that `header` is right.
-    pub fn of(header: &Header) -> Self {
-        Self { block: header.id(), header: header.hash() }
-    }
-
-    /// What is signed: `"kestrel vote v1"`, the cluster, the term and the height as 8
-    /// little-endian bytes each, and the header's hash.
-    pub fn message(&self, cluster: ClusterId) -> Vec<u8> {
-        let (term, height) = (self.block.term.0.to_le_bytes(), self.block.height.0.to_le_bytes());
-        [&b"kestrel vote v1"[..], &cluster.0.0, &term, &height, &self.header.0].concat()
-    }
-
-    /// Signs the claim.
-    pub fn sign(&self, cluster: ClusterId, key: &SigningKey) -> Signature {
-        key.sign(&self.message(cluster))
-    }
-}
+use crate::{
+    BlockId, Claim, ClusterId, Digest, Epoch, Header, ReplicaId, ReplicaSet, Roster, Timeline,
+};
 
 /// One replica's word that a block and its header are on its disk, given in the block's own term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +72,13 @@ pub enum Unproven {
 
 /// Checks votes. [`ClusterKeys`] is the real one; the simulator has a cheaper one.
 pub trait Verifier: Send + Sync {
-    /// How many replicas the cluster has.
-    fn replicas(&self) -> usize;
+    /// The replicas whose votes count.
+    fn voters(&self) -> ReplicaSet;
+
+    /// The epoch in which they vote.
+    fn epoch(&self) -> Epoch {
+        Epoch::FIRST
+    }
 
     /// Whether `signer` made `signature` on `claim`.
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool;
@@ -121,19 +99,23 @@ pub trait Verifier: Send + Sync {
 pub struct ClusterKeys {
     /// The cluster.
     pub cluster: ClusterId,
-    /// Each replica's public key, by id.
-    pub keys: Vec<VerifyingKey>,
+    /// The replicas, with their public keys.
+    pub roster: Roster,
     /// The timeline that the last recovery began. Receipts and proofs of any other are refused.
     pub timeline: Option<Timeline>,
 }
 
 impl Verifier for ClusterKeys {
-    fn replicas(&self) -> usize {
-        self.keys.len()
+    fn voters(&self) -> ReplicaSet {
+        self.roster.voters()
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.roster.epoch
     }
 
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool {
-        let key = self.keys.get(signer.index());
+        let key = self.roster.voting_key(signer).filter(|_| claim.epoch == self.roster.epoch);
         key.is_some_and(|key| key.verify_strict(&claim.message(self.cluster), signature).is_ok())
     }
 
@@ -158,7 +140,7 @@ impl Certificate {
                 return Err(Unproven::BadSignature(*signer));
             }
         }
-        if signers.len() < quorum(verifier.replicas()) {
+        if signers.len() < verifier.voters().quorum() {
             return Err(Unproven::TooFewSigners);
         }
         Ok(())
@@ -188,7 +170,9 @@ impl Finality {
         if Claim::of(last) != self.certificate.claim {
             return Err(Unproven::BrokenChain);
         }
-        if last.epoch != Epoch::FIRST {
+        // Keys speak for their own epoch alone, so retired ones cannot vouch for a later header.
+        let mut chain = [&self.header].into_iter().chain(&self.descendants);
+        if chain.any(|header| header.epoch != verifier.epoch()) {
             return Err(Unproven::UnknownEpoch);
         }
         // A restored cluster signs the headers that it inherits, so a foreign one may well hold.

@@ -35,7 +35,7 @@ numbers! {
     Term(u64);
     /// The name by which members know a [`Timeline`](crate::Timeline) of one cluster.
     TimelineId(u64);
-    /// A replica's place in the cluster, from 0.
+    /// A replica's number, which it keeps for life. It is below [`REPLICA_IDS`](crate::REPLICA_IDS).
     ReplicaId(u8);
     /// One life of a replica's process, drawn at random when it starts.
     Incarnation(u64);
@@ -87,7 +87,7 @@ impl Height {
 }
 
 impl ReplicaId {
-    /// The replica's index in any list that has an entry for each.
+    /// The replica's index in any list that has an entry for each id.
     pub fn index(self) -> usize {
         self.0.into()
     }
@@ -131,7 +131,7 @@ pub struct BlockId {
     pub height: Height,
 }
 
-/// The most replicas in a cluster.
+/// The most voters in a cluster.
 pub const REPLICAS_MAX: usize = 7;
 
 /// How many of `replicas` make a majority.

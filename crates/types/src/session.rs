@@ -33,9 +33,7 @@ impl Session {
     /// Whether `replica` has made this proof for this session.
     pub fn is_proven(&self, keys: &ClusterKeys, replica: ReplicaId, proof: &SessionProof) -> bool {
         let (message, proof) = (self.message(keys.cluster, replica), Signature::from_bytes(proof));
-        keys.keys
-            .get(replica.index())
-            .is_some_and(|key| key.verify_strict(&message, &proof).is_ok())
+        keys.roster.key(replica).is_some_and(|key| key.verify_strict(&message, &proof).is_ok())
     }
 
     fn message(&self, cluster: ClusterId, replica: ReplicaId) -> Vec<u8> {

@@ -127,9 +127,11 @@ pub struct UpgradeNeeded {
 
 /// Names the set of replicas and keys whose votes make a header final.
 ///
-/// Membership cannot change yet, so every header has the first. A verifier refuses any other, and
-/// can thus never count votes against the wrong keys.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The voters cannot change yet, so every header has the first. A verifier refuses any but its
+/// roster's, and can thus never count votes against the wrong keys.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(transparent)]
 pub struct Epoch(pub u64);
 

@@ -9,7 +9,6 @@ use kestrel_store::{
 };
 use kestrel_types::{
     Claim, ClusterKeys, FinalBlock, Finality, Header, Height, ReplicaId, RulesSet, Verifier, codec,
-    quorum,
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -150,14 +149,14 @@ fn best_copy(
     }
     tracing::warn!(%height, "a replica sent blocks that fail their checks, so the others are asked");
     let mut flawed = Vec::new();
-    for id in (0..keys.replicas() as u8).map(ReplicaId) {
+    for id in keys.voters().iter() {
         match copy_at(id).and_then(|blocks| prove(blocks, keys)) {
             Ok(run) if is_whole(&run) => return Ok(run),
             Ok(run) => flawed.push(run),
             Err(error) => tracing::warn!(replica = %id, "{error:#}"),
         }
     }
-    let has_majority = flawed.len() >= quorum(keys.replicas());
+    let has_majority = flawed.len() >= keys.voters().quorum();
     match flawed.into_iter().max_by_key(|run| run.decoded.len()) {
         Some(run) if has_majority => Ok(run),
         _ => bail!("no replica has sent a sound copy of the blocks from {height} on"),
@@ -229,7 +228,8 @@ mod tests {
     fn a_bad_copy_of_a_block_is_no_wrong_result() {
         let signers = [1, 2, 3].map(|seed| SigningKey::from_bytes(&[seed; 32]));
         let (cluster, keys) = (ClusterId::default(), signers.iter().map(SigningKey::verifying_key));
-        let keys = ClusterKeys { cluster, keys: keys.collect(), timeline: None };
+        let keys =
+            ClusterKeys { cluster, roster: kestrel_types::Roster::founding(keys), timeline: None };
         let id = BlockId { term: Term(1), height: Height(1) };
         let block = |salt| Block { id, bytes: Block::pack(Timestamp(1), &[salt; 32], &[]) };
         let executed = genesis().execute(&[block(0)]).remove(0);

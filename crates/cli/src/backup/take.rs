@@ -58,7 +58,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     // Every backup reaches back to its own snapshot, so that it can be restored alone.
     let held = if args.recent { newest } else { earlier.map_or(Height(0), |end| end.height) };
     let from = held.min(newest).next();
-    let replicas = args.accept_missing.then_some(keys()?.replicas());
+    let replicas = args.accept_missing.then_some(keys()?.voters().len());
     let Copied { first, holes, is_whole } =
         copy_blocks(client, &disk, from, end.header.height, replicas).await?;
     ensure!(

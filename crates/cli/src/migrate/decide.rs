@@ -31,7 +31,7 @@ pub(super) struct Decision {
 }
 
 pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision> {
-    let replicas = keys.keys.len();
+    let replicas = keys.roster.voters().len();
     for (nth, Survey { cluster, replica, .. }) in surveys.iter().enumerate() {
         let is_member = *cluster == keys.cluster && replica.index() < replicas;
         ensure!(is_member, "a survey is of replica {replica} of cluster {:.12}", cluster.0);
@@ -158,7 +158,14 @@ mod tests {
 
     fn decide_of_five(surveys: &[Survey]) -> Result<Decision> {
         let keys = vec![SigningKey::from_bytes(&[0; 32]).verifying_key(); 5];
-        decide(surveys, &ClusterKeys { cluster: ClusterId::default(), keys, timeline: None })
+        decide(
+            surveys,
+            &ClusterKeys {
+                cluster: ClusterId::default(),
+                roster: kestrel_types::Roster::founding(keys),
+                timeline: None,
+            },
+        )
     }
 
     #[track_caller]

@@ -20,6 +20,7 @@ use kestrel_store::{
     history::StoredBlock,
     snapshot,
 };
+use kestrel_types::Roster;
 use kestrel_types::*;
 
 use crate::{cases::case, release::Files};
@@ -37,7 +38,7 @@ fn signing_key(replica: u8) -> SigningKey {
 pub(crate) fn keys() -> ClusterKeys {
     ClusterKeys {
         cluster: CLUSTER,
-        keys: (0..3).map(|id| signing_key(id).verifying_key()).collect(),
+        roster: Roster::founding((0..3).map(|id| signing_key(id).verifying_key())),
         timeline: None,
     }
 }

@@ -7,7 +7,7 @@ use kestrel_model::{Shape, Traffic, block};
 use kestrel_types::{
     AccountId, Admin, BalanceProof, Batch, Certificate, Claim, ClientId, ClusterKeys, Content,
     Currency, Effect, Fact, Finality, Header, Height, KeyId, Leg, MemberId, Numbers, Operation,
-    Payment, Receipt, ReplicaId, Request, Seq, SigningKey, TimelineId, Timestamp, codec,
+    Payment, Receipt, ReplicaId, Request, Roster, Seq, SigningKey, TimelineId, Timestamp, codec,
 };
 
 use crate::{SMALL, extend, start};
@@ -17,8 +17,8 @@ fn signers() -> impl Iterator<Item = (ReplicaId, SigningKey)> {
 }
 
 pub(crate) fn cluster_keys(header: &Header) -> ClusterKeys {
-    let keys = signers().map(|(_, key)| key.verifying_key()).collect();
-    ClusterKeys { cluster: header.cluster, keys, timeline: None }
+    let roster = Roster::founding(signers().map(|(_, key)| key.verifying_key()));
+    ClusterKeys { cluster: header.cluster, roster, timeline: None }
 }
 
 pub(crate) fn certify(header: Header) -> Finality {

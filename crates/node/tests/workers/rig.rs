@@ -14,6 +14,7 @@ use kestrel_replica::{
     WriteId,
 };
 use kestrel_store::{Disk, Life, Log, LogContents, LogOptions, Owner, SimDisk};
+use kestrel_types::ReplicaSet;
 use kestrel_types::*;
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
@@ -25,8 +26,8 @@ pub(crate) struct Credulous;
 const SIGNED: [u8; 64] = [1; 64];
 
 impl Verifier for Credulous {
-    fn replicas(&self) -> usize {
-        3
+    fn voters(&self) -> ReplicaSet {
+        ReplicaSet::first(3)
     }
 
     fn is_signed(&self, _: &Claim, _: ReplicaId, signature: &Signature) -> bool {

@@ -220,7 +220,8 @@ fn a_replica_with_an_empty_disk_does_not_confirm_the_clocks_for_the_others() {
     let mut cluster = Cluster::new();
     cluster.errors_ms.fill(YEAR_MS);
     cluster.blackout(SECOND, 0..6);
-    cluster.clocks[6] = Some(LedgerClock::new(ReplicaId(6), 7, GENESIS, cluster.clock(6)));
+    cluster.clocks[6] =
+        Some(LedgerClock::new(ReplicaId(6), ReplicaSet::first(7), GENESIS, cluster.clock(6)));
     cluster.run(3);
     assert!(!cluster.status(0).is_known && cluster.cut(0) <= 250);
 }
@@ -320,7 +321,8 @@ fn the_age_of_an_earlier_block_at_a_peer_that_lags_is_not_counted() {
 fn an_idle_leader_cuts_a_block_when_a_hold_is_due_and_once_a_minute() {
     let cases = [(Some(0), 100), (Some(5_000_000), 5000), (Some(u64::MAX), 60_000), (None, 60_000)];
     for (next_expiry_us, due_ms) in cases {
-        let mut clock = LedgerClock::new(ReplicaId(0), 1, GENESIS, Clock::default());
+        let mut clock =
+            LedgerClock::new(ReplicaId(0), ReplicaSet::first(1), GENESIS, Clock::default());
         clock.on_executed(TimeState { next_expiry_us, ..TimeState::default() });
         let is_due = |ms| clock.is_tick_due(Clock::at(Duration::from_millis(ms)));
         assert!(!is_due(due_ms - 1) && is_due(due_ms + 15), "{next_expiry_us:?}");

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{ReplicaId, Timestamp, quorum};
+use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, Timestamp};
 
 use super::{DRIFT_DIVISOR, since_epoch};
 
@@ -44,12 +44,12 @@ struct Reading {
 /// Every `now` is a reading of the raw monotonic clock.
 pub(super) struct WallClocks {
     /// By replica: its last reading.
-    readings: Vec<Option<Reading>>,
+    readings: ReplicaMap<Option<Reading>>,
 }
 
 impl WallClocks {
-    pub(super) fn new(replicas: usize) -> Self {
-        Self { readings: vec![None; replicas] }
+    pub(super) fn new(voters: ReplicaSet) -> Self {
+        Self { readings: voters.map(|_| None) }
     }
 
     /// Takes what a replica's clock said at most `delay` ago, and whether it knows the date at first hand.
@@ -63,12 +63,13 @@ impl WallClocks {
         let wall = since_epoch(wall);
         let (earliest, latest) = (wall.saturating_sub(ERROR_MAX), wall + ERROR_MAX + delay);
         let date = Interval { earliest, latest };
-        self.readings[of.index()] = Some(Reading { date, arrived_at: now, is_first_hand });
+        self.readings[of] = Some(Reading { date, arrived_at: now, is_first_hand });
     }
 
     /// Where the true date lies, if a majority of all the clocks agree.
     pub(super) fn agreed(&self, now: Duration) -> Option<Interval> {
-        let (mut recent, majority) = (Vec::from_iter(self.dates(now)), quorum(self.readings.len()));
+        let (mut recent, majority) =
+            (Vec::from_iter(self.dates(now)), self.readings.ids().quorum());
         let agreeing_from = |start: Duration| {
             let fits = |it: &&Interval| it.earliest >= start && it.latest <= start + SPREAD_MAX;
             recent.iter().filter(fits).count()
@@ -89,11 +90,11 @@ impl WallClocks {
 
     /// Whether a majority of the replicas are in touch, and know the date at first hand.
     pub(super) fn are_most_first_hand(&self, now: Duration) -> bool {
-        self.recent(now).filter(|it| it.is_first_hand).count() >= quorum(self.readings.len())
+        self.recent(now).filter(|it| it.is_first_hand).count() >= self.readings.ids().quorum()
     }
 
     fn recent(&self, now: Duration) -> impl Iterator<Item = &Reading> {
-        self.readings.iter().flatten().filter(move |it| now <= it.arrived_at + READING_AGE_MAX)
+        self.readings.values().flatten().filter(move |it| now <= it.arrived_at + READING_AGE_MAX)
     }
 
     /// The recent readings, carried forward to `now`.

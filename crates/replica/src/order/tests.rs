@@ -1,6 +1,6 @@
 //! A follower's handling of appends, for every pair of short logs.
 
-use kestrel_types::{Header, RulesSet};
+use kestrel_types::{Header, ReplicaSet, RulesSet};
 
 use super::*;
 use crate::log::{Chain, EarlierHeaders};
@@ -35,7 +35,7 @@ fn follower(log: &[u64], base: usize, committed: usize) -> Order {
     let chain = Chain::new(header, held, RulesSet::KNOWN, Default::default());
     let hard_state = HardState { term: TERM, voted_for: None };
     let log = Log::new(hard_state, chain, EarlierHeaders::new(None, Vec::new()), true);
-    let mut order = Order::new(ReplicaId(0), 3, &log, &Tuning::default());
+    let mut order = Order::new(ReplicaId(0), ReplicaSet::first(3), &log, &Tuning::default());
     order.node.raft.raft_log.commit_to(committed as u64);
     order
 }

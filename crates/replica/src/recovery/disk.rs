@@ -64,7 +64,7 @@ impl Disks {
     fn local(&self, log: &Log, cx: &Context<'_>) -> Local {
         Local {
             id: cx.id(),
-            replicas: cx.peers.replicas(),
+            voters: cx.peers.voters(),
             disk_state: self.disk_state,
             generations: self.generations,
             has_generation: self.has_generation,

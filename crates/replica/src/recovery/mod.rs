@@ -355,7 +355,7 @@ fn send_tail(to: ReplicaId, call: u64, after: Height, log: &Log, cx: &mut Contex
 /// it is recovering.
 pub(crate) fn is_majority_lost(own: Option<DiskState>, peers: &Peers, now: Duration) -> bool {
     let disks = peers.live(now).filter_map(|(_, heartbeat)| recovering(heartbeat));
-    protocol::is_majority_lost(disks.chain(own), peers.replicas())
+    protocol::is_majority_lost(disks.chain(own), peers.voters())
 }
 
 /// What a peer knows of its disk, unless it is trusted.

@@ -37,7 +37,9 @@
 //! - It was given afterwards. Then it carries that generation to whoever counts it, who ignores the old
 //!   process from then on. The peer's heartbeats make that process [stop](Protocol::must_stop).
 
-use kestrel_types::{BlockId, DiskState, Generations, HardState, Height, ReplicaId, Term, quorum};
+use kestrel_types::{
+    BlockId, DiskState, Generations, HardState, Height, ReplicaId, ReplicaSet, Term,
+};
 
 /// How many lives are told apart between two recoveries. Later ones keep the last generation.
 pub const LIVES_MAX: u64 = 1 << 16;
@@ -54,8 +56,8 @@ pub fn generation_at(position: BlockId) -> BlockId {
 pub struct Local {
     /// The replica.
     pub id: ReplicaId,
-    /// The size of the cluster.
-    pub replicas: usize,
+    /// The cluster's voters, of which it is one.
+    pub voters: ReplicaSet,
     /// What is known of its disk.
     pub disk_state: DiskState,
     /// The newest generation that it knows of each replica.
@@ -214,7 +216,7 @@ impl Protocol {
     /// Begins a recovery round, unless the best log may lack a block. `peers` is what each of the
     /// peers that are recovering knows of its disk. Returns whether it began.
     pub fn begin_round(&mut self, peers: impl Iterator<Item = DiskState>, local: &Local) -> bool {
-        let is_safe = !is_majority_lost(peers.chain([local.disk_state]), local.replicas);
+        let is_safe = !is_majority_lost(peers.chain([local.disk_state]), local.voters);
         if is_safe {
             self.force_round(local);
         }
@@ -270,8 +272,8 @@ impl Protocol {
     /// Goes on to the next stage, if this one has all that it needs. Returns whether it did.
     pub fn advance(&mut self, local: &mut Local) -> bool {
         assert!(!self.answered.contains(local.id), "a replica is no peer of its own");
-        let (answers, majority) = (self.answered.len(), quorum(local.replicas));
-        let all_answered = answers + 1 == local.replicas;
+        let (answers, majority) = (self.answered.len(), local.voters.quorum());
+        let all_answered = answers + 1 == local.voters.len();
         *self = Self::at(match self.stage {
             Stage::Confirming if answers + 1 >= majority => {
                 assert_eq!(local.disk_state, DiskState::Current, "only a marker is confirmed");
@@ -328,7 +330,7 @@ impl Local {
     }
 
     fn peers(&self) -> impl Iterator<Item = ReplicaId> {
-        (0..self.replicas as u8).map(ReplicaId).filter(|id| *id != self.id)
+        self.voters.without(self.id).iter()
     }
 }
 
@@ -343,32 +345,10 @@ pub fn raised_above(above: Term, hard_state: HardState) -> HardState {
 
 /// Whether so many of these disks are known to have lost something that the best log of the cluster
 /// may lack a block. A new cluster's disks look the same, until the operator bootstraps it.
-pub fn is_majority_lost(disks: impl Iterator<Item = DiskState>, replicas: usize) -> bool {
-    disks.filter(|disk| *disk == DiskState::Stale).count() >= quorum(replicas)
+pub fn is_majority_lost(disks: impl Iterator<Item = DiskState>, voters: ReplicaSet) -> bool {
+    disks.filter(|disk| *disk == DiskState::Stale).count() >= voters.quorum()
 }
 
 fn next(term: Term) -> Term {
     Term(term.0.saturating_add(1))
-}
-
-/// Some of a cluster's replicas.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ReplicaSet(u8);
-
-impl ReplicaSet {
-    /// Whether this is one of them.
-    pub fn contains(self, id: ReplicaId) -> bool {
-        self.0 & 1 << id.0 != 0
-    }
-
-    /// Adds a replica, or takes it out.
-    pub fn set(&mut self, id: ReplicaId, is_member: bool) {
-        self.0 = self.0 & !(1 << id.0) | u8::from(is_member) << id.0;
-    }
-
-    /// How many there are.
-    #[expect(clippy::len_without_is_empty, reason = "sets are only ever counted")]
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
 }

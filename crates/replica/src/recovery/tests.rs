@@ -11,7 +11,7 @@ mod twins;
 use kestrel_types::{
     BlockId,
     DiskState::{self, Current, Stale, Unknown},
-    Generations, HardState, Height, ReplicaId, Term,
+    Generations, HardState, Height, ReplicaId, ReplicaSet, Term,
 };
 
 use super::protocol::{Local, PeerState, Protocol, Stage, generation_at};
@@ -28,7 +28,7 @@ impl Subject {
     fn new(disk_state: DiskState) -> Self {
         let local = Local {
             id: ReplicaId(0),
-            replicas: 7,
+            voters: ReplicaSet::first(7),
             disk_state,
             generations: Generations::default(),
             has_generation: false,

@@ -44,7 +44,7 @@ impl Replica {
         let led = self.memory.led().filter(|led| *led == chain.end().term);
         // A term's first block is empty, and so is the same each time.
         let is_own = |block: &&Block| Some(block.id.term) == led && !block.bytes.is_empty();
-        if self.shell.peers.replicas() > 1
+        if self.shell.peers.voters().len() > 1
             && let Some(first) = chain.blocks_after(chain.final_height()).find(is_own)
         {
             self.shell.commands.push(Command::Log(LogJob::GiveUpAbove(first.id.height.previous())));

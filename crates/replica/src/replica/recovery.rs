@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_types::{
-    Block, BlockId, DiskState, Generations, RecoveryOrder, ReplicaId, Timeline, quorum,
-};
+use kestrel_types::{Block, BlockId, DiskState, Generations, RecoveryOrder, ReplicaId, Timeline};
 
 use super::Replica;
 use crate::{
@@ -133,7 +131,7 @@ impl Replica {
 
     fn is_majority_trusted(&self, now: Duration) -> bool {
         let peers = &self.shell.peers;
-        peers.trusted(now) + usize::from(!self.mode.is_recovering()) >= quorum(peers.replicas())
+        peers.trusted(now) + usize::from(!self.mode.is_recovering()) >= peers.voters().quorum()
     }
 
     /// See [`Status::stalled_blocks`](crate::Status::stalled_blocks).

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{BlockId, Height, quorum};
+use kestrel_types::{BlockId, Height};
 
 use super::Replica;
 use crate::{
@@ -33,9 +33,9 @@ impl Replica {
             Some(heartbeat) => heartbeat.is_serving && !peers.is_suspected(gateway, now),
             None => gateway == id && serving,
         };
-        let floors = peers.all().zip(&self.floors);
+        let floor = |gateway| self.floors.get(gateway).copied().filter(|_| serves(gateway));
         let (leader, latencies) = (voter.and_then(Voter::leader), chain.latencies(now));
-        let is_irreplaceable = peers.trusted(now) < quorum(peers.replicas());
+        let is_irreplaceable = peers.trusted(now) < peers.voters().quorum();
         let is_succeeded = leader.is_some_and(|leader| leader != id);
         let disk = Some(self.disks.disk_state()).filter(|_| self.mode.is_recovering());
         let (certified, latest_generation) =
@@ -74,7 +74,7 @@ impl Replica {
             sync_wait: self.log.writer.lag(now),
             admission: self.admission(),
             leaderless: self.health.is_leaderless(now),
-            gateways: floors.map(|(gateway, floor)| serves(gateway).then_some(*floor)).collect(),
+            gateways: peers.voters().span().map(floor).collect(),
             holds_batches: self.gateway.holds_batches(),
             window_bytes: chain.bytes(),
             waiting_for: peers.absent(now).filter(|_| disk.is_some()).collect(),
@@ -94,7 +94,7 @@ impl Replica {
         let peers = &self.shell.peers;
         self.standing() == Standing::Active
             && !self.is_halted
-            && peers.trusted(now) + 1 >= quorum(peers.replicas())
+            && peers.trusted(now) + 1 >= peers.voters().quorum()
             && self.recency.current_at().is_some()
             && !self.health.is_leaderless(now)
             && !self.health.is_behind(self.log.chain().final_height())

@@ -109,7 +109,7 @@ impl Election {
         election_vote: Option<ElectionVote>,
         cx: &Context<'_>,
     ) {
-        let usual = match cx.peers.replicas() {
+        let usual = match cx.peers.voters().len() {
             1 => cx.tuning.heartbeat_interval,
             _ => cx.tuning.election_timeout + cx.peers.longest_round_trip(cx.now),
         };

@@ -37,7 +37,7 @@ const LEAST_SEGMENT_BYTES: u32 = 536;
 
 impl Peers {
     pub(super) async fn keep_dialing(self: Arc<Self>, id: ReplicaId, traffic_class: TrafficClass) {
-        let peer = &self.peers[id.index()];
+        let peer = &self.peers[id];
         let mut backoff = BACKOFF_MIN;
         loop {
             let seen = peer.seen.notified();
@@ -73,13 +73,13 @@ impl Peers {
                 }),
                 Err(why) => tracing::debug!(peer = id.0, %why, "cannot look up a peer's name"),
             }
-            self.peers[id.index()].lookup_wanted.notified().await;
+            self.peers[id].lookup_wanted.notified().await;
         }
     }
 
     /// The resolver has its own time limits. It may wait for several name servers in turn.
     async fn look_up(&self, id: ReplicaId) -> io::Result<Vec<SocketAddr>> {
-        let peer = &self.peers[id.index()];
+        let peer = &self.peers[id];
         let found = Vec::from_iter(lookup_host(&peer.address).await?);
         peer.found_at.lock().clone_from(&found);
         Ok(found)
@@ -91,12 +91,12 @@ impl Peers {
         id: ReplicaId,
         traffic_class: TrafficClass,
     ) -> Result<TlsStream<TcpStream>, Broken> {
-        let known = self.peers[id.index()].found_at.lock().clone();
+        let known = self.peers[id].found_at.lock().clone();
         let addresses = if known.is_empty() { self.look_up(id).await? } else { known };
         let mut failure = Broken::Io(io::Error::other("the name has no address"));
         // A peer that takes no connection is down or cut off, which explains the last failure too.
         let segment_bytes_max =
-            self.peers[id.index()].segment_bytes_max[traffic_class as usize].lock().take();
+            self.peers[id].segment_bytes_max[traffic_class as usize].lock().take();
         for address in addresses {
             match self.dial_at(address, segment_bytes_max, id, traffic_class).await {
                 Ok(stream) => return Ok(stream),
@@ -117,7 +117,7 @@ impl Peers {
     ) -> Result<TlsStream<TcpStream>, Broken> {
         let connected = timeout(HANDSHAKE_MAX, tcp::connect(address, segment_bytes_max)).await;
         let stream = connected.map_err(|_| Broken::Silent)??;
-        let extra = &self.peers[id.index()].extra_timeout[traffic_class as usize];
+        let extra = &self.peers[id].extra_timeout[traffic_class as usize];
         let time_limit = HANDSHAKE_MAX + mem::take(&mut *extra.lock());
         let began = Instant::now();
         let greeted = timeout(time_limit, self.shake_hands(stream, id, traffic_class))
@@ -127,8 +127,7 @@ impl Peers {
                 Err(Broken::Silent)
             });
         if greeted.is_ok() {
-            *self.peers[id.index()].segment_bytes_max[traffic_class as usize].lock() =
-                segment_bytes_max;
+            *self.peers[id].segment_bytes_max[traffic_class as usize].lock() = segment_bytes_max;
         } else if began.elapsed() >= HANDSHAKE_MAX / 2 {
             // It has stalled, whichever end gave up first.
             self.use_smaller_segments(id, traffic_class, segment_bytes_max.is_some());
@@ -142,7 +141,7 @@ impl Peers {
     /// link that breaks while another lane shows that the peer is there.
     fn use_smaller_segments(&self, id: ReplicaId, traffic_class: TrafficClass, is_least_due: bool) {
         let bytes = if is_least_due { LEAST_SEGMENT_BYTES } else { SMALL_SEGMENT_BYTES };
-        *self.peers[id.index()].segment_bytes_max[traffic_class as usize].lock() = Some(bytes);
+        *self.peers[id].segment_bytes_max[traffic_class as usize].lock() = Some(bytes);
     }
 
     pub(super) async fn shake_hands(
@@ -177,16 +176,14 @@ impl Peers {
         };
         let (outbox, key) = (self.outbox(id, traffic_class), wire::link_key(stream.get_ref().1));
         if traffic_class == TrafficClass::Urgent {
-            *self.peers[id.index()].resolved.lock() = stream.get_ref().0.peer_addr().ok();
+            *self.peers[id].resolved.lock() = stream.get_ref().0.peer_addr().ok();
         }
         let (reader, writer) = tokio::io::split(stream);
         outbox
             .open(writer, (traffic_class == TrafficClass::Bulk).then(|| self.bulk_limiter.clone()));
         self.set_outbound(id, traffic_class, Some(key));
         self.note_trouble(id, traffic_class, None);
-        if let Some(bytes) =
-            *self.peers[id.index()].segment_bytes_max[traffic_class as usize].lock()
-        {
+        if let Some(bytes) = *self.peers[id].segment_bytes_max[traffic_class as usize].lock() {
             tracing::info!(
                 peer = id.0,
                 ?traffic_class,
@@ -207,7 +204,7 @@ impl Peers {
         self.set_outbound(id, traffic_class, None);
         outbox.close();
         if traffic_class == TrafficClass::Urgent {
-            *self.peers[id.index()].report.lock() = None;
+            *self.peers[id].report.lock() = None;
         }
         broken
     }
@@ -217,7 +214,7 @@ impl Peers {
             self.exchange.lock().transport.set_outbound(id, class, key);
         }
         if traffic_class == TrafficClass::Urgent && self.id < id {
-            self.peers[id.index()].invitation.send_replace(key.map(|key| key.id()));
+            self.peers[id].invitation.send_replace(key.map(|key| key.id()));
         }
     }
 
@@ -238,7 +235,7 @@ impl Peers {
 
     /// Logs a change in the urgent link's state, but not each failed attempt.
     fn note_trouble(&self, id: ReplicaId, traffic_class: TrafficClass, trouble: Option<String>) {
-        let peer = &self.peers[id.index()];
+        let peer = &self.peers[id];
         let mut known = peer.trouble.lock();
         if traffic_class != TrafficClass::Urgent || (trouble.is_some() && *known == trouble) {
             return;

@@ -2,7 +2,7 @@ use std::{net::TcpListener, time::Duration};
 
 use bytes::Bytes;
 use kestrel_replica::{Endpoint, Event, Message, RaftKind, RaftMessage, Route};
-use kestrel_types::{ClusterKeys, Digest, Height, Incarnation, SigningKey, Term, codec};
+use kestrel_types::{ClusterKeys, Digest, Height, Incarnation, Roster, SigningKey, Term, codec};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -60,8 +60,8 @@ impl Rig {
         let address = |listener: &TcpListener| listener.local_addr().unwrap().to_string();
         let addresses = Vec::from_iter(self.listeners.iter().map(address));
         let key = |id| SigningKey::from_bytes(&[id; 32]);
-        let keys = (0..3).map(|id| key(id).verifying_key()).collect();
-        let keys = ClusterKeys { cluster: CLUSTER, keys, timeline: None };
+        let keys = (0..3).map(|id| key(id).verifying_key());
+        let keys = ClusterKeys { cluster: CLUSTER, roster: Roster::founding(keys), timeline: None };
         Arc::new(Peers::new(
             Arc::new(Identity { id: ReplicaId(id), key: key(signer), keys }),
             &addresses,
@@ -107,7 +107,13 @@ async fn until(mut holds: impl FnMut() -> bool) {
 }
 
 async fn until_linked(from: &Peers, to: usize) {
-    until(|| from.peers[to].outboxes.iter().all(|outbox| outbox.queued_bytes().is_some())).await;
+    until(|| {
+        from.peers[ReplicaId(to as u8)]
+            .outboxes
+            .iter()
+            .all(|outbox| outbox.queued_bytes().is_some())
+    })
+    .await;
 }
 
 /// What has arrived, after a moment's wait if that is nothing.
@@ -275,7 +281,7 @@ async fn both_ends_learn_of_an_unknown_wire_version() {
     let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
     assert!(matches!(refusal, Broken::NoCommonVersion(theirs) if theirs == (98..=99)));
 
-    let stream = TcpStream::connect(&peer.peers[0].address).await.unwrap();
+    let stream = TcpStream::connect(&peer.peers[ReplicaId(0)].address).await.unwrap();
     let connect = peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream);
     let mut stream = connect.await.unwrap();
     stream.write_all(&greeting).await.unwrap();
@@ -302,7 +308,7 @@ async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
 /// Dials a path by hand. Says whether the target answered at all, and whether it let the dialer in.
 async fn dial_path(dialer: &Peers, target: &Peers, invitation: Invitation) -> (bool, bool) {
     let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    socket.connect(&target.peers[target.id.index()].address).await.unwrap();
+    socket.connect(&target.peers[target.id].address).await.unwrap();
     let (socket, ends) = (Arc::new(socket), (dialer.identity.clone(), target.id));
     let mut path = quic::Connection::dial(socket.clone(), &dialer.tls, ends, invitation).unwrap();
     let (mut packet, mut is_answered) = ([0; 1500], false);
@@ -323,14 +329,14 @@ async fn a_path_takes_both_an_invitation_and_the_invited_replicas_certificate() 
     const INVITATION: Invitation = [7; 16];
     let rig = Rig::new();
     let (target, outsider) = (rig.run(2), Authority::generate(CLUSTER).unwrap());
-    target.peers[0].invitation.send_replace(Some(INVITATION));
+    target.peers[ReplicaId(0)].invitation.send_replace(Some(INVITATION));
     for (certified_as, issuer, invitation, is_let_in) in [
         (0, &rig.authority, [8; 16], false),
         (0, &outsider, INVITATION, false),
         (1, &rig.authority, INVITATION, false),
         (0, &rig.authority, INVITATION, true),
     ] {
-        until(|| target.peers[0].awaited.lock().is_some()).await;
+        until(|| target.peers[ReplicaId(0)].awaited.lock().is_some()).await;
         let outcome = dial_path(&rig.replica(0, certified_as, issuer), &target, invitation).await;
         assert_eq!(outcome, (invitation == INVITATION, is_let_in));
     }
@@ -369,7 +375,7 @@ fn a_slow_name_server_only_delays_the_first_link_and_a_dead_one_delays_no_later_
     runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
         let rig = Rig::new();
         let [mut dialer, target] = [0, 1].map(|id| rig.replica(id, id, &rig.authority));
-        let address = &mut Arc::get_mut(&mut dialer).unwrap().peers[1].address;
+        let address = &mut Arc::get_mut(&mut dialer).unwrap().peers[ReplicaId(1)].address;
         *address = address.replace("127.0.0.1", "localhost");
         let pause = || spawn_blocking(|| std::thread::sleep(HANDSHAKE_MAX + HANDSHAKE_MAX / 8));
         let mut first = pause();
@@ -388,7 +394,7 @@ fn a_slow_name_server_only_delays_the_first_link_and_a_dead_one_delays_no_later_
         spawn_blocking(move || (stuck.send(()), end.recv()));
         is_stuck.await.unwrap();
         let links = dialer.inbox.len();
-        target.peers[0].replaced[TrafficClass::Urgent as usize].notify_waiters();
+        target.peers[ReplicaId(0)].replaced[TrafficClass::Urgent as usize].notify_waiters();
         until(|| dialer.inbox.len() > links).await;
     });
 }
@@ -481,7 +487,7 @@ async fn a_proof_is_of_no_use_in_another_session() {
     let rig = Rig::new();
     let (target, dialer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    *dialer.peers[0].found_at.lock() = vec![listener.local_addr().unwrap()];
+    *dialer.peers[ReplicaId(0)].found_at.lock() = vec![listener.local_addr().unwrap()];
     tokio::spawn(async move { dialer.dial(ReplicaId(0), TrafficClass::Urgent).await });
     let accepted = rig.thief(0).tls.accept_peer.accept(listener.accept().await.unwrap().0).await;
     let mut opening =
@@ -489,7 +495,7 @@ async fn a_proof_is_of_no_use_in_another_session() {
     opening.extend([0; size_of::<kestrel_types::SessionProof>()]);
     accepted.unwrap().read_exact(&mut opening).await.unwrap();
 
-    let stream = TcpStream::connect(&target.peers[0].address).await.unwrap();
+    let stream = TcpStream::connect(&target.peers[ReplicaId(0)].address).await.unwrap();
     let connect = rig.thief(1).tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream);
     let mut stream = connect.await.unwrap();
     wire::write(&mut stream, &opening).await.unwrap();

@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_replica::{Envelope, Event};
 use kestrel_transport::{Class, Output, Transport};
-use kestrel_types::{REPLICAS_MAX, ReplicaId, codec};
+use kestrel_types::{REPLICAS_MAX, ReplicaId, ReplicaSet, codec};
 
 use self::{
     paths::{Datagram, PathEnd},
@@ -150,7 +150,11 @@ impl Links {
             let host = slot.get_or_insert_with(|| Host {
                 life: machine.lives,
                 started: now,
-                transport: Transport::new(id, machines.len(), self.uplink_bytes_per_second),
+                transport: Transport::new(
+                    id,
+                    ReplicaSet::first(machines.len()),
+                    self.uplink_bytes_per_second,
+                ),
                 due: None,
                 paused_until: Moment::ZERO,
                 full_until: Moment::ZERO,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_replica::{Envelope, Event};
 use kestrel_transport::{Class, Estimate, LinkKey, Output, Transport, Window};
-use kestrel_types::{ReplicaId, codec};
+use kestrel_types::{ReplicaId, ReplicaSet, codec};
 use kestrel_wan::{Loss, LossProcess};
 
 use super::{Cluster, Setup, host::Happening};
@@ -61,7 +61,8 @@ fn key() -> LinkKey {
 impl Host {
     pub(super) fn new(site: usize, Setup { delays, .. }: &Setup, packets: Packets) -> Self {
         let (id, sites) = (ReplicaId(site as u8), delays.sites());
-        let mut transport = Transport::new(id, sites, packets.uplink_bytes_per_second);
+        let mut transport =
+            Transport::new(id, ReplicaSet::first(sites), packets.uplink_bytes_per_second);
         let round_trip = |other| delays.one_way(site, other) + delays.one_way(other, site);
         let windows = Vec::from_iter((0..sites).map(|it| (Window::default(), round_trip(it))));
         for other in (0..sites).filter(|&other| other != site) {

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Tuning, Unresolved};
 use kestrel_types::{
     Claim, DiskState, FinalBlock, Generations, HardState, Header, Incarnation, ReplicaId,
-    Signature, Verifier,
+    ReplicaSet, Signature, Verifier,
 };
 
 use crate::{event_queue::Moment, rng::us};
@@ -59,8 +59,8 @@ pub struct Site {
 struct Credulous(usize);
 
 impl Verifier for Credulous {
-    fn replicas(&self) -> usize {
-        self.0
+    fn voters(&self) -> ReplicaSet {
+        ReplicaSet::first(self.0)
     }
 
     fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kestrel_types::{Height, Term};
+use kestrel_types::{Height, ReplicaSet, Term};
 
 use super::*;
 
@@ -56,7 +56,7 @@ impl Cluster {
 
     pub(super) fn start(&mut self, ids: Range<usize>) {
         for id in ids {
-            let (me, replicas) = (ReplicaId(id as u8), self.clocks.len());
+            let (me, replicas) = (ReplicaId(id as u8), ReplicaSet::first(self.clocks.len()));
             let mut clock = LedgerClock::new(me, replicas, self.stamp, self.clock(id));
             clock.on_executed(self.state);
             self.clocks[id] = Some(clock);

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use kestrel_types::{DiskState::*, TimelineId, *};
+use kestrel_types::{DiskState::*, ReplicaSet, TimelineId, *};
 
 use crate::*;
 
@@ -12,8 +12,8 @@ pub(super) const SECOND: Duration = Duration::from_secs(1);
 struct Credulous(usize);
 
 impl Verifier for Credulous {
-    fn replicas(&self) -> usize {
-        self.0
+    fn voters(&self) -> ReplicaSet {
+        ReplicaSet::first(self.0)
     }
 
     fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {
@@ -281,7 +281,7 @@ fn a_replica_that_is_trusted_by_its_marker_takes_a_generation_though_the_ledger_
 
 #[test]
 fn a_lost_majority_goes_on_once_all_are_told_and_does_not_wait_for_a_block_that_is_lost() {
-    let claim = Claim { block: super::block(1, 7), header: Digest::default() };
+    let claim = Claim { block: super::block(1, 7), ..Claim::default() };
     let signatures = [1, 2].map(|id| (ReplicaId(id), Signature::from_bytes(&[0; 64]))).into();
     let survivor =
         Recovered { certificate: Some(Certificate { claim, signatures }), ..disk_with(5) };
@@ -797,7 +797,7 @@ fn a_batch_that_relies_on_a_block_goes_to_no_leader_from_before_the_newest_certi
         let [Status { leader, term, final_header, .. }, ..] = cluster.statuses();
         let gateway = (leader.expect("it has settled").index() + 1) % 3;
         let block = BlockId { term: term.next(), height: final_header.height.next() };
-        let claim = Claim { block, header: Digest::default() };
+        let claim = Claim { block, ..Claim::default() };
         let signatures = [0, 1].map(|id| (ReplicaId(id), Signature::from_bytes(&[0; 64]))).into();
         let certificate = Certificate { claim, signatures };
         let is_forwarded = std::cell::Cell::new(false);

@@ -62,7 +62,9 @@ impl Service {
         };
         let message = order.message(keys.cluster);
         Signature::from_slice(&request.signature)
-            .and_then(|signature| keys.keys[status.id.index()].verify_strict(&message, &signature))
+            .and_then(|signature| {
+                keys.roster.replicas[status.id].key.verify_strict(&message, &signature)
+            })
             .map_err(|_| {
                 Problem::new(ProblemCode::Unauthenticated, "that is not this replica's signature")
             })?;
@@ -91,7 +93,7 @@ impl Service {
     ) -> Result<pb::SetClosedResponse, Problem> {
         let (id, keys) = (self.gateway.status().borrow().id, self.gateway.keys());
         let challenge =
-            self.gateway.lockout().obey(request, keys.cluster, &keys.keys[id.index()])?;
+            self.gateway.lockout().obey(request, keys.cluster, &keys.roster.replicas[id].key)?;
         Ok(pb::SetClosedResponse { challenge })
     }
 

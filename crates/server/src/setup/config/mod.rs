@@ -18,7 +18,7 @@ use std::{
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, ReplicaId, RulesSet, SigningKey, VerifyingKey,
+    ClusterId, ClusterKeys, Digest, ReplicaId, Roster, RulesSet, SigningKey, VerifyingKey,
 };
 use serde::{Deserialize, Deserializer, de::Error as _};
 use toml::{Table, Value};
@@ -301,7 +301,8 @@ impl Config {
 
     /// The cluster's id and public keys.
     pub fn keys(&self) -> ClusterKeys {
-        ClusterKeys { cluster: self.cluster, keys: self.public_keys.clone(), timeline: None }
+        let roster = Roster::founding(self.public_keys.iter().copied());
+        ClusterKeys { cluster: self.cluster, roster, timeline: None }
     }
 
     /// One is cheapest: it is often still awake when the next message comes.
