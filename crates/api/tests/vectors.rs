@@ -48,6 +48,7 @@ fn vectors() -> Value {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests: vec![Request { seq: Seq(seq), operation: operation.clone() }],
+        annex: Default::default(),
     });
     let time = Timestamp(1_800_000_000_000_000);
     let blocks =

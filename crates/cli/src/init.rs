@@ -139,9 +139,11 @@ pub(crate) fn create(
     let new_key = |member| MemberKey {
         identity: Identity { member, key: FIRST_KEY },
         secret: rand::random(),
+        signer: None,
     };
     let keys: Vec<_> = members.iter().map(|(id, _)| new_key(*id)).collect();
-    let archiver = MemberKey { identity: Identity::FIRST_ARCHIVER, secret: rand::random() };
+    let archiver =
+        MemberKey { identity: Identity::FIRST_ARCHIVER, secret: rand::random(), signer: None };
     let members = members.into_iter().zip(&keys).map(|((id, name), key)| GenesisMember {
         id,
         name: name.into(),

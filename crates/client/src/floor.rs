@@ -64,6 +64,8 @@ impl Client {
                 client,
                 timeline: Some(self.timeline().0),
                 requests: vec![(&request).into()],
+                signature: None,
+                approval: None,
             };
             let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
             let answer = sent.await?.answers.pop().ok_or(Error::Malformed("it has no answer"))?;

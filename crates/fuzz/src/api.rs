@@ -137,6 +137,8 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
             client: 0,
             timeline: None,
             requests: requests.map(Into::into).collect(),
+            signature: None,
+            approval: None,
         };
         seeds.push(seed(member, "POST /v1/batches", json::encode(&batch).to_string().as_bytes()));
         seeds.push(grpc(member, "Ledger/SubmitBatch", &batch.encode_to_vec()));

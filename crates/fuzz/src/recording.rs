@@ -66,6 +66,7 @@ pub(crate) fn batches() -> Vec<Batch> {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests: vec![Request { seq: Seq(seq), operation }],
+        annex: Default::default(),
     };
     all.zip(1..).map(batch).collect()
 }

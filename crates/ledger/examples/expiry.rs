@@ -48,6 +48,7 @@ fn main() {
                 key: KeyId(0),
                 timeline: TimelineId::FIRST,
                 requests: requests.into(),
+                annex: Default::default(),
             }],
         );
     }

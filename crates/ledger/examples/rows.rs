@@ -48,6 +48,7 @@ fn fill(
                 key: KeyId(0),
                 timeline: TimelineId::FIRST,
                 requests,
+                annex: Default::default(),
             }
         };
         let (height, batches) =

@@ -19,7 +19,7 @@ const CLIENTS: usize = 3;
 /// The secret of a member's key.
 pub fn key(member: MemberId, key: KeyId) -> MemberKey {
     let secret = blake3::hash(&codec::encode(&(member, key))).into();
-    MemberKey { identity: Identity { member, key }, secret }
+    MemberKey { identity: Identity { member, key }, secret, signer: None }
 }
 
 /// A block of term 1 that holds `batches`.
@@ -146,7 +146,13 @@ impl Traffic {
         let requests = requests.collect();
         let key = KeyId(self.random.random_bool(0.05).into());
         let timeline = TimelineId(self.random.random_bool(0.02).into());
-        Batch { client: ClientId { member, number: number as u64 }, key, timeline, requests }
+        Batch {
+            client: ClientId { member, number: number as u64 },
+            key,
+            timeline,
+            requests,
+            annex: Default::default(),
+        }
     }
 
     /// Most are within what an archiver key may send.
@@ -161,6 +167,7 @@ impl Traffic {
             key,
             timeline: TimelineId::FIRST,
             requests: vec![request],
+            annex: Default::default(),
         }
     }
 

@@ -271,7 +271,8 @@ impl World {
                     !self.nemesis.is_retired() && call.0.is_multiple_of(LATE_COPY_INTERVAL);
                 let timeline =
                     if is_late { TimelineId::FIRST } else { self.port(replica).timeline() };
-                let batch = Batch { client: id, key, timeline, requests };
+                let batch =
+                    Batch { client: id, key, timeline, requests, annex: Default::default() };
                 let now = self.now();
                 let Some(Ok(submission)) = self.port(replica).admit(now, call, &batch) else {
                     return self.marks.hit(Mark::Overloaded);

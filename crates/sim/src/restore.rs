@@ -51,6 +51,7 @@ impl Past {
                     key: LASTING_KEY,
                     timeline: TimelineId::FIRST,
                     requests: made[first..].to_vec(),
+                    annex: Default::default(),
                 }
             });
             let time = EPOCH - BLOCK_INTERVAL * (kept + lost - height) as u32;
@@ -113,7 +114,13 @@ fn raise_floor(height: u64) -> Batch {
     let raise = Admin::SetFloor { height: Height(height), parent: Digest::default() };
     let request = Request { seq: Seq(0), operation: Operation::Admin(raise.into()) };
     let client = ClientId { member: MemberId::OPERATOR, number: u64::MAX };
-    Batch { client, key: LASTING_KEY, timeline: TimelineId::FIRST, requests: vec![request] }
+    Batch {
+        client,
+        key: LASTING_KEY,
+        timeline: TimelineId::FIRST,
+        requests: vec![request],
+        annex: Default::default(),
+    }
 }
 
 fn block(height: Height, time: Duration, batches: impl Iterator<Item = Batch>) -> Block {

@@ -29,6 +29,7 @@ pub(crate) fn key(member: MemberId, key: KeyId) -> MemberKey {
     MemberKey {
         identity: Identity { member, key },
         secret: [member.0 as u8 * 16 + key.0 as u8; 32],
+        signer: None,
     }
 }
 

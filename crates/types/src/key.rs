@@ -1,8 +1,8 @@
-//! The bearer keys that members authenticate with. The ledger keeps only their hashes.
+//! The keys that members authenticate and sign with. The ledger keeps only hashes and public halves.
 
-use std::{fmt, ops::Range, str::FromStr};
+use std::{fmt, ops::Range, str::FromStr, sync::Arc};
 
-use crate::{Digest, KeyId, MemberId};
+use crate::{Digest, KeyId, MemberId, SigningKey};
 
 /// Who a request comes from, once its key has been checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,27 +41,50 @@ impl Identity {
     }
 }
 
-/// A member's secret, written `kestrel_<member>_<key id>_<64 hex digits>`.
+/// A member's secret.
+///
+/// A *bearer key* is written `kestrel_<member>_<key id>_<64 hex digits>`, and is shown to a gateway. A
+/// *signing key* is written `kestrel-signing_<member>_<key id>_<64 hex digits>`, and never leaves its
+/// holder, who shows a bearer key that is derived from it.
 #[derive(Clone)]
 pub struct MemberKey {
     /// Who the key claims to be.
     pub identity: Identity,
     /// Random bytes, of which the ledger knows only the [`hash`](Self::hash).
     pub secret: [u8; 32],
+    /// The private half, if it is a signing key.
+    pub signer: Option<Arc<SigningKey>>,
 }
 
 /// Text that is not a member key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a member key looks like kestrel_<member>_<key id>_<64 hex digits>")]
+#[error(
+    "a member key looks like kestrel_<member>_<key id>_<64 hex digits>, or begins with kestrel-signing_"
+)]
 pub struct InvalidKey;
 
 impl MemberKey {
+    /// The signing key with this Ed25519 private key.
+    pub fn signing(identity: Identity, seed: [u8; 32]) -> Self {
+        let secret = blake3::derive_key("kestrel bearer secret v1", &seed);
+        Self { identity, secret, signer: Some(SigningKey::from_bytes(&seed).into()) }
+    }
+
+    /// The whole key as text, for its file. A replica must never be sent this.
+    pub fn export(&self) -> String {
+        let Identity { member, key } = self.identity;
+        match &self.signer {
+            Some(it) => format!("kestrel-signing_{member}_{key}_{}", hex::encode(it.as_bytes())),
+            None => self.reveal(),
+        }
+    }
+
     /// What the ledger keeps. The secret has full entropy, so a fast hash is enough.
     pub fn hash(&self) -> Digest {
         Digest(blake3::derive_key("kestrel member key v1", &self.secret))
     }
 
-    /// The key as text, secret included. Not `Display`, so that it cannot slip into a log.
+    /// The bearer key as text, secret included. Not `Display`, so that it cannot slip into a log.
     pub fn reveal(&self) -> String {
         let Identity { member, key } = self.identity;
         format!("kestrel_{member}_{key}_{}", hex::encode(self.secret))
@@ -73,12 +96,17 @@ impl FromStr for MemberKey {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parts: Vec<_> = text.splitn(4, '_').collect();
-        let ["kestrel", member, key, secret] = parts[..] else { return Err(InvalidKey) };
+        let [kind, member, key, secret] = parts[..] else { return Err(InvalidKey) };
         let identity = Identity {
             member: member.parse().map_err(|_| InvalidKey)?,
             key: key.parse().map_err(|_| InvalidKey)?,
         };
-        Ok(Self { identity, secret: hex::FromHex::from_hex(secret).map_err(|_| InvalidKey)? })
+        let secret = hex::FromHex::from_hex(secret).map_err(|_| InvalidKey)?;
+        match kind {
+            "kestrel" => Ok(Self { identity, secret, signer: None }),
+            "kestrel-signing" => Ok(Self::signing(identity, secret)),
+            _ => Err(InvalidKey),
+        }
     }
 }
 

@@ -1,9 +1,9 @@
 //! What a member can ask the ledger to do.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, ClientId, Currency, Digest, Height, HoldId, Identity, KeyId, LimitsChange,
+    AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, KeyId, LimitsChange,
     MemberId, ReplicaId, RulesVersion, Seq, TimelineId, Timestamp,
 };
 
@@ -17,9 +17,6 @@ pub const TEXT_BYTES_MAX: usize = 64;
 pub const HOLD_LIFETIME_MS_MAX: u64 = 366 * 24 * 60 * 60 * 1000;
 
 /// Requests of one client, which are executed in order and in one block.
-///
-/// It is encoded as the client, one varint of `timeline << 32 | key`, and the requests. So the first
-/// timeline takes no room, and batches of rules 1, which named none, decode unchanged.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
     /// The sender.
@@ -32,21 +29,8 @@ pub struct Batch {
     pub timeline: TimelineId,
     /// At most [`BATCH_REQUESTS_MAX`].
     pub requests: Vec<Request>,
-}
-
-impl Serialize for Batch {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let packed = u128::from(self.timeline.0) << u32::BITS | u128::from(self.key.0);
-        (self.client, packed, &self.requests).serialize(to)
-    }
-}
-
-impl<'de> Deserialize<'de> for Batch {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (client, packed, requests) = <(_, u128, _)>::deserialize(from)?;
-        let timeline = u64::try_from(packed >> u32::BITS).map_err(de::Error::custom)?;
-        Ok(Self { client, key: KeyId(packed as u32), timeline: TimelineId(timeline), requests })
-    }
+    /// Its signature, and what else it may carry.
+    pub annex: Annex,
 }
 
 /// An operation under the number that makes it safe to send again.
@@ -154,17 +138,17 @@ impl Batch {
     /// Whether a key of its kind may send it.
     #[inline]
     pub fn suits_its_key(&self) -> bool {
-        let sender = Identity { member: self.client.member, key: self.key };
+        let sender = self.sender();
         !sender.is_archiver()
             || sender.is_floor_client(self.client.number)
                 && self.requests.iter().all(|request| request.operation.floor().is_some())
     }
 
-    /// The oldest rules that have all of its operations, and its timeline.
+    /// The oldest rules that have all of its operations, its timeline and its annex.
     #[inline]
     pub fn rules_min(&self) -> RulesVersion {
         let each = self.requests.iter().map(|request| request.operation.since());
-        let is_first = self.timeline == TimelineId::FIRST;
+        let is_first = self.timeline == TimelineId::FIRST && self.annex.is_empty();
         each.fold(if is_first { RulesVersion::V1 } else { RulesVersion::V2 }, Ord::max)
     }
 

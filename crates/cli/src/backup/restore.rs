@@ -253,6 +253,7 @@ fn replace_operator_keys(
         MemberKey {
             identity: Identity { member, key: key.expect("not every id is taken") },
             secret: rand::random(),
+            signer: None,
         }
     });
     ensure!(archiver.identity.is_archiver(), "every id for an archiver key is taken");
@@ -275,7 +276,7 @@ fn replace_operator_keys(
     let commands = add.into_iter().chain(revoke).chain(raise).chain(confirm);
     let batches = commands.zip(first_seq..).map(|((key, admin), seq)| {
         let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
-        Batch { client, key, timeline, requests: vec![request] }
+        Batch { client, key, timeline, requests: vec![request], annex: Default::default() }
     });
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
     let parcel = Parcel { ticket, bytes: batches.flat_map(|it| codec::encode(&it)).collect() };

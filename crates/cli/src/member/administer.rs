@@ -352,7 +352,7 @@ impl StoredKey {
     fn read_or_make(path: PathBuf, identity: Identity) -> Result<Self> {
         let is_new = !path.exists();
         if is_new {
-            let key = MemberKey { identity, secret: rand::random() };
+            let key = MemberKey { identity, secret: rand::random(), signer: None };
             write_key(&path, &key).with_context(|| format!("cannot write {}", path.display()))?;
         } else if path.is_file() {
             // A run that was killed may have left it unsynced.

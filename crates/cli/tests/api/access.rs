@@ -160,7 +160,13 @@ async fn every_documented_call_but_ping_needs_a_genuine_key() {
         }
         assert_eq!(code(&stranger.submit().await.unwrap_err()), ProblemCode::Unauthenticated);
         let pb::Batch { client, requests, .. } = batch(1, 10, 20, 1);
-        let request = stranger.sign(pb::SubmitBatchRequest { client, timeline: None, requests });
+        let request = stranger.sign(pb::SubmitBatchRequest {
+            client,
+            timeline: None,
+            requests,
+            signature: None,
+            approval: None,
+        });
         let status = stranger.ledger().submit_batch(request).await.unwrap_err();
         assert_eq!(code(&status), ProblemCode::Unauthenticated);
     }
@@ -171,8 +177,11 @@ async fn every_documented_call_but_ping_needs_a_genuine_key() {
 async fn a_key_works_everywhere_from_its_addition_until_its_revocation() {
     let cluster = launch(3).await;
     let [operator, payer] = [0, 2].map(|member| Caller::new(&cluster, 0, member));
-    let key =
-        MemberKey { identity: Identity { member: MemberId(1), key: KeyId(9) }, secret: [9; 32] };
+    let key = MemberKey {
+        identity: Identity { member: MemberId(1), key: KeyId(9) },
+        secret: [9; 32],
+        signer: None,
+    };
     let add = json!({ "member": "1", "key": 9, "hash": key.hash().to_string() });
     operator.operate(1, json!({ "admin": { "add_key": add } })).await;
 

@@ -30,6 +30,8 @@ async fn send_long_links(member: &Caller) {
         requests: requests.collect(),
         timeline: None,
         after_height: 0,
+        signature: None,
+        approval: None,
     }];
     let (sender, mut responses) = member.submit().await.unwrap();
     sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
@@ -136,8 +138,11 @@ async fn a_message_is_charged_as_soon_as_its_length_is_known() {
 async fn a_connection_whose_key_is_revoked_stops_spending_its_members_budget() {
     let cluster = launch(1).await;
     let operator = Caller::new(&cluster, 0, 0);
-    let key =
-        MemberKey { identity: Identity { member: MemberId(1), key: KeyId(9) }, secret: [9; 32] };
+    let key = MemberKey {
+        identity: Identity { member: MemberId(1), key: KeyId(9) },
+        secret: [9; 32],
+        signer: None,
+    };
     let add = json!({ "member": "1", "key": 9, "hash": key.hash().to_string() });
     operator.operate(1, json!({ "admin": { "add_key": add } })).await;
     let thief =

@@ -183,6 +183,8 @@ pub(crate) fn batch(seq: u64, from: u64, to: u64, amount: u64) -> pb::Batch {
         requests: vec![pb::Request { seq, operation }],
         timeline: None,
         after_height: 0,
+        signature: None,
+        approval: None,
     }
 }
 

@@ -96,6 +96,8 @@ async fn an_oversized_message_ends_only_its_own_call() {
             client: 1,
             timeline: None,
             requests: plenty(count),
+            signature: None,
+            approval: None,
         });
         assert_eq!(member.ledger().submit_batch(request).await.unwrap_err().code(), expected);
     }

@@ -259,7 +259,7 @@ async fn a_suspended_members_next_call_meets_a_revocation_or_the_end_of_the_susp
     let (mut operator, bank) = (Operator::new(&cluster), Caller::new(&cluster, 0, 1));
     for id in 10..20 {
         let identity = Identity { member: MemberId(1), key: KeyId(id) };
-        let key = MemberKey { identity, secret: [id as u8; 32] };
+        let key = MemberKey { identity, secret: [id as u8; 32], signer: None };
         let holder = Caller::new(&cluster, 0, 1)
             .with_authorization(Some(format!("Bearer {}", key.reveal())));
         operator.command("add_key", json!({ "key": id, "hash": key.hash().to_string() })).await;

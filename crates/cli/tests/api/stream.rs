@@ -62,6 +62,8 @@ async fn streams_that_each_keep_to_their_credit_wait_and_are_not_refused() {
                     requests: requests.collect(),
                     timeline: None,
                     after_height: 0,
+                    signature: None,
+                    approval: None,
                 }];
                 sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
             }

@@ -85,6 +85,8 @@ fn bulk_batch(client: u64, id: u64, reference: &str) -> pb::Batch {
         requests: (BATCH * id..BATCH * (id + 1)).map(request).collect(),
         timeline: None,
         after_height: 0,
+        signature: None,
+        approval: None,
     }
 }
 

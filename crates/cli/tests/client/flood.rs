@@ -64,7 +64,11 @@ async fn a_client_at_a_new_address_is_answered_in_a_flood_from_many() -> Result<
     let first = hello(&cluster, cluster.key(BANK)?).await?;
     assert!(is_answered_in_a_flood(&cluster, &first).await?, "the flood has evicted the member");
 
-    let key = MemberKey { identity: Identity { member: BANK, key: KeyId(9) }, secret: [9; 32] };
+    let key = MemberKey {
+        identity: Identity { member: BANK, key: KeyId(9) },
+        secret: [9; 32],
+        signer: None,
+    };
     let add = Admin::AddKey { member: BANK, key: key.identity.key, hash: key.hash() };
     _ = cluster.client(MemberId::OPERATOR)?.submit(1, Seq(1), Operation::Admin(add.into())).await?;
     let added = hello(&cluster, key).await?;

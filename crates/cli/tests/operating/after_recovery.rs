@@ -460,7 +460,15 @@ async fn a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks(
     let (sender, mut responses) = near.stream().await?;
     let batch = |seq, after: Height| {
         let requests = vec![(&Request { seq: Seq(seq), operation: one_cent() }).into()];
-        pb::Batch { id: seq, client: 7, requests, timeline: Some(0), after_height: after.0 }
+        pb::Batch {
+            id: seq,
+            client: 7,
+            requests,
+            timeline: Some(0),
+            after_height: after.0,
+            signature: None,
+            approval: None,
+        }
     };
     let kept = far.submit(2, Seq(1), one_cent()).await?.place.height;
     received(&cluster, survivor).await?;

@@ -131,7 +131,15 @@ async fn a_closed_replica_ends_a_members_stream() -> Result<()> {
     let (is_done, said) = recover(&cluster, &advice(&cluster)?)?;
     ensure!(is_done, "{said}");
     let requests = vec![(&Request { seq: Seq(1), operation: one_cent() }).into()];
-    let batches = vec![pb::Batch { id: 1, client: 666, requests, timeline: None, after_height: 0 }];
+    let batches = vec![pb::Batch {
+        id: 1,
+        client: 666,
+        requests,
+        timeline: None,
+        after_height: 0,
+        signature: None,
+        approval: None,
+    }];
     _ = sender.send(pb::SubmitRequest { batches, ping: 0 }).await;
     // A replica that holds a batch sends twenty of these a second.
     for _ in 0..400 {
@@ -308,7 +316,15 @@ async fn a_restore_changes_the_name_of_the_timeline() -> Result<()> {
         let (sender, mut responses) = new.direct(ReplicaId(0), &new.key(THIEF)?)?.stream().await?;
         for (id, &timeline) in (1..).zip(&names) {
             let requests = vec![(&Request { seq: Seq(id), operation: one_cent() }).into()];
-            let batches = vec![pb::Batch { id, client: 666, requests, timeline, after_height: 0 }];
+            let batches = vec![pb::Batch {
+                id,
+                client: 666,
+                requests,
+                timeline,
+                after_height: 0,
+                signature: None,
+                approval: None,
+            }];
             sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;
             while responses.message().await?.expect("it goes on").replies.is_empty() {}
         }

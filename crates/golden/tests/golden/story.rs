@@ -70,6 +70,7 @@ fn operators_batch(first_seq: u64, operations: Vec<Operation>) -> Batch {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests,
+        annex: Default::default(),
     }
 }
 

@@ -110,7 +110,11 @@ impl Venue {
             for (nth, &member) in (1..).zip(&strangers) {
                 let identity = Identity { member, key: KeyId(1) };
                 let key = self.admitted.entry(member);
-                let key = key.or_insert_with(|| MemberKey { identity, secret: rand::random() });
+                let key = key.or_insert_with(|| MemberKey {
+                    identity,
+                    secret: rand::random(),
+                    signer: None,
+                });
                 let command = match step {
                     0 => Admin::AddMember { member, name: format!("member {member}").into() },
                     _ => Admin::AddKey { member, key: identity.key, hash: key.hash() },

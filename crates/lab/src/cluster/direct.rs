@@ -50,6 +50,8 @@ impl Direct {
             client,
             timeline: None,
             requests: requests.iter().map(Into::into).collect(),
+            signature: None,
+            approval: None,
         };
         let answers = self.ledger().submit_batch(self.sign(batch)).await?.into_inner().answers;
         if answers.len() != requests.len() {

@@ -170,6 +170,7 @@ impl Source {
                 key: KeyId(0),
                 timeline: TimelineId::FIRST,
                 requests: requests.collect(),
+                annex: Default::default(),
             })
         });
         let batches: Vec<_> = batches.collect();

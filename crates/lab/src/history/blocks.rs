@@ -138,6 +138,7 @@ impl Blocks {
             key: KeyId(1),
             timeline: TimelineId::FIRST,
             requests: vec![request],
+            annex: Default::default(),
         }
     }
 

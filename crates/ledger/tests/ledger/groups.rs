@@ -38,6 +38,7 @@ fn next_block(random: &mut StdRng, height: Height) -> Block {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests,
+        annex: Default::default(),
     });
     block(height, Timestamp(height.0), batch.as_slice())
 }

@@ -36,7 +36,13 @@ fn fill(ledger: &mut Ledger, member: u64, request: fn(u64, Transfer) -> (u64, Re
     let mut batches = (0..).map(|nth| {
         let (number, request) = request(nth, transfer.clone());
         let client = ClientId { member: MemberId(member), number };
-        Batch { client, key: KeyId(0), timeline: TimelineId::FIRST, requests: vec![request] }
+        Batch {
+            client,
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: vec![request],
+            annex: Default::default(),
+        }
     });
     let next_block = || {
         let (height, batches) = (ledger.tip().height.next(), batches.by_ref().take(1000));
@@ -72,6 +78,7 @@ fn effects_at_the_limit(batches: &[&[u64]]) -> String {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests,
+        annex: Default::default(),
     };
     let change = LimitsChange { ranges_max: Some(2), ..LimitsChange::default() };
     let limit = Operation::Admin(Admin::SetLimits { member, change }.into());

@@ -32,7 +32,13 @@ impl Neighbourhood {
         let height = self.0.tip().height.next();
         let client = ClientId { member: MemberId(member), number: height.0 };
         let requests = vec![Request { seq: Seq(1), operation }];
-        let batch = Batch { client, key: KeyId(0), timeline: TimelineId::FIRST, requests };
+        let batch = Batch {
+            client,
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests,
+            annex: Default::default(),
+        };
         let times = BlockTime { time: Timestamp(height.0 * 1_000_000), elapsed_us: 1_000_000 };
         let executed = self.0.execute(&[block(height, times, &[batch])]);
         self.0.finalize(height);

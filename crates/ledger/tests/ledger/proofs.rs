@@ -37,6 +37,7 @@ fn opening(account: AccountId) -> Batch {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests,
+        annex: Default::default(),
     }
 }
 

@@ -473,6 +473,7 @@ fn batch(sender: &str, words: &[&str], next_seqs: &mut [u64]) -> Batch {
         key: parse(key),
         timeline: TimelineId::FIRST,
         requests: vec![Request { seq, operation: operation(words) }],
+        annex: Default::default(),
     }
 }
 

@@ -9,7 +9,13 @@ const RECORDED: Effect = Effect::Recorded(Outcome::Refused(Refusal::UnknownHold)
 
 fn batch(timeline: TimelineId) -> Batch {
     let requests = vec![Request { seq: Seq(1), operation: Operation::Release(HoldId(1)) }];
-    Batch { client: ClientId { member: MemberId(1), number: 1 }, key: KeyId(0), timeline, requests }
+    Batch {
+        client: ClientId { member: MemberId(1), number: 1 },
+        key: KeyId(0),
+        timeline,
+        requests,
+        annex: Default::default(),
+    }
 }
 
 /// The next block, with one number in each of these timelines.

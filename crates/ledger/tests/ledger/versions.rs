@@ -18,6 +18,7 @@ fn batch(first_seq: u64, operations: &[Operation]) -> Batch {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests,
+        annex: Default::default(),
     }
 }
 

@@ -467,6 +467,7 @@ fn an_activation_stops_a_boot_only_once_it_is_certified() {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests: vec![Request { seq: Seq(0), operation: Operation::Admin(activate.into()) }],
+        annex: Default::default(),
     };
     let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
     let parcels = [Parcel { ticket, bytes: codec::encode(&batch).into() }];

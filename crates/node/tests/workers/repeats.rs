@@ -30,6 +30,7 @@ fn batch(client: u64, seqs: impl IntoIterator<Item = u64>) -> Batch {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests: seqs.into_iter().map(request).collect(),
+        annex: Default::default(),
     }
 }
 

@@ -66,6 +66,7 @@ pub(crate) fn block(term: u64, height: u64) -> Block {
         key: KeyId(0),
         timeline: TimelineId::FIRST,
         requests: vec![Request { seq: Seq(height), operation }],
+        annex: Default::default(),
     };
     block_of(term, height, [batch])
 }

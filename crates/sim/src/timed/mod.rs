@@ -187,6 +187,7 @@ impl Cluster {
             key: KeyId(0),
             timeline: TimelineId::FIRST,
             requests: vec![request; requests as usize],
+            annex: Default::default(),
         };
         self.submit_batch(site, &batch)
     }
@@ -200,6 +201,7 @@ impl Cluster {
             key: KeyId(0),
             timeline: TimelineId::FIRST,
             requests: vec![request; requests as usize],
+            annex: Default::default(),
         };
         let (index, listener) = (self.call(site, 1, requests), Listener::default());
         let port = self.members.port(ReplicaId(site as u8));
@@ -218,6 +220,7 @@ impl Cluster {
             key: KeyId(0),
             timeline: TimelineId::FIRST,
             requests: vec![request; requests as usize],
+            annex: Default::default(),
         };
         self.submit_batch(site, &batch)
     }

@@ -66,7 +66,8 @@ async fn send_links(client: &Client) -> Result<Place> {
 /// Gives a member a second key, uses that at every replica, and revokes it.
 async fn revoke_a_key(cluster: &Cluster, member: MemberId) -> Result<MemberKey> {
     let (operator, key) = (cluster.client(MemberId::OPERATOR)?, KeyId(66));
-    let stolen = MemberKey { identity: Identity { member, key }, secret: rand::random() };
+    let stolen =
+        MemberKey { identity: Identity { member, key }, secret: rand::random(), signer: None };
     let command = async |seq, command: Admin| {
         let outcome = operator.submit(1, Seq(seq), Operation::Admin(command.into())).await?.outcome;
         ensure!(outcome == Outcome::Settled, "changing a key was {outcome}");

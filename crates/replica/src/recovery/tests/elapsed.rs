@@ -71,7 +71,13 @@ fn a_batch_is_dated_no_earlier_than_its_gateway_took_it() {
     run(&mut machines, &mut now, 10, |_| ());
     let leader = machines[0].replica.status(Clock::at(now)).leader.unwrap();
     let client = ClientId { member: MemberId(1), number: 1 };
-    let batch = Batch { client, key: KeyId(1), timeline: TimelineId::FIRST, requests: Vec::new() };
+    let batch = Batch {
+        client,
+        key: KeyId(1),
+        timeline: TimelineId::FIRST,
+        requests: Vec::new(),
+        annex: Default::default(),
+    };
     let submit = Event::Submit(Submission::new(CallId(1), &batch));
     machines[(leader.index() + 1) % 3].replica.handle(Clock::at(now), submit);
     run(&mut machines, &mut now, 1, |message| {

@@ -819,8 +819,13 @@ fn a_batch_that_relies_on_a_block_goes_to_no_leader_from_before_the_newest_certi
         cluster.run_with(SECOND / 5, network);
 
         let client = ClientId { member: MemberId(1), number: 7 };
-        let batch =
-            Batch { client, key: KeyId(0), timeline: TimelineId::FIRST, requests: Vec::new() };
+        let batch = Batch {
+            client,
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: Vec::new(),
+            annex: Default::default(),
+        };
         let batch = Submission { after: final_header.height, ..Submission::new(CallId(1), &batch) };
         cluster.tell(gateway, Event::Submit(batch));
         cluster.run_with(SECOND / 5, network);

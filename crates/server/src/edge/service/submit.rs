@@ -50,12 +50,19 @@ impl Service {
         key: &MemberKey,
         request: pb::SubmitTransferRequest,
     ) -> Result<pb::Answer, Problem> {
-        let pb::SubmitTransferRequest { client, seq, from, to, amount, reference, timeline } =
-            request;
+        let pb::SubmitTransferRequest {
+            client, seq, from, to, amount, reference, timeline, ..
+        } = request;
         let transfer =
             pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
         let request = pb::Request { seq, operation: Some(transfer) };
-        let batch = pb::SubmitBatchRequest { client, requests: vec![request], timeline };
+        let batch = pb::SubmitBatchRequest {
+            client,
+            requests: vec![request],
+            timeline,
+            signature: None,
+            approval: None,
+        };
         match self.settle(key, batch).await?[0] {
             answer @ Answer::Final(..) => Ok(answer.into()),
             Answer::Conflict => Err(Problem::new(
@@ -91,7 +98,13 @@ impl Service {
     ) -> Result<Batch, Problem> {
         let requests = kestrel_api::requests(request.requests)?;
         let timeline = self.timeline_for(request.timeline)?;
-        Ok(Batch { client: ClientId { member, number: request.client }, key, timeline, requests })
+        Ok(Batch {
+            client: ClientId { member, number: request.client },
+            key,
+            timeline,
+            requests,
+            annex: Default::default(),
+        })
     }
 
     async fn settle(

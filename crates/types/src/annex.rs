@@ -1,0 +1,179 @@
+//! The optional parts of a [`Batch`], and how a batch is encoded.
+//!
+//! ```text
+//! client
+//! varint(timeline << 32 | key)
+//! varint(flags << 16 | number of requests)
+//! requests
+//! each part of the annex whose flag is set, in the order of the flags
+//! ```
+//!
+//! The first timeline and an empty annex take no room, so batches of rules 1 decode unchanged.
+
+use std::fmt;
+
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, SeqAccess},
+    ser::{self, SerializeTuple},
+};
+
+use crate::{Batch, Height, KeyId, Signature, TimelineId, Timestamp};
+
+const COUNT_BITS: u32 = 16;
+const HAS_SIGNATURE: u32 = 1;
+const HAS_ABSENT_THROUGH: u32 = 2;
+const HAS_APPROVAL: u32 = 4;
+
+/// What a batch may carry besides its requests.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Annex {
+    /// The signature of the batch's key. It covers no other part of the annex.
+    pub signature: Option<Box<BatchSignature>>,
+    /// The gateway found none of the batch's payment ids in the history through this height.
+    pub absent_through: Height,
+    /// The approvers' signatures, if the batch is an order of the operator's.
+    pub approval: Option<Box<Approval>>,
+}
+
+/// The last second of the ledger's date in which a signature holds, counted from the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Expiry(pub u64);
+
+/// A member's signature of one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchSignature {
+    /// A block with a later date records nothing of the batch.
+    pub expires: Expiry,
+    /// Of [`Batch::signed_message`].
+    pub signature: Signature,
+}
+
+/// The approvers' signatures of one order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Approval {
+    /// A block with a later date records nothing of the order.
+    pub expires: Expiry,
+    /// Of [`Order::message`](crate::Order::message), each by one of the operator's keys.
+    pub signatures: Vec<(KeyId, Signature)>,
+}
+
+impl Expiry {
+    /// Whether a block of this date is too late.
+    pub fn has_passed(self, date: Timestamp) -> bool {
+        date.0 / 1_000_000 > self.0
+    }
+}
+
+impl Annex {
+    /// Whether it has no part.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.flags() == 0
+    }
+
+    #[inline]
+    fn flags(&self) -> u32 {
+        let flag = |is_set, flag| if is_set { flag } else { 0 };
+        flag(self.signature.is_some(), HAS_SIGNATURE)
+            | flag(self.absent_through != Height(0), HAS_ABSENT_THROUGH)
+            | flag(self.approval.is_some(), HAS_APPROVAL)
+    }
+}
+
+impl Serialize for Batch {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { client, key, timeline, requests, annex } = self;
+        let count = u16::try_from(requests.len()).map_err(ser::Error::custom)?;
+        // The encoding writes no length for a tuple.
+        let mut parts = to.serialize_tuple(usize::MAX)?;
+        parts.serialize_element(client)?;
+        parts.serialize_element(&(u128::from(timeline.0) << u32::BITS | u128::from(key.0)))?;
+        parts.serialize_element(&(annex.flags() << COUNT_BITS | u32::from(count)))?;
+        requests.iter().try_for_each(|request| parts.serialize_element(request))?;
+        annex.signature.iter().try_for_each(|it| parts.serialize_element(it))?;
+        if annex.absent_through != Height(0) {
+            parts.serialize_element(&annex.absent_through)?;
+        }
+        annex.approval.iter().try_for_each(|it| parts.serialize_element(it))?;
+        parts.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Batch {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_tuple(usize::MAX, BatchVisitor)
+    }
+}
+
+struct BatchVisitor;
+
+impl<'de> de::Visitor<'de> for BatchVisitor {
+    type Value = Batch;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a batch")
+    }
+
+    #[inline]
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Batch, A::Error> {
+        let (client, packed, counted): (_, u128, u32) = next(&mut parts)?;
+        let timeline = u64::try_from(packed >> u32::BITS).map_err(de::Error::custom)?;
+        let (flags, count) = (counted >> COUNT_BITS, usize::from(counted as u16));
+        let mut requests = Vec::with_capacity(count.min(crate::BATCH_REQUESTS_MAX));
+        for _ in 0..count {
+            requests.push(next(&mut parts)?);
+        }
+        let has = |flag| flags & flag != 0;
+        let annex = Annex {
+            signature: has(HAS_SIGNATURE).then(|| next(&mut parts)).transpose()?,
+            absent_through: if has(HAS_ABSENT_THROUGH) { next(&mut parts)? } else { Height(0) },
+            approval: has(HAS_APPROVAL).then(|| next(&mut parts)).transpose()?,
+        };
+        if annex.flags() != flags {
+            return Err(de::Error::custom("the annex has an unknown part"));
+        }
+        let (key, timeline) = (KeyId(packed as u32), TimelineId(timeline));
+        Ok(Batch { client, key, timeline, requests, annex })
+    }
+}
+
+#[inline]
+fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(parts: &mut A) -> Result<T, A::Error> {
+    parts.next_element()?.ok_or_else(|| de::Error::custom("the batch ends early"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientId, HoldId, MemberId, Operation, Request, Seq, codec};
+
+    const CLIENT: ClientId = ClientId { member: MemberId(3), number: 4 };
+
+    fn batch(annex: Annex) -> Batch {
+        let requests = vec![Request { seq: Seq(6), operation: Operation::Release(HoldId(7)) }];
+        Batch { client: CLIENT, key: KeyId(5), timeline: TimelineId(0), requests, annex }
+    }
+
+    #[test]
+    fn a_batch_with_no_annex_has_the_bytes_of_rules_1() {
+        let plain = batch(Annex::default());
+        assert_eq!(codec::encode(&plain), codec::encode(&(CLIENT, plain.key, &plain.requests)));
+    }
+
+    #[test]
+    fn every_set_of_parts_survives_and_an_unknown_part_is_malformed() {
+        let (expires, signature) = (Expiry(1_800_000_000), Signature::from_bytes(&[9; 64]));
+        for flags in 0..8 {
+            let signatures = vec![(KeyId(2), signature)];
+            let sent = batch(Annex {
+                signature: (flags & 1 != 0).then(|| BatchSignature { expires, signature }.into()),
+                absent_through: Height(flags & 2),
+                approval: (flags & 4 != 0).then(|| Approval { expires, signatures }.into()),
+            });
+            assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
+        }
+        let unknown = codec::encode(&(CLIENT, 5u32, 8u32 << COUNT_BITS));
+        assert!(codec::decode::<Batch>(&unknown).is_err());
+    }
+}
