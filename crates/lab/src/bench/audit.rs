@@ -60,6 +60,7 @@ impl Audit {
         let record_dir = args.record.clone();
         let mut replay = Replay::new(&*traffic);
         replay.first_outsider = args.attack.as_ref().map(|_| MemberId(args.load.members + 1));
+        replay.reference_bytes = args.load.reference_bytes;
         let (header, _) = operator.header(None).await?;
         if args.remote.cluster_dir.is_some() && header.requests_total > 0 {
             for (account, balance) in readback::balances(&operator, header.height).await? {

@@ -9,7 +9,7 @@ use kestrel_types::{
 use super::{
     answers::{Packed, Verdict},
     read_flood::GAPPED_CLIENT,
-    traffic::{RowId, Traffic},
+    traffic::{RowId, Traffic, reference},
 };
 use crate::model::{Books, Payment};
 
@@ -44,12 +44,20 @@ pub(super) struct Replay {
     rows_decided: RowId,
     /// Members from this one on belong to an attack. They own nothing, and send no rows.
     pub(super) first_outsider: Option<MemberId>,
+    /// The length of the reference that every row was sent with.
+    pub(super) reference_bytes: u8,
 }
 
 impl Replay {
     pub(super) fn new(traffic: &dyn Traffic) -> Self {
         let truths = vec![Packed::default(); traffic.rows() as usize];
-        Self { books: traffic.openings().collect(), truths, rows_decided: 0, first_outsider: None }
+        Self {
+            books: traffic.openings().collect(),
+            truths,
+            rows_decided: 0,
+            first_outsider: None,
+            reference_bytes: 0,
+        }
     }
 
     pub(super) fn truth(&self, id: RowId) -> Option<Verdict> {
@@ -87,6 +95,11 @@ impl Replay {
         let is_this = |id: RowId| traffic.row(id).payment == payment;
         if !attempts.iter().any(|&id| is_this(id)) {
             return wrong("was never sent");
+        }
+        if let Operation::Transfer(transfer) = &request.operation
+            && transfer.reference != reference(*client, request.seq, self.reference_bytes)
+        {
+            return wrong("was sent with another reference");
         }
         let used = self.truth(attempts[0]).is_some();
         let outcome = match *effect {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_types::{ClientId, MemberId, MemberLimits, Operation, ReplicaId, Request, Seq};
+use kestrel_types::{ClientId, MemberId, MemberLimits, ReplicaId, Request, Seq};
 
-use super::{Cluster, transfer};
+use super::Cluster;
 use crate::rng::ms;
 
 /// A transfer that a member sent through its client.
@@ -63,7 +63,7 @@ impl Cluster {
         for _ in 0..count {
             let seq = Seq(self.banks.next_seqs[client]);
             self.banks.next_seqs[client] += 1;
-            let request = Request { seq, operation: Operation::Transfer(transfer()) };
+            let request = Request { seq, operation: self.payment() };
             self.members.submit(
                 client,
                 (request, self.payments.len() as u64),

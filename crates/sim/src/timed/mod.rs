@@ -55,6 +55,8 @@ pub struct Setup {
     pub cores: u32,
     /// How many members run the real client. They are numbered from 1.
     pub members: u64,
+    /// The length of the reference in each transfer that they or a script send.
+    pub reference_bytes: usize,
     /// Draws their traffic.
     pub seed: u64,
     /// Draws when each replica starts and when the script begins, and so how their timers fall
@@ -73,6 +75,7 @@ impl Default for Setup {
             costs,
             cores: u32::from(u8::MAX),
             members: 0,
+            reference_bytes: 0,
             seed: 0,
             start_seed: None,
         }
@@ -169,7 +172,7 @@ impl Cluster {
 
     /// Gives a replica a batch of transfers, and returns the index of the call.
     pub fn submit(&mut self, site: usize, member: u64, requests: u64) -> usize {
-        self.submit_all(site, member, requests, Operation::Transfer(transfer()))
+        self.submit_all(site, member, requests, self.payment())
     }
 
     /// Likewise, with this many requests for the same operation.
@@ -307,6 +310,12 @@ impl Cluster {
             None => {}
         }
         index
+    }
+
+    fn payment(&self) -> Operation {
+        let bytes = self.setup.reference_bytes;
+        let reference = (bytes > 0).then(|| "r".repeat(bytes).into());
+        Operation::Transfer(Transfer { reference, ..transfer() })
     }
 
     fn call(&mut self, site: usize, member: u64, requests: u64) -> usize {
