@@ -51,6 +51,7 @@ impl Past {
                     key: LASTING_KEY,
                     timeline: TimelineId::FIRST,
                     requests: made[first..].to_vec(),
+                    annex: Default::default(),
                 }
             });
             let time = EPOCH - BLOCK_INTERVAL * (kept + lost - height) as u32;
@@ -67,7 +68,7 @@ impl Past {
     fn write(&self, disk: &SimDisk, founding: Header, keys: &Keys) {
         let endorsed = self.kept[self.floor.0 as usize..].iter().map(|executed| {
             let claim = Claim::of(&executed.header);
-            let signers = (0..quorum(keys.replicas()) as u8).map(ReplicaId);
+            let signers = (0..quorum(keys.voters().len()) as u8).map(ReplicaId);
             let signatures = signers.map(|id| (id, keys.sign(&claim, id))).collect();
             let certificate = Some(Certificate { claim, signatures });
             FinalBlock { executed: executed.clone(), certificate }
@@ -113,7 +114,13 @@ fn raise_floor(height: u64) -> Batch {
     let raise = Admin::SetFloor { height: Height(height), parent: Digest::default() };
     let request = Request { seq: Seq(0), operation: Operation::Admin(raise.into()) };
     let client = ClientId { member: MemberId::OPERATOR, number: u64::MAX };
-    Batch { client, key: LASTING_KEY, timeline: TimelineId::FIRST, requests: vec![request] }
+    Batch {
+        client,
+        key: LASTING_KEY,
+        timeline: TimelineId::FIRST,
+        requests: vec![request],
+        annex: Default::default(),
+    }
 }
 
 fn block(height: Height, time: Duration, batches: impl Iterator<Item = Batch>) -> Block {
