@@ -153,6 +153,7 @@ impl From<&Admin> for pb::Admin {
                 currency: currency.to_string(),
                 cap: cap.map(|cap| cap.0),
             }),
+            Admin::SetRoster { ref roster } => Command::SetRoster(roster.into()),
             Admin::SetFloor { height, parent } => {
                 Command::SetFloor(pb::SetFloor { height: height.0, parent: parent.0.into() })
             }
@@ -212,6 +213,7 @@ impl TryFrom<pb::Admin> for Admin {
                 currency: currency(&set.currency)?,
                 cap: set.cap.map(Amount),
             },
+            Command::SetRoster(roster) => Self::SetRoster { roster: roster.try_into()? },
             Command::SetFloor(pb::SetFloor { height, parent }) => {
                 Self::SetFloor { height: Height(height), parent: digest(&parent)? }
             }

@@ -175,6 +175,7 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         admin("an overdraft", Admin::SetOverdraft { account: AccountId(2), limit: Amount(40) }),
         admin("a cap", Admin::SetDebitCap { member, currency, cap: Some(Amount(5000)) }),
         admin("a lifted cap", Admin::SetDebitCap { member, currency, cap: None }),
+        admin("a roster", Admin::SetRoster { roster: one_observer() }),
         admin("a floor", Admin::SetFloor { height: Height(2), parent: Digest([8; 32]) }),
         admin("a refused activation", Admin::ActivateRules { rules: RulesVersion(2), without }),
         admin("new limits", Admin::SetLimits { member, change }),
@@ -209,4 +210,14 @@ fn certify(header: Header, descendant: Option<Header>, cluster: ClusterId) -> Fi
     let votes = [0, 2, 3, 6].map(|id| (ReplicaId(id), claim.sign(cluster, &signing_key(id))));
     let certificate = Certificate { claim, signatures: votes.into() };
     Finality { header, descendants: descendant.into_iter().collect(), certificate }
+}
+
+fn one_observer() -> Roster {
+    let entry = kestrel_types::RosterEntry {
+        role: kestrel_types::ReplicaRole::Observer,
+        key: [7; 32].into(),
+        peer_address: "reads.example:7100".into(),
+        client_address: "reads.example:7200".into(),
+    };
+    Roster { replicas: [(ReplicaId(7), entry)].into_iter().collect(), ..Roster::default() }
 }

@@ -162,7 +162,8 @@ const GETS: &str = "accounts/1?token=1 accounts/1/proof?token=1 member?member=1&
 
 const RPCS: &str = "Ledger/Ping Ledger/SubmitTransfer Ledger/GetAccount Ledger/GetMember
     Ledger/GetHold Ledger/GetRequest Ledger/GetClient Ledger/GetHeader Ledger/GetReceipt
-    Ledger/GetBalanceProof Ledger/GetStatement Ledger/Feed Ledger/ReadFeed Operator/GetStatus Operator/ReadLog
+    Ledger/GetBalanceProof Ledger/GetStatement Ledger/Feed Ledger/ReadFeed Operator/GetRoster
+    Operator/GetStatus Operator/ReadLog
     Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory";
 
 pub(crate) fn config(bytes: &[u8]) {

@@ -57,6 +57,7 @@ pub(crate) fn batches() -> Vec<Batch> {
         Admin::SetLimits { member, change: LimitsChange { weight: Some(2), ..Default::default() } },
         Admin::RetireClients { member: MemberId(1), first: 5, last: 9 },
         Admin::ReleaseHolds { member: MemberId(1), lasting_until: Timestamp(u64::MAX) },
+        Admin::SetRoster { roster: Default::default() },
         Admin::ConfirmDate { date: Timestamp(u64::MAX) },
     ];
     let administration = administration.map(|it| (MemberId::OPERATOR, Operation::Admin(it.into())));

@@ -202,6 +202,18 @@ impl Model {
                 self.member(member)?;
                 self.position(member, currency).cap = cap;
             }
+            Admin::SetRoster { ref roster } => {
+                let in_force = self.roster.as_ref().map(|it| it.hash()).unwrap_or_default();
+                let is_voter =
+                    |(id, entry): (kestrel_types::ReplicaId, &kestrel_types::RosterEntry)| {
+                        id.0 < 7 || entry.role == kestrel_types::ReplicaRole::Voter
+                    };
+                refuse_if([
+                    (roster.previous != in_force, RosterOutdated),
+                    (roster.epoch.0 != 0 || roster.replicas.iter().any(is_voter), InvalidRoster),
+                ])?;
+                (self.globals.roster.hash, self.roster) = (roster.hash(), Some(roster.clone()));
+            }
             Admin::SetFloor { height, .. } => {
                 refuse_if([
                     (height.0 < 2 || height <= self.globals.floor, FloorNotHigher),

@@ -171,6 +171,22 @@ impl Traffic {
         }
     }
 
+    /// One of a fixed succession, so that some settle. A few name an id or an epoch that they may not.
+    fn set_roster(&mut self) -> Admin {
+        use kestrel_types::{ReplicaId, ReplicaRole::Observer, Roster, RosterEntry};
+        let mut roster = Roster::default();
+        for nth in 0..self.random.random_range(1..4u8) {
+            roster.previous = if nth == 0 { Digest::default() } else { roster.hash() };
+            let (peer_address, client_address) = (format!("a:{nth}"), format!("b:{nth}"));
+            let entry =
+                RosterEntry { role: Observer, key: [nth; 32].into(), peer_address, client_address };
+            let id = if self.random.random_bool(0.1) { 6 } else { 7 + 12 * nth };
+            roster.replicas.insert(ReplicaId(id), entry);
+        }
+        roster.epoch.0 = self.random.random_bool(0.1).into();
+        Admin::SetRoster { roster }
+    }
+
     fn set_floor(&mut self) -> Admin {
         let height = Height(self.random.random_range(0..1000) >> self.random.random_range(0..8));
         Admin::SetFloor { height, parent: Digest(self.random.random()) }
@@ -224,6 +240,7 @@ impl Traffic {
         let (id, currency) = (KeyId(self.random.random_range(0..3)), self.currency());
         let Identity { member: operator, key: archiver } = Identity::FIRST_ARCHIVER;
         match self.random.random_range(0..36) {
+            31 if self.random.random_bool(0.5) => self.set_roster(),
             31 => self.set_floor(),
             33 if self.random.random_bool(0.2) => {
                 Admin::RevokeKey { member: operator, key: archiver }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Elapsed, Height, Timestamp, codec, merkle::Domain};
+use crate::{Digest, Elapsed, Height, RosterId, Timestamp, codec, merkle::Domain};
 
 const GLOBALS: Domain = Domain::named("kestrel globals v2");
 const REST: Domain = Domain::named("kestrel rest v2");
@@ -18,6 +18,8 @@ pub struct Globals {
     pub elapsed: Elapsed,
     /// The date that the operator last confirmed, or zero.
     pub confirmed_date: Timestamp,
+    /// The roster in force.
+    pub roster: RosterId,
     /// The first height that replicas must retain. Zero retains the whole history.
     pub floor: Height,
 }

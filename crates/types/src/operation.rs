@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, KeyId, LimitsChange,
-    MemberId, ReplicaId, RulesVersion, Seq, TimelineId, Timestamp,
+    MemberId, ReplicaId, Roster, RulesVersion, Seq, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -132,6 +132,8 @@ pub enum Admin {
     /// Says that the true date is within a day of this one. The ledger's date may then jump to it by
     /// more than a day, once a majority of the replicas' clocks agree. It sets no date by itself.
     ConfirmDate { date: Timestamp },
+    /// Replaces the roster, and so adds or removes observers.
+    SetRoster { roster: Roster },
 }
 
 impl Batch {
@@ -201,6 +203,7 @@ impl Admin {
             | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
+            Self::SetRoster { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
         }
     }

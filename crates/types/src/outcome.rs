@@ -129,6 +129,8 @@ refusals! {
     AlreadyRetired "already_retired" None, "Those clients are retired, and all their ranges are freed.";
     FloorNotHigher "floor_not_higher" None, "The first retained height is already that high.";
     FloorTooHigh "floor_too_high" None, "That height is above the request's own block.";
+    RosterOutdated "roster_outdated" None, "The roster in force is not the one that this one replaces.";
+    InvalidRoster "invalid_roster" None, "A roster must keep the epoch, and list only observers, with ids from 7.";
 }
 
 impl fmt::Display for Outcome {

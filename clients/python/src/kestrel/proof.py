@@ -222,6 +222,8 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return b"\x1a" + _numbers(it.member, it.first, it.last)
         case "release_holds":
             return b"\x1b" + _numbers(it.member, it.lasting_until_us)
+        case "set_roster":
+            return b"\x5a" + _roster_hash(it)
         case "set_floor" if len(it.parent) == 32:
             return b"\x20" + _numbers(it.height) + bytes(it.parent)
         case "activate_rules":
@@ -229,6 +231,14 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
         case "confirm_date":
             return b"\x22" + _numbers(it.date_us)
     raise InvalidProof("the operator's command is unknown")
+
+
+def _roster_hash(roster: operation_pb2.Roster) -> bytes:
+    message = b"kestrel roster v1" + _numbers(roster.epoch) + _sized(roster.previous, 32)
+    for entry in roster.replicas:
+        message += _numbers(entry.replica) + bytes([entry.votes]) + _sized(entry.public_key, 32)
+        message += _text(entry.peer_address) + _text(entry.client_address)
+    return blake3(message).digest()
 
 
 def _optional(message: Any, field: str) -> bytes:

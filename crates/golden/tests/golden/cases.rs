@@ -40,7 +40,7 @@ cases! {
         CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
-    V2: [SetFloor { .. }, ConfirmDate { .. }]
+    V2: [SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }]
 }
 
 cases! {
@@ -60,7 +60,7 @@ cases! {
         UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
-    V2: [FloorNotHigher, FloorTooHigh];
+    V2: [FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster];
     LedgerFull => "a table of 2^30 rows, which no golden file can hold"
 }
 

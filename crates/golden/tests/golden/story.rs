@@ -6,6 +6,7 @@ use kestrel_ledger::{Genesis, Ledger, Options};
 use kestrel_model::{Shape, Traffic, attested_block, block};
 use kestrel_server::Transcript;
 use kestrel_types::*;
+use kestrel_types::{Epoch, Roster};
 
 use crate::{cases, files, release::Files};
 
@@ -107,6 +108,9 @@ fn bounds(height: Height) -> Block {
         admin(Admin::RevokeKey { member: owner, key: KeyId(0) }),
         admin(retire.clone()),
         admin(retire),
+        admin(Admin::SetRoster { roster: Roster { epoch: Epoch(1), ..Roster::default() } }),
+        admin(Admin::SetRoster { roster: Roster::default() }),
+        admin(Admin::SetRoster { roster: Roster::default() }),
         admin(Admin::ConfirmDate { date: Timestamp(4000) }),
     ]);
     for length in [TEXT_BYTES_MAX + 1, TEXT_BYTES_MAX] {

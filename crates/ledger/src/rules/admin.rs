@@ -29,6 +29,7 @@ impl Rules<'_> {
             Admin::SetOverdraft { account, limit } => state.set_overdraft(account, limit),
             Admin::SetDebitCap { member, currency, cap } => state.set_cap(member, currency, cap),
             Admin::ActivateRules { rules, ref without } => self.activate(rules, without),
+            Admin::SetRoster { ref roster } => self.set_roster(roster),
             Admin::SetFloor { height, .. } => self.raise_floor(height),
             Admin::ConfirmDate { date } => {
                 self.globals.confirmed_date = date;

@@ -18,7 +18,7 @@ impl Identity {
     /// The token of a link between this replica and `peer`, of which `to` is dialed. Its secret is the
     /// Diffie-Hellman secret of their two signing keys, converted to X25519 as libsodium does.
     pub(crate) fn token(&self, peer: ReplicaId, to: ReplicaId) -> HelloToken {
-        let theirs = self.keys.roster.replicas[peer].key.to_montgomery();
+        let theirs = self.keys.roster.key(peer).expect("it is in the settings").to_montgomery();
         HelloToken::new(&theirs.mul_clamped(self.key.to_scalar_bytes()).0, self.keys.cluster, to)
     }
 }

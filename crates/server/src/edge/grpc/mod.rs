@@ -145,6 +145,7 @@ serve! {
     Operator {
         read_log(ReadLogRequest) -> ReadLogResponse;
         list_balances(ListBalancesRequest) -> ListBalancesResponse;
+        get_roster(GetRosterRequest) -> GetRosterResponse;
         get_status(GetStatusRequest) -> ReplicaStatus;
         export_snapshot(ExportSnapshotRequest) -> ExportSnapshotResponse;
         export_history(ExportHistoryRequest) -> ExportHistoryResponse;

@@ -57,6 +57,7 @@ fn endpoints() -> Vec<Endpoint> {
         GET  "/v1/feed"                             ReadFeed         read_feed;
         GET  "/v1/operator/log"                     ReadLog          read_log;
         GET  "/v1/operator/balances"                ListBalances     list_balances;
+        GET  "/v1/operator/roster"                  GetRoster        get_roster;
         GET  "/v1/operator/status"                  GetStatus        get_status;
     };
     endpoints.push(Endpoint {

@@ -22,6 +22,19 @@ impl View<'_> {
 }
 
 impl Service {
+    pub(crate) async fn get_roster(
+        &self,
+        key: &MemberKey,
+        _: pb::GetRosterRequest,
+    ) -> Result<pb::GetRosterResponse, Problem> {
+        let look = |view: View<'_>| {
+            view.caller.must_be_operator()?;
+            Ok((view.state.roster(), view.state.globals().roster.hash))
+        };
+        let (roster, hash) = self.view(key, None, look).await?;
+        Ok(pb::GetRosterResponse { roster: Some((&*roster).into()), hash: hash.0.into() })
+    }
+
     pub(crate) async fn get_account(
         &self,
         key: &MemberKey,

@@ -6,7 +6,8 @@ use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{
-    Block, DiskState, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Support,
+    Block, ClusterKeys, DiskState, Height, Incarnation, MemberKey, RecoveryOrder, ReplicaId,
+    Signature, Support, VerifyingKey,
 };
 use tokio::sync::watch;
 
@@ -62,9 +63,7 @@ impl Service {
         };
         let message = order.message(keys.cluster);
         Signature::from_slice(&request.signature)
-            .and_then(|signature| {
-                keys.roster.replicas[status.id].key.verify_strict(&message, &signature)
-            })
+            .and_then(|signature| own_key(keys, status.id).verify_strict(&message, &signature))
             .map_err(|_| {
                 Problem::new(ProblemCode::Unauthenticated, "that is not this replica's signature")
             })?;
@@ -92,8 +91,7 @@ impl Service {
         request: &pb::SetClosedRequest,
     ) -> Result<pb::SetClosedResponse, Problem> {
         let (id, keys) = (self.gateway.status().borrow().id, self.gateway.keys());
-        let challenge =
-            self.gateway.lockout().obey(request, keys.cluster, &keys.roster.replicas[id].key)?;
+        let challenge = self.gateway.lockout().obey(request, keys.cluster, own_key(keys, id))?;
         Ok(pb::SetClosedResponse { challenge })
     }
 
@@ -112,6 +110,10 @@ impl Service {
             ..describe(&self.gateway.current_status(), &self.gateway.admission())
         })
     }
+}
+
+fn own_key(keys: &ClusterKeys, id: ReplicaId) -> &VerifyingKey {
+    keys.roster.key(id).expect("a replica's settings hold its own key")
 }
 
 fn page(blocks: &[Block], after: Height) -> Vec<pb::OrderedBlock> {
