@@ -87,6 +87,7 @@ pub fn turned_away(retry: Retry) -> Problem {
     let (code, retry_after) = match retry {
         Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
+        Retry::Observer => (ProblemCode::Forbidden, Duration::ZERO),
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
         Retry::DateInDoubt => (ProblemCode::Stalled, RETRY_AFTER),
         Retry::Stalled | Retry::NotInRules | Retry::Abandoned | Retry::Recovered => {

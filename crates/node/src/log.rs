@@ -10,6 +10,9 @@ use crate::{Fatal, LogWork, SnapshotWork, Work, Worker, divergence::Reporter};
 
 /// Lazy records get a sync of their own once they come to this much.
 const LAZY_BYTES_MAX: usize = 1 << 20;
+const LEFT_OUT: &str = "this observer holds final blocks that a recovery has given up, and may hold their \
+                        only copy. Rename its data directory and keep that. Then start it again, and \
+                        it is rebuilt from the voters";
 const SUPERSEDED: &str = "the replica has run on another disk since";
 
 impl LogWork {
@@ -21,7 +24,7 @@ impl LogWork {
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
             Self::Job(LogJob::Superseded | LogJob::SaveClocks(_))
-            | Self::Halt(Halt::Replaced | Halt::Restored(_)) => false,
+            | Self::Halt(Halt::Replaced | Halt::Restored(_) | Halt::LeftOut) => false,
             _ => true,
         }
     }
@@ -110,6 +113,7 @@ impl<D: Disk> Worker for LogWorker<D> {
                     }
                     return Err(Fatal::Restored(evidence));
                 }
+                LogWork::Halt(Halt::LeftOut) => return Err(Fatal::Unusable(LEFT_OUT.into())),
                 LogWork::Halt(Halt::Upgrade(needed)) => return Err(needed.into()),
                 LogWork::Halt(Halt::Diverged(divergence)) => {
                     // The next start must reproduce the certified header, or stop again.

@@ -1,4 +1,4 @@
-//! A replica is in one of three modes: recovering, catching up or voting.
+//! A voter is in one of three modes: recovering, catching up or voting. An observer has only its own.
 //!
 //! ```text
 //! start ─► Recovering ─► CatchingUp ─► Syncing ─► Voting
@@ -12,6 +12,7 @@ use crate::{
     catch_up::CatchUp,
     context::Context,
     log::Log,
+    observer::Observer,
     recovery::{Disks, Recovery},
     voter::Voter,
 };
@@ -26,6 +27,8 @@ pub(crate) enum Mode {
     Syncing,
     /// It takes part in Raft.
     Voting(Box<Voter>),
+    /// It is no voter, and pulls final blocks for ever.
+    Observing(Observer, CatchUp),
 }
 
 impl Mode {
@@ -57,11 +60,11 @@ impl Mode {
 
     /// Whether the replica is trusted, and no snapshot is about to take the place of its log.
     pub(crate) fn may_sign(&self) -> bool {
-        !self.is_recovering() && !self.is_fetching()
+        !self.is_recovering() && !self.is_fetching() && self.observer().is_none()
     }
 
     pub(crate) fn is_fetching(&self) -> bool {
-        matches!(self, Self::Recovering(_, it) | Self::CatchingUp(it) if it.is_fetching())
+        matches!(self, Self::Recovering(_, it) | Self::CatchingUp(it) | Self::Observing(_, it) if it.is_fetching())
     }
 
     pub(crate) fn recovery_mut(&mut self) -> Option<&mut Recovery> {
@@ -70,9 +73,15 @@ impl Mode {
 
     pub(crate) fn catch_up_mut(&mut self) -> Option<&mut CatchUp> {
         match self {
-            Self::Recovering(_, catch_up) | Self::CatchingUp(catch_up) => Some(catch_up),
+            Self::Recovering(_, catch_up)
+            | Self::CatchingUp(catch_up)
+            | Self::Observing(_, catch_up) => Some(catch_up),
             Self::Syncing | Self::Voting(_) => None,
         }
+    }
+
+    pub(crate) fn observer(&self) -> Option<&Observer> {
+        if let Self::Observing(observer, _) = self { Some(observer) } else { None }
     }
 
     pub(crate) fn voter(&self) -> Option<&Voter> {

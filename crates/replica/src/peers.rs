@@ -43,7 +43,10 @@ pub(crate) struct Peers {
     timeline: Timeline,
     /// The newest rules that this replica can run.
     supported_rules: RulesSet,
-    /// This replica's own entry stays blank.
+    voters: ReplicaSet,
+    /// The peer that an observer takes new blocks from.
+    source: Option<ReplicaId>,
+    /// The voters and, at an observer, any other observer that it follows. This replica's own entry stays blank.
     peers: ReplicaMap<Peer>,
     /// The newest that is known of each replica.
     generations: Generations,
@@ -118,7 +121,10 @@ impl Peers {
         supported_rules: RulesSet,
         tuning: &Tuning,
     ) -> Self {
-        let peers = voters.map(|_| Peer::default());
+        let peers = voters
+            .with(me.replica)
+            .with(tuning.source.unwrap_or(me.replica))
+            .map(|_| Peer::default());
         let silence = tuning.election_timeout + 2 * tuning.heartbeat_interval;
         let heartbeat_interval = tuning.heartbeat_interval;
         let margins = (tuning.election_timeout / 5, tuning.election_timeout);
@@ -126,6 +132,8 @@ impl Peers {
             me,
             timeline,
             supported_rules,
+            voters,
+            source: None,
             peers,
             generations,
             silence,
@@ -247,22 +255,30 @@ impl Peers {
         commands: &mut Vec<Command>,
     ) {
         for replica in self.others() {
-            let peer = &mut self.peers[replica];
-            peer.doubted = None;
+            let peer = &self.peers[replica];
             let heard =
                 peer.heard.as_ref().filter(|(_, at)| now - *at < self.silence + self.stretch);
             let echo = heard.map(|(theirs, at)| theirs.sent.saturating_add(now - *at));
             let answers = heard.map(|(theirs, _)| theirs.sent);
-            let to = Endpoint { replica, incarnation: peer.incarnation.unwrap_or(Incarnation(0)) };
-            let message = match peer.incarnation {
-                Some(_) => {
-                    Message::Heartbeat(Box::new(Heartbeat { echo, answers, ..heartbeat(to) }))
-                }
-                None => Message::Hello(peer.challenge),
-            };
-            let route = Route { from: self.me, to, timeline: self.timeline.first_term };
-            commands.push(Command::Send(route.carry(message)));
+            let message =
+                |to| Message::Heartbeat(Box::new(Heartbeat { echo, answers, ..heartbeat(to) }));
+            commands.push(self.send_or_challenge(replica, message));
         }
+    }
+
+    /// Sends a peer its periodic `message`, or a challenge if it is not known yet.
+    pub(crate) fn send_or_challenge(
+        &mut self,
+        replica: ReplicaId,
+        message: impl FnOnce(Endpoint) -> Message,
+    ) -> Command {
+        let peer = &mut self.peers[replica];
+        peer.doubted = None;
+        let to = Endpoint { replica, incarnation: peer.incarnation.unwrap_or(Incarnation(0)) };
+        let message = peer.incarnation.map_or(Message::Hello(peer.challenge), |_| message(to));
+        Command::Send(
+            Route { from: self.me, to, timeline: self.timeline.first_term }.carry(message),
+        )
     }
 
     /// Keeps a peer's heartbeat, unless a later one has overtaken it.
@@ -334,7 +350,20 @@ impl Peers {
     }
 
     pub(crate) fn voters(&self) -> ReplicaSet {
-        self.peers.ids()
+        self.voters
+    }
+
+    /// Whether this is a peer or this replica. An observer that follows this replica is neither.
+    pub(crate) fn contains(&self, id: ReplicaId) -> bool {
+        self.peers.ids().contains(id)
+    }
+
+    pub(crate) fn source(&self) -> Option<ReplicaId> {
+        self.source
+    }
+
+    pub(crate) fn set_source(&mut self, source: Option<ReplicaId>) {
+        self.source = source;
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = ReplicaId> + use<> {
@@ -360,7 +389,7 @@ impl Peers {
     /// The peer's last heartbeat, if each of the two has heard from the other lately, and no other
     /// process has taken the peer's place.
     pub(crate) fn live_heartbeat(&self, id: ReplicaId, now: Duration) -> Option<&Heartbeat> {
-        let (heartbeat, at) = self.peers[id].heard.as_ref()?;
+        let (heartbeat, at) = self.peers.get(id)?.heard.as_ref()?;
         let is_live = now - *at < self.silence + self.stretch && heartbeat.echo.is_some();
         (is_live && !self.is_replaced(id, heartbeat)).then_some(heartbeat)
     }
@@ -382,7 +411,7 @@ impl Peers {
     pub(crate) fn support(&self, now: Duration) -> Support {
         let theirs = |id| self.live_heartbeat(id, now).map(|heartbeat| heartbeat.supported_rules);
         let of = |id| if id == self.me.replica { Some(self.supported_rules) } else { theirs(id) };
-        Support(self.all().map(of).collect())
+        Support(self.peers.ids().span().map(of).collect())
     }
 
     /// The peers that are not live.
@@ -416,7 +445,9 @@ impl Peers {
     /// The live peers in the order in which to ask them for bulk: the leader has enough to send.
     pub(crate) fn nearest_first(&self, now: Duration) -> Vec<ReplicaId> {
         let mut live: Vec<_> = self.live(now).collect();
-        live.sort_by_key(|(id, heartbeat)| (heartbeat.leads.is_some(), self.round_trip(*id)));
+        live.sort_by_key(|(id, heartbeat)| {
+            (Some(*id) != self.source, heartbeat.leads.is_some(), self.round_trip(*id))
+        });
         live.into_iter().map(|(id, _)| id).collect()
     }
 

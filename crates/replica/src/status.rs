@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kestrel_types::{
-    Block, BlockId, DateStatus, DiskState, Header, Height, Incarnation, ReplicaId, Support, Term,
-    Timeline,
+    Block, BlockId, DateStatus, DiskState, Header, Height, Incarnation, ReplicaId, ReplicaRole,
+    Support, Term, Timeline,
 };
 use serde::Serialize;
 
@@ -15,6 +15,10 @@ use crate::{flow::Admission, gateway::STALLED_AFTER, message::Standing, storage:
 pub struct Status {
     /// The replica.
     pub id: ReplicaId,
+    /// Whether it votes or observes.
+    pub role: ReplicaRole,
+    /// The replica that it takes new blocks from, if it observes.
+    pub source: Option<ReplicaId>,
     /// The moment, on the monotonic clock.
     #[serde(skip)]
     pub at: Duration,
@@ -113,8 +117,11 @@ impl Status {
         self.serving && now < self.at + STALLED_AFTER
     }
 
-    /// One bit for each replica that is known to be serving, this one included.
+    /// One bit for each replica that is known to be serving, this one included. An observer has only its own.
     pub fn serving_set(&self) -> u16 {
+        if self.role == ReplicaRole::Observer {
+            return self.serving.into();
+        }
         (0..).zip(&self.gateways).map(|(id, floor)| u16::from(floor.is_some()) << id).sum()
     }
 }

@@ -95,6 +95,24 @@ impl Gateway {
         }
     }
 
+    /// Takes a linearizable read at an observer. It waits for the survey of this number, or a later one.
+    pub(crate) fn read_after_survey(&mut self, call: CallId, number: u64, cx: &mut Context<'_>) {
+        if self.reads.is_full() {
+            return cx.reply(Reply::Retry(call, Retry::Overloaded(RETRY_AFTER)));
+        }
+        self.reads.wait_for_barrier(call, number, cx.now);
+    }
+
+    /// Nothing that was acknowledged before this survey lies above `height`.
+    pub(crate) fn on_surveyed(&mut self, number: u64, height: Height, cx: &mut Context<'_>) {
+        self.reads.pass_barrier(number, height, cx.now);
+        self.reads.on_archived(self.reads.archived(), cx);
+    }
+
+    pub(crate) fn expire_reads(&mut self, cx: &mut Context<'_>) {
+        self.reads.expire(cx);
+    }
+
     /// Another process has run as this replica, perhaps after the barriers so far were ordered. They
     /// would not cover what it signed, so a new one is sent.
     pub(crate) fn void_barriers(&mut self) {

@@ -30,7 +30,9 @@ impl Replica {
 
     /// Adds the greeting to a message that needs one.
     pub(super) fn greet(&self, Envelope { route, message, greeting, .. }: &mut Envelope) {
-        if self.shell.peers.route(route.to.replica) == Some(*route) {
+        if self.mode.observer().is_none()
+            && self.shell.peers.route(route.to.replica) == Some(*route)
+        {
             *greeting = self.memory.greeting(route.to.replica, message, self.shell.clock);
         }
     }

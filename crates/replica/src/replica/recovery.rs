@@ -19,7 +19,7 @@ impl Replica {
     pub(super) fn wants_barrier(&self) -> bool {
         match &self.mode {
             Mode::Recovering(recovery, _) => recovery.is_fencing(),
-            Mode::CatchingUp(_) | Mode::Syncing => false,
+            Mode::CatchingUp(_) | Mode::Syncing | Mode::Observing(..) => false,
             Mode::Voting(voter) => voter.leader().is_some() && !self.disks.has_generation(),
         }
     }
@@ -204,7 +204,7 @@ impl Replica {
         match &mut self.mode {
             Mode::Recovering(recovery, _) => recovery.start_afresh(),
             Mode::Voting(_) => self.mode = Mode::Syncing,
-            Mode::CatchingUp(_) | Mode::Syncing => {}
+            Mode::CatchingUp(_) | Mode::Syncing | Mode::Observing(..) => {}
         }
         self.shell.context().notice(Notice::EnteredTimeline(timeline.first_term));
         self.gateway.on_new_timeline(&mut self.shell.context());

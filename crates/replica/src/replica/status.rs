@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{BlockId, Height};
+use kestrel_types::{BlockId, Height, ReplicaRole};
 
 use super::Replica;
 use crate::{
@@ -40,8 +40,10 @@ impl Replica {
         let disk = Some(self.disks.disk_state()).filter(|_| self.mode.is_recovering());
         let (certified, latest_generation) =
             (self.certifier.certified(), self.disks.generations().latest());
-        Status {
+        self.in_role(Status {
             id,
+            role: ReplicaRole::Voter,
+            source: None,
             at: now,
             standing: self.standing(),
             incarnation: peers.me().incarnation,
@@ -86,12 +88,17 @@ impl Replica {
             majority_lost: is_majority_lost(disk, peers, now),
             storage: self.storage,
             peers: peers.others().map(peer).collect(),
-        }
+        })
     }
 
     /// Whether members should use this replica.
     pub(super) fn is_serving(&self, now: Duration) -> bool {
         let peers = &self.shell.peers;
+        if let Some(observer) = self.mode.observer() {
+            return self.standing() == Standing::Active
+                && !self.is_halted
+                && observer.is_abreast(now);
+        }
         self.standing() == Standing::Active
             && !self.is_halted
             && peers.trusted(now) + 1 >= peers.voters().quorum()

@@ -144,6 +144,7 @@ impl Metrics {
             Retry::NotInRules => "not_in_rules",
             Retry::DateInDoubt => "date_in_doubt",
             Retry::Abandoned => "abandoned",
+            Retry::Observer => "observer",
             Retry::Recovered => "recovered",
         };
         self.retries.get_or_create(&[("reason", reason)]).inc();

@@ -1,0 +1,63 @@
+//! All that a replica keeps for the observers that survey it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kestrel_types::{Incarnation, REPLICA_IDS, ReplicaMap};
+
+use crate::message::Endpoint;
+
+/// The most surveys of one observer that wait for their confirmation.
+const SURVEYS_MAX: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct Surveyors(ReplicaMap<Surveyor>);
+
+struct Surveyor {
+    incarnation: Incarnation,
+    /// Each survey's `sent`, and when it arrived, in the order of arrival.
+    waiting: VecDeque<(Duration, Duration)>,
+}
+
+impl Surveyors {
+    /// Takes a survey that has arrived `now`. Returns the last that arrived before this replica was
+    /// `current_at`, unless that has been confirmed before.
+    pub(crate) fn confirm(
+        &mut self,
+        (from, sent): (Endpoint, Duration),
+        current_at: Option<Duration>,
+        now: Duration,
+    ) -> Option<Duration> {
+        let Endpoint { replica, incarnation } = from;
+        if replica.index() < REPLICA_IDS
+            && self.0.get(replica).is_none_or(|known| known.incarnation != incarnation)
+        {
+            self.0.insert(replica, Surveyor { incarnation, waiting: VecDeque::new() });
+        }
+        let waiting = &mut self.0.get_mut(replica)?.waiting;
+        // The oldest stay, or none would ever be confirmed while that takes long.
+        waiting.truncate(SURVEYS_MAX - 1);
+        waiting.push_back((sent, now));
+        let confirmed = waiting.partition_point(|(_, arrived)| Some(*arrived) < current_at);
+        waiting.drain(..confirmed).next_back().map(|(sent, _)| sent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::ReplicaId;
+
+    use super::*;
+
+    #[test]
+    fn a_survey_is_confirmed_to_its_own_sender_once_the_replica_is_current_past_its_arrival() {
+        let (mut surveyors, ms) = (Surveyors::default(), Duration::from_millis);
+        let mut confirm = |life, sent, current_at, now| {
+            let from = Endpoint { replica: ReplicaId(31), incarnation: Incarnation(life) };
+            surveyors.confirm((from, ms(sent)), Some(ms(current_at)), ms(now))
+        };
+        assert_eq!(confirm(1, 1, 100, 100), None);
+        assert_eq!(confirm(1, 2, 100, 110), None);
+        assert_eq!(confirm(1, 3, 115, 120), Some(ms(2)));
+        assert_eq!(confirm(2, 3, 125, 130), None);
+    }
+}

@@ -1,0 +1,191 @@
+//! Wires in [observers](crate::observer): this replica as one, and those that survey it.
+//!
+//! Nothing that an observer says reaches the voters' protocol. It can only ask.
+
+use std::time::Duration;
+
+use kestrel_types::{DateStatus, ReplicaId, ReplicaRole};
+
+use super::Replica;
+use crate::{
+    catch_up::CatchUp,
+    interface::{CallId, Halt, Notice},
+    message::{Envelope, Heartbeat, Message, Route, Survey},
+    mode::Mode,
+    observer::{self, Observer, SURVEYS_PER_HEARTBEAT},
+    peers::Screened,
+    status::Status,
+};
+
+/// Reads wait for surveys as they do for barriers, and a survey's number is the time at which it was sent.
+fn survey_number(sent: Duration) -> u64 {
+    sent.as_nanos() as u64
+}
+
+impl Replica {
+    /// Whether this replica or that peer is an observer.
+    pub(super) fn is_observer_link(&self, peer: ReplicaId) -> bool {
+        self.mode.observer().is_some() || !self.shell.peers.voters().contains(peer)
+    }
+
+    /// Takes a message that has an observer at one end.
+    pub(super) fn on_observer_message(&mut self, envelope: Envelope) {
+        let (route, peers) = (envelope.route, &self.shell.peers);
+        let back =
+            Route { from: peers.me(), to: route.from, timeline: peers.timeline().first_term };
+        let is_synced = self.log.writer.is_timeline_synced();
+        if !peers.contains(route.from.replica) {
+            match envelope.message {
+                Message::Hello(challenge) => {
+                    self.to_observers.push(back.carry(Message::Welcome(challenge)));
+                }
+                Message::Survey(survey) => self.on_survey(back, survey),
+                message @ (Message::Pull(..) | Message::Archive(_) | Message::Snapshot(_))
+                    if route.reversed() == back && is_synced =>
+                {
+                    self.dispatch(route, message);
+                }
+                _ => {}
+            }
+            return;
+        }
+        match self.shell.peers.screen(envelope, &mut self.shell.commands) {
+            Screened::Current(Envelope { message, .. }) if is_synced => match message {
+                Message::Heartbeat(heartbeat) => self.on_answer(route.from.replica, *heartbeat),
+                message if message.is_bulk() => self.dispatch(route, message),
+                _ => {}
+            },
+            Screened::Foreign(Envelope { message: Message::Heartbeat(heartbeat), .. })
+                if is_synced =>
+            {
+                self.follow_timeline(*heartbeat);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_survey(&mut self, back: Route, Survey { sent, wants_block_above }: Survey) {
+        let (now, header) = (self.shell.clock.monotonic, self.log.chain().final_header());
+        let Some(heartbeat) = &self.last_heartbeat else { return };
+        let (current_at, is_serving) = (self.current_at(), self.is_serving(now));
+        let heartbeat = Heartbeat {
+            timeline: self.shell.peers.timeline().clone(),
+            sent: now,
+            echo: Some(sent),
+            answers: self.surveyors.confirm((back.to, sent), current_at, now),
+            is_serving,
+            final_height: header.height,
+            final_requests: header.requests_total,
+            ..heartbeat.clone()
+        };
+        self.to_observers.push(back.carry(Message::Heartbeat(Box::new(heartbeat))));
+        match (wants_block_above, &mut self.mode) {
+            (Some(height), Mode::Observing(observer, _)) => observer.want_block_above(height),
+            (Some(height), Mode::Voting(_))
+                if height >= self.log.chain().end().height && self.gateway.forwarder.is_idle() =>
+            {
+                self.gateway.forwarder.barrier();
+            }
+            _ => {}
+        }
+    }
+
+    fn on_answer(&mut self, from: ReplicaId, heartbeat: Heartbeat) {
+        let now = self.shell.clock.monotonic;
+        if let Mode::Observing(observer, _) = &mut self.mode
+            && let Some((sent, height)) = observer.on_heartbeat(&heartbeat)
+        {
+            self.gateway.on_surveyed(survey_number(sent), height, &mut self.shell.context());
+        }
+        self.shell.peers.on_heartbeat(from, heartbeat, now);
+    }
+
+    /// An observer goes where the members are served, if that timeline has kept all that it holds.
+    fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat) {
+        let cx = &mut self.shell.context();
+        let is_later = timeline.first_term > self.log.term() || self.log.is_at_genesis();
+        let is_own_served = observer::choose_source(cx).is_some();
+        if !is_serving || !is_later || is_own_served || self.mode.is_fetching() {
+            return;
+        }
+        let last = self.disks.stranded(&self.log).unwrap_or(self.log.chain().end());
+        let is_blank = self.log.is_at_genesis() && last == self.log.chain().end();
+        if !is_blank && !timeline.admits(last.max(self.certifier.certified())) {
+            return self.halt(Halt::LeftOut);
+        }
+        cx.notice(Notice::EnteredTimeline(timeline.first_term));
+        self.log.enter(timeline.clone(), cx.id());
+        self.shell.peers.enter(timeline);
+        self.mode = Mode::Observing(Observer::default(), CatchUp::default());
+    }
+
+    pub(super) fn read_after_survey(&mut self, call: CallId) {
+        let cx = &mut self.shell.context();
+        if let Mode::Observing(observer, _) = &mut self.mode {
+            observer.want_recent_block(cx.now);
+            self.gateway.read_after_survey(call, survey_number(cx.now) + 1, cx);
+        }
+    }
+
+    /// Takes an observer as far as it can go.
+    pub(super) fn observe(&mut self) {
+        let Mode::Observing(observer, catch_up) = &mut self.mode else { return };
+        let (chain, cx) = (self.log.chain(), &mut self.shell.context());
+        observer.review(chain.final_height());
+        if self.log.writer.is_timeline_synced()
+            && observer::should_pull(chain, self.certifier.certified().height, cx)
+        {
+            catch_up.advance(false, &self.log, cx);
+        }
+        // It has promised nothing, so a disk that has caught up is as good as any.
+        if observer.current_at().is_some() {
+            self.disks.accept(&mut self.log, cx);
+        }
+    }
+
+    /// What an observer does in place of sending heartbeats.
+    pub(super) fn on_survey_timer(&mut self) {
+        let cx = &mut self.shell.context();
+        let (now, source) = (cx.now, observer::choose_source(cx));
+        self.heartbeat_due = now + cx.tuning.heartbeat_interval / SURVEYS_PER_HEARTBEAT;
+        self.log.review(now);
+        self.gateway.expire_reads(cx);
+        self.review_storage();
+        self.last_heartbeat = Some(self.heartbeat(None));
+        let (Mode::Observing(observer, _), peers) = (&mut self.mode, &mut self.shell.peers) else {
+            return;
+        };
+        peers.review(now);
+        peers.set_source(source);
+        let (survey, is_for_all) = observer.survey(now);
+        for peer in peers.others().filter(|id| is_for_all || source == Some(*id)) {
+            let wants_block_above = survey.wants_block_above.filter(|_| source == Some(peer));
+            let survey = Message::Survey(Survey { wants_block_above, ..survey });
+            self.shell.commands.push(peers.send_or_challenge(peer, |_| survey));
+        }
+    }
+
+    /// The final state includes all that was acknowledged to anyone before this.
+    pub(super) fn current_at(&self) -> Option<Duration> {
+        self.mode.observer().map_or(self.recency.current_at(), Observer::current_at)
+    }
+
+    /// Corrects what a status says of voting, if this is an observer's.
+    pub(super) fn in_role(&self, status: Status) -> Status {
+        let Some(observer) = self.mode.observer() else { return status };
+        let peers = &self.shell.peers;
+        Status {
+            role: ReplicaRole::Observer,
+            source: peers.source(),
+            leader: peers.claimed_leader(status.at).map(|(_, id)| id),
+            current_at: observer.current_at(),
+            // It takes no payments, so no doubt about the date can stop any.
+            date: DateStatus { ledger: status.final_header.time, clocks: None, is_known: true },
+            leaderless: false,
+            gateways: Vec::new(),
+            bootstrapped: true,
+            majority_lost: false,
+            ..status
+        }
+    }
+}
