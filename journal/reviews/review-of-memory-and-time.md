@@ -27,8 +27,8 @@ A peer's bound now counts only once that peer has passed the check.
 ## One monotonic clock moves both times
 
 Each replica takes the highest age of the last block and the highest date that any peer reports. One follower whose raw clock jumps by two days therefore ages all holds by two days.
-The guarantees assume that no such clock gains, so this is outside them, but the check of memory does outvote such a clock, and a jump of the date cannot be undone. It is **open**.
-A replica that ran throughout should prefer its own count, and voters should bound a block's two times.
+The guarantees assume that no such clock gains, so this is outside them, but the check of memory does outvote such a clock, and a jump of the date cannot be undone. It was
+[fixed later](../decisions/clock-jumps.md).
 
 ## What held
 

@@ -12,16 +12,23 @@
 //!
 //! A jump cannot be undone, so clocks that are over [`DATE_JUMP_MAX`] ahead are followed only once the operator
 //! has confirmed their date. A replica that has no bound meanwhile takes no payment.
+//!
+//! A monotonic clock that has jumped ahead would raise both bounds. So after a [gap](gaps) in its readings, a
+//! replica reports and stamps nothing until its peers' clocks bear the gap out. If they do not, it forgets both.
 
+mod gaps;
 mod wall_clocks;
 
 use std::time::Duration;
 
 use kestrel_types::{
-    BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, ReplicaId, TimeState, Timestamp,
+    BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, ReplicaId, TimeState, Timestamp, quorum,
 };
 
-use self::wall_clocks::{Interval, READING_AGE_MAX, WallClocks};
+use self::{
+    gaps::Gaps,
+    wall_clocks::{Interval, READING_AGE_MAX, WallClocks},
+};
 use crate::{interface::Clock, message::TimeReport};
 
 /// A monotonic clock gains or loses at most one part in this many, as Spanner's TrueTime assumes.
@@ -70,6 +77,7 @@ impl LowerBound {
 pub(crate) struct LedgerClock {
     me: ReplicaId,
     walls: WallClocks,
+    gaps: Gaps,
     /// On the true date, since the Unix epoch. It is right as long as a majority of wall clocks is.
     date_min: Option<LowerBound>,
     /// The highest bound that a peer has lately reported. Just after a pause, readings from before it still
@@ -91,6 +99,7 @@ impl LedgerClock {
         Self {
             me,
             walls: WallClocks::new(replicas),
+            gaps: Gaps::new(quorum(replicas), clock.raw),
             date_min: None,
             peers_date_min: None,
             is_first_hand: false,
@@ -98,6 +107,17 @@ impl LedgerClock {
             stamp_age: LowerBound { value: Duration::ZERO, as_of: clock.raw },
             state: TimeState::default(),
         }
+    }
+
+    /// Must come before any other use of this reading of the clock. While most machines are starved, gaps
+    /// that are longer by `stretch` are usual, and are not doubted.
+    pub(crate) fn read(&mut self, clock: Clock, stretch: Duration) {
+        self.gaps.read(clock.raw, stretch);
+    }
+
+    /// Whether [`block_time`](Self::block_time) and a batch's date can be relied on.
+    pub(crate) fn may_stamp(&self) -> bool {
+        !self.gaps.is_open()
     }
 
     /// Takes note of the log's last stamp. This must come between any change of the log and the next
@@ -120,9 +140,14 @@ impl LedgerClock {
     pub(crate) fn report(&mut self, clock: Clock) -> TimeReport {
         self.walls.read(self.me, (clock.wall, self.is_first_hand), Duration::ZERO, clock.raw);
         self.consult_walls(clock.raw);
-        let stamp_age_us = micros(self.stamp_age.at(clock.raw));
-        let date_min = self.date_min.map(|bound| timestamp(bound.at(clock.raw)));
-        TimeReport { wall: clock.wall, date_min, is_first_hand: self.is_first_hand, stamp_age_us }
+        let counted = |bound: LowerBound| self.may_stamp().then(|| bound.at(clock.raw));
+        TimeReport {
+            wall: clock.wall,
+            raw_ms: clock.raw.as_millis() as u64,
+            date_min: self.date_min.and_then(counted).map(timestamp),
+            is_first_hand: self.is_first_hand,
+            stamp_age_us: counted(self.stamp_age).map_or(0, micros),
+        }
     }
 
     /// Takes in a peer's report, which was made at most `delay` ago if that is known. `shared_end` is the
@@ -135,6 +160,10 @@ impl LedgerClock {
         clock: Clock,
     ) {
         let now = clock.raw;
+        if self.gaps.hear((from, Duration::from_millis(report.raw_ms)), delay, now) {
+            (self.date_min, self.peers_date_min, self.is_first_hand) = (None, None, false);
+            self.stamp_age = LowerBound { value: Duration::ZERO, as_of: now };
+        }
         if shared_end.is_some_and(|end| end.height >= self.stamp.block.height) {
             let age = Duration::from_micros(report.stamp_age_us);
             self.stamp_age = self.stamp_age.at_least(age, now);

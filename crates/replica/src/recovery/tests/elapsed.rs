@@ -38,6 +38,12 @@ fn run_on(
     }
 }
 
+fn empty_batch() -> Event {
+    let client = ClientId { member: MemberId(1), number: 1 };
+    let batch = Batch { client, key: KeyId(1), timeline: TimelineId::FIRST, requests: Vec::new() };
+    Event::Submit(Submission::new(CallId(1), &batch))
+}
+
 fn last_times(machine: &Machine) -> BlockTime {
     machine.history.last().and_then(|block| block.executed.block.times()).unwrap()
 }
@@ -70,10 +76,7 @@ fn a_batch_is_dated_no_earlier_than_its_gateway_took_it() {
     let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
     run(&mut machines, &mut now, 10, |_| ());
     let leader = machines[0].replica.status(Clock::at(now)).leader.unwrap();
-    let client = ClientId { member: MemberId(1), number: 1 };
-    let batch = Batch { client, key: KeyId(1), timeline: TimelineId::FIRST, requests: Vec::new() };
-    let submit = Event::Submit(Submission::new(CallId(1), &batch));
-    machines[(leader.index() + 1) % 3].replica.handle(Clock::at(now), submit);
+    machines[(leader.index() + 1) % 3].replica.handle(Clock::at(now), empty_batch());
     run(&mut machines, &mut now, 1, |message| {
         if let Message::Forward(forward) = message {
             assert!(forward.date_min >= Clock::at(9 * SECOND).wall);
@@ -103,7 +106,6 @@ fn a_change_of_leader_loses_none_of_the_time_before_it() {
 
 /// Only the clock that the hypervisor gives one follower is wrong. Every wall clock is right.
 #[test]
-#[should_panic(expected = "the ledger has followed one clock")]
 fn a_followers_monotonic_clock_that_jumps_ahead_moves_neither_holds_nor_the_date() {
     let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
     run(&mut machines, &mut now, 70, |_| ());
@@ -115,4 +117,36 @@ fn a_followers_monotonic_clock_that_jumps_ahead_moves_neither_holds_nor_the_date
     let true_us = now.as_micros() as u64;
     let is_right = times.all(|it| it.time.0.max(it.elapsed_us) <= true_us);
     assert!(is_right, "the ledger has followed one clock");
+}
+
+/// All three of a machine's clocks count one oscillator, so they usually jump together.
+#[test]
+fn any_one_machine_whose_clocks_jump_ahead_takes_a_batch_and_moves_neither_time() {
+    for (faulty, jump) in
+        (0..3).flat_map(|id| [SECOND * 11 / 10, HOUR, 48 * HOUR].map(|jump| (id, jump)))
+    {
+        let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+        run(&mut machines, &mut now, 70, |_| ());
+        let clock = |id, now| Clock::at(now + u32::from(id == faulty) * jump);
+        machines[faulty].replica.handle(clock(faulty, now), empty_batch());
+        run_on(clock, &mut machines, &mut now, 70, |_| ());
+        let times = || machines[0].history.iter().filter_map(|block| block.executed.block.times());
+        let counted = Duration::from_micros(times().map(|it| it.elapsed_us).sum());
+        let date = Duration::from_micros(last_times(&machines[0]).time.0);
+        // The batch is ordered at about 70 s, and the next idle block a minute later.
+        let truth = 129 * SECOND..131 * SECOND;
+        assert!(
+            truth.contains(&counted) && truth.contains(&date),
+            "{faulty}, {jump:?}: {counted:?}, {date:?}"
+        );
+    }
+}
+
+#[test]
+fn time_in_which_every_process_was_stopped_is_counted() {
+    let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+    run(&mut machines, &mut now, 10, |_| ());
+    now += HOUR;
+    run(&mut machines, &mut now, 5, |_| ());
+    assert!(last_times(&machines[0]).elapsed_us >= HOUR.as_micros() as u64);
 }

@@ -1,0 +1,74 @@
+//! Tells a jump of this machine's raw monotonic clock from time in which the process did not run.
+//!
+//! A running replica reads the clock at every heartbeat, so both look like a gap between two readings. Only
+//! other machines can tell them apart: if the time has passed, their clocks have advanced as far.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kestrel_types::ReplicaId;
+
+use super::DRIFT_DIVISOR;
+use crate::clocks::LOST_TIME_MAX;
+
+/// A shorter gap is not doubted. A starved leader has one at most turns, and would seldom get to cut a block.
+const GAP_MAX: Duration = Duration::from_secs(1);
+
+/// Every `now` is a reading of the raw monotonic clock.
+pub(super) struct Gaps {
+    /// How many peers make a majority with this replica.
+    peers_needed: usize,
+    last_read: Duration,
+    /// Each peer's clock and this machine's, when its last report arrived before any open gap.
+    readings: BTreeMap<ReplicaId, (Duration, Duration)>,
+    open: Option<Gap>,
+}
+
+struct Gap {
+    ended_at: Duration,
+    /// Whether each peer's clock has advanced as far as this machine's.
+    agrees: BTreeMap<ReplicaId, bool>,
+}
+
+impl Gaps {
+    pub(super) fn new(majority: usize, now: Duration) -> Self {
+        Self { peers_needed: majority - 1, last_read: now, readings: BTreeMap::new(), open: None }
+    }
+
+    /// Whether the clock may have jumped. Nothing that it has counted may be used meanwhile.
+    pub(super) fn is_open(&self) -> bool {
+        self.open.is_some()
+    }
+
+    pub(super) fn read(&mut self, now: Duration, stretch: Duration) {
+        let last_read = std::mem::replace(&mut self.last_read, now);
+        if now > last_read + GAP_MAX + stretch && self.peers_needed > 0 {
+            self.open = Some(Gap { ended_at: now, agrees: BTreeMap::new() });
+        }
+    }
+
+    /// Takes what a peer's clock said, at most `delay` ago if that is known. Returns whether this closes
+    /// a gap that a majority's clocks do not bear out.
+    pub(super) fn hear(
+        &mut self,
+        (from, theirs): (ReplicaId, Duration),
+        delay: Option<Duration>,
+        now: Duration,
+    ) -> bool {
+        let Some(gap) = &mut self.open else {
+            self.readings.insert(from, (theirs, now));
+            return false;
+        };
+        let fresh_delay = delay.filter(|delay| gap.ended_at + *delay <= now);
+        let agrees = self.readings.get(&from).is_some_and(|&(their_start, our_start)| {
+            let passed = now.saturating_sub(our_start);
+            let slack = LOST_TIME_MAX + 2 * passed / DRIFT_DIVISOR;
+            theirs + fresh_delay.unwrap_or_default() + slack >= their_start + passed
+        });
+        // An older report may have waited in a buffer while the process was stopped.
+        if agrees || fresh_delay.is_some() {
+            gap.agrees.entry(from).or_insert(agrees);
+        }
+        let closed = self.open.take_if(|gap| gap.agrees.len() >= self.peers_needed);
+        closed.is_some_and(|gap| gap.agrees.values().any(|agrees| !agrees))
+    }
+}
