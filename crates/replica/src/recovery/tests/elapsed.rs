@@ -40,7 +40,13 @@ fn run_on(
 
 fn empty_batch() -> Event {
     let client = ClientId { member: MemberId(1), number: 1 };
-    let batch = Batch { client, key: KeyId(1), timeline: TimelineId::FIRST, requests: Vec::new() };
+    let batch = Batch {
+        client,
+        key: KeyId(1),
+        timeline: TimelineId::FIRST,
+        requests: Vec::new(),
+        annex: Annex::default(),
+    };
     Event::Submit(Submission::new(CallId(1), &batch))
 }
 
