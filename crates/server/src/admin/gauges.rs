@@ -9,12 +9,13 @@ use std::{
 
 use kestrel_replica::{Admission, Clock, Standing, Status};
 use kestrel_store::{HistoryReader, RealDisk};
+use kestrel_types::ReplicaRole;
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
 use super::copies::{Copies, count};
 use super::has_certificate_ended;
 use crate::{
-    Versions,
+    ObserverReport, Versions,
     net::{
         tls::{NEVER, Tls},
         usage::Rate,
@@ -43,6 +44,12 @@ impl Collector for Gauges {
             && !self.dispatcher.lockout.is_closed()
             && status.date.is_known
             && !has_certificate_ended(&self.dispatcher, &self.tls);
+        page.gauge(
+            "replicas",
+            "How many voters the cluster has.",
+            self.dispatcher.peers.reports().len() as f64,
+        )?;
+        self.observers(&mut page, &status)?;
         role(&mut page, &status, is_serving)?;
         versions(&mut page, &status)?;
         date(&mut page, &status, self.dispatcher.process_clock.clock())?;
@@ -63,7 +70,11 @@ impl Collector for Gauges {
 }
 
 fn role(page: &mut Page<'_>, status: &Status, is_serving: bool) -> fmt::Result {
-    page.gauge("replicas", "The size of the cluster.", status.peers.len() as f64 + 1.0)?;
+    page.gauge(
+        "observer",
+        "Whether it is an observer.",
+        (status.role == ReplicaRole::Observer).into(),
+    )?;
     page.gauge("serving", "Whether members should be sent here.", is_serving.into())?;
     page.gauge("leader", "Whether it leads.", (status.leader == Some(status.id)).into())?;
     // After a recovery, the whole term has more digits than a gauge can hold.
@@ -184,6 +195,22 @@ impl Gauges {
         let dropped = peers.links().map(|link| link.dropped).sum();
         page.counter("peer_messages_dropped", "Messages that found a link's queue full.", dropped)?;
         page.counter("peer_handshakes_failed", "Strangers at the peer port.", peers.turned_away())
+    }
+
+    fn observers(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {
+        // Only a voter hears from every observer.
+        let mut observers = self.dispatcher.peers.observer_reports();
+        observers.retain(|_| status.role == ReplicaRole::Voter);
+        let serves = |it: &ObserverReport| it.report.as_ref().is_some_and(|it| it.serving);
+        let serving = observers.iter().map(|it| (it.id, serves(it).into()));
+        page.gauges(
+            "observer_serving",
+            "Whether it has lately said that it serves.",
+            "observer",
+            serving,
+        )?;
+        let age = status.current_at.map_or(-1.0, |at| status.at.saturating_sub(at).as_secs_f64());
+        page.gauge("staleness_seconds", "How long ago it had missed nothing; -1 if never.", age)
     }
 
     fn machine(&self, page: &mut Page<'_>) -> fmt::Result {

@@ -20,7 +20,7 @@ pub(super) struct Hosts(Arc<[String]>);
 
 impl Hosts {
     pub(super) fn new(config: &Config) -> Self {
-        let own = config.peers[config.id.index()].rsplit_once(':').map(|(host, _)| host);
+        let own = config.peers.get(config.id.index()).and_then(|it| Some(it.rsplit_once(':')?.0));
         let names = config.admin.hosts.iter().map(String::as_str).chain(own).chain(["localhost"]);
         Self(names.map(String::from).collect())
     }

@@ -36,7 +36,7 @@ use axum::{
 };
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use kestrel_replica::{Event, Standing, Status};
-use kestrel_types::{DiskState, Timestamp};
+use kestrel_types::{DiskState, ReplicaRole, Timestamp};
 use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -143,12 +143,26 @@ impl Admin {
     }
 
     pub(crate) async fn keep_reporting(self: Arc<Self>) {
+        tokio::spawn(self.clone().follow_roster());
         tokio::spawn(traffic::keep_summarizing(self.dispatcher.clone()));
         loop {
             let limit = traffic::latency_limit(&self.status());
             let wait_ms =
                 self.dispatcher.metrics.latencies.lock().close_interval(Instant::now(), limit);
             self.file_report(wait_ms);
+            sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    /// Tells the links which observers the final state lists.
+    async fn follow_roster(self: Arc<Self>) {
+        let mut archived = self.gateway.archived();
+        archived.mark_changed();
+        while archived.changed().await.is_ok() {
+            match self.gateway.inspect(|state, _| state.roster()).await {
+                Ok(roster) => self.dispatcher.peers.set_roster(roster),
+                Err(_) => archived.mark_changed(),
+            }
             sleep(REPORT_INTERVAL).await;
         }
     }
@@ -162,11 +176,12 @@ impl Admin {
         self.dispatcher.status.borrow().clone()
     }
 
-    /// The peers' reports and a fresh one of this replica's, by id.
+    /// The voters' reports, by id. This replica's own is fresh.
     fn reports(&self) -> Vec<Option<Report>> {
         let mut reports = self.dispatcher.peers.reports();
-        let own = &mut reports[self.status().id.index()];
-        *own = Some(self.report(own.as_ref().and_then(|report| report.wait_ms)));
+        if let Some(own) = reports.get_mut(self.status().id.index()) {
+            *own = Some(self.report(own.as_ref().and_then(|report| report.wait_ms)));
+        }
         reports
     }
 
@@ -202,6 +217,7 @@ impl Admin {
             serving: status.is_serving_at(dispatcher.process_clock.monotonic()),
             term: status.term,
             leader: status.leader,
+            source: status.source,
             ordered: status.ordered,
             executed: status.executed,
             durable: status.durable,
@@ -238,7 +254,11 @@ fn timestamp(time: SystemTime) -> Timestamp {
 fn has_certificate_ended(dispatcher: &Dispatcher, tls: &Tls) -> bool {
     // The replica's own report may be half a second old, and from before a step of its clock.
     let (mut reports, id) = (dispatcher.peers.reports(), dispatcher.status.borrow().id);
-    reports[id.index()].iter_mut().for_each(|own| own.at = dispatcher.process_clock.clock().wall);
+    reports
+        .get_mut(id.index())
+        .into_iter()
+        .flatten()
+        .for_each(|own| own.at = dispatcher.process_clock.clock().wall);
     Report::median_time(&reports) > Some(timestamp(tls.expiry))
 }
 
@@ -271,7 +291,9 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
                 let why_not = "the ledger's date is in doubt: see `kestrel status`\n";
                 return (StatusCode::SERVICE_UNAVAILABLE, why_not);
             }
-            if Copies(&admin.reports()).must_wait_for(status.id) {
+            if status.role == ReplicaRole::Voter
+                && Copies(&admin.reports()).must_wait_for(status.id)
+            {
                 return (
                     StatusCode::SERVICE_UNAVAILABLE,
                     "still copying the history, of which too few replicas have all\n",
@@ -295,7 +317,9 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
 }
 
 async fn replaceable(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
-    if Copies(&admin.reports()).is_replaceable(admin.status().id) {
+    if admin.status().role == ReplicaRole::Observer {
+        (StatusCode::OK, "no promise rests on an observer's disk\n")
+    } else if Copies(&admin.reports()).is_replaceable(admin.status().id) {
         (StatusCode::OK, "a majority holds the whole history without this disk\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "too few other replicas hold the whole history\n")
@@ -314,6 +338,7 @@ async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
         "replica": admin.status(),
         "counters": admin.dispatcher.metrics.counters(),
         "reports": admin.reports(),
+        "observers": admin.dispatcher.peers.observer_reports(),
     }))
 }
 

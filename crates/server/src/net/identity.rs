@@ -2,6 +2,7 @@
 
 use kestrel_types::{
     ClusterKeys, HelloToken, ReplicaId, SESSION_LABEL, Session, SessionProof, SigningKey,
+    VerifyingKey,
 };
 
 pub(crate) struct Identity {
@@ -18,7 +19,12 @@ impl Identity {
     /// The token of a link between this replica and `peer`, of which `to` is dialed. Its secret is the
     /// Diffie-Hellman secret of their two signing keys, converted to X25519 as libsodium does.
     pub(crate) fn token(&self, peer: ReplicaId, to: ReplicaId) -> HelloToken {
-        let theirs = self.keys.roster.key(peer).expect("it is in the settings").to_montgomery();
+        self.token_with(self.keys.roster.key(peer).expect("it is in the settings"), to)
+    }
+
+    /// Likewise, for the peer that has this key.
+    pub(crate) fn token_with(&self, peer: &VerifyingKey, to: ReplicaId) -> HelloToken {
+        let theirs = peer.to_montgomery();
         HelloToken::new(&theirs.mul_clamped(self.key.to_scalar_bytes()).0, self.keys.cluster, to)
     }
 }

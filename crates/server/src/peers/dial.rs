@@ -26,6 +26,7 @@ use crate::net::{
 };
 
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
+const UNLISTED_BACKOFF: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// Longer than a full queue of the costliest handshakes takes at the peer's port.
 const TIMEOUT_MAX: Duration = Duration::from_secs(16);
@@ -42,6 +43,16 @@ impl Peers {
         loop {
             let seen = peer.seen.notified();
             let broken = match self.dial(id, traffic_class).await {
+                Ok(stream) if self.is_observer() => {
+                    backoff = BACKOFF_MIN;
+                    self.note_trouble(id, traffic_class, None);
+                    self.use_observer_link(id, traffic_class, stream).await
+                }
+                Err(Broken::Closed) if self.is_observer() => {
+                    // Each attempt costs the voter a handshake.
+                    backoff = UNLISTED_BACKOFF;
+                    Broken::Unlisted
+                }
                 Ok(stream) => {
                     backoff = BACKOFF_MIN;
                     let broken = self.use_link(id, traffic_class, stream).await;

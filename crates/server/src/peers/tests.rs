@@ -64,7 +64,7 @@ impl Rig {
         let keys = ClusterKeys { cluster: CLUSTER, roster: Roster::founding(keys), timeline: None };
         Arc::new(Peers::new(
             Arc::new(Identity { id: ReplicaId(id), key: key(signer), keys }),
-            &addresses,
+            &(0..).map(ReplicaId).zip(addresses).collect(),
             1000,
             Arc::new(tls),
             Arc::new(

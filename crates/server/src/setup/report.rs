@@ -60,6 +60,9 @@ pub struct Report {
     /// What it knows of the date.
     #[serde(default)]
     pub date: Option<DateStatus>,
+    /// The replica that it takes new blocks from, if it is an observer.
+    #[serde(default)]
+    pub source: Option<ReplicaId>,
     /// Whether a client should use it.
     pub serving: bool,
     /// Its Raft term.
@@ -145,6 +148,17 @@ impl Report {
         let rate = bytes_per_second as f64 / 1e6;
         format!("{percent}% is here, and at {rate:.1} MB/s the rest takes about {left}")
     }
+}
+
+/// An observer that the roster lists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObserverReport {
+    /// The observer.
+    pub id: ReplicaId,
+    /// Where members dial it.
+    pub address: String,
+    /// What it has lately said of itself, if anything.
+    pub report: Option<Report>,
 }
 
 /// What a replica runs.

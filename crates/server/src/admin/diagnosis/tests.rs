@@ -34,6 +34,7 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             serving: standing == Standing::Active && leader.is_some(),
             term: Default::default(),
             leader,
+            source: None,
             ordered: if letter == 'H' { height.next() } else { height },
             executed: if letter == 'H' { height.next() } else { height },
             durable: height,

@@ -22,7 +22,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_hours(7 * 24);
 pub(crate) struct MemberCertificates {
     verifier: Arc<dyn ClientCertVerifier>,
     /// One bit for each replica whose setting required them when it last reported.
-    required_by: watch::Sender<u16>,
+    required_by: watch::Sender<u32>,
     /// When the certificates of each member's connections end, the newest connection's last. One that is
     /// still open holds a clone.
     shown: Mutex<HashMap<MemberId, Vec<Arc<SystemTime>>>>,
@@ -37,7 +37,7 @@ impl MemberCertificates {
     pub(crate) fn set_required_by(&self, replica: ReplicaId, is_required: bool) {
         self.required_by.send_if_modified(|bits| {
             let before = *bits;
-            *bits = before & !(1 << replica.0) | u16::from(is_required) << replica.0;
+            *bits = before & !(1 << replica.0) | u32::from(is_required) << replica.0;
             *bits != before
         });
     }

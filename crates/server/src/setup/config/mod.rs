@@ -2,6 +2,7 @@
 //!
 //! Unknown keys are errors, since a misspelt one would otherwise leave a default silently in force.
 
+mod observer;
 #[cfg(test)]
 mod tests;
 
@@ -18,11 +19,13 @@ use std::{
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, ReplicaId, Roster, RulesSet, SigningKey, VerifyingKey,
+    ClusterId, ClusterKeys, Digest, ReplicaId, ReplicaMap, Roster, RulesSet, SigningKey,
+    VerifyingKey,
 };
 use serde::{Deserialize, Deserializer, de::Error as _};
 use toml::{Table, Value};
 
+use self::observer::{ObserverSettings, parse_public_key};
 use crate::{
     ConfigError,
     net::{
@@ -44,10 +47,10 @@ pub struct Config {
     /// Of which cluster.
     #[serde(deserialize_with = "cluster_id")]
     pub cluster: ClusterId,
-    /// Each replica's key for votes, by id.
+    /// Each voter's key, by id.
     #[serde(deserialize_with = "public_keys")]
     pub public_keys: Vec<VerifyingKey>,
-    /// Where to dial each replica, by id: `host:port`.
+    /// Where to dial each voter, by id: `host:port`.
     pub peers: Vec<String>,
     /// The secret with which this replica votes.
     pub signing_key: PathBuf,
@@ -62,6 +65,7 @@ pub struct Config {
     /// The directory of the file itself.
     #[serde(skip)]
     pub(crate) home: PathBuf,
+    observer: Option<ObserverSettings>,
     /// Where it listens.
     pub listen: Listen,
     /// What it proves itself with.
@@ -231,7 +235,9 @@ impl Config {
             let problem = format!("a cluster has 1, 3, 5 or 7 replicas, not {replicas}");
             return fail("public_keys", problem, "copy the list from another replica's file");
         }
-        if self.id.index() >= replicas {
+        if let Some(observer) = &self.observer {
+            observer.check(self.id, replicas)?;
+        } else if self.id.index() >= replicas {
             let problem = format!("a cluster of {replicas} has no replica {}", self.id);
             return fail("id", problem, "count from 0");
         }
@@ -242,7 +248,7 @@ impl Config {
         let has_port = |address: &&String| {
             address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
         };
-        if let Some(address) = self.peers.iter().find(|address| !has_port(address)) {
+        if let Some(address) = self.peer_addresses().values().find(|address| !has_port(address)) {
             return fail("peers", format!("`{address}` has no port"), "write host:port");
         }
         if self.witness_dir().starts_with(&self.data_dir) {
@@ -299,9 +305,18 @@ impl Config {
         })
     }
 
-    /// The cluster's id and public keys.
+    /// Where to dial each voter, and any observer that this replica follows.
+    pub(crate) fn peer_addresses(&self) -> ReplicaMap<String> {
+        let source = self.observer.as_ref().and_then(|it| it.source.zip(it.source_address.clone()));
+        (0..).map(ReplicaId).zip(self.peers.iter().cloned()).chain(source).collect()
+    }
+
+    /// The cluster's id, and the public keys of this replica and its peers.
     pub fn keys(&self) -> ClusterKeys {
-        let roster = Roster::founding(self.public_keys.iter().copied());
+        let mut roster = Roster::founding(self.public_keys.iter().copied());
+        for (id, entry) in self.observer.iter().flat_map(|it| it.entries(self.id)) {
+            roster.replicas.insert(id, entry);
+        }
         ClusterKeys { cluster: self.cluster, roster, timeline: None }
     }
 
@@ -332,6 +347,7 @@ impl Config {
             timers.election_timeout_ms.map(|ms| Duration::from_millis(ms.into()));
         Tuning {
             pipeline: timers.pipeline,
+            source: self.observer.as_ref().and_then(|it| it.source),
             parcel_interval: micros(timers.parcel_interval_us).unwrap_or(default.parcel_interval),
             block_interval: micros(timers.block_interval_us).unwrap_or(default.block_interval),
             block_work_max: micros(timers.block_work_max_us).unwrap_or(default.block_work_max),
@@ -357,7 +373,8 @@ impl Config {
     pub fn read_signing_key(&self) -> Result<SigningKey, ConfigError> {
         let text = read_secret("signing_key", &self.signing_key)?;
         let key = hex::FromHex::from_hex(text.trim()).map(|seed| SigningKey::from_bytes(&seed));
-        let is_ours = |key: &SigningKey| key.verifying_key() == self.public_keys[self.id.index()];
+        let is_ours =
+            |key: &SigningKey| Some(&key.verifying_key()) == self.keys().roster.key(self.id);
         key.ok().filter(is_ours).ok_or_else(|| {
             let problem = format!("it is not the key that public_keys lists for {}", self.id);
             let remedy = format!("use the one that `kestrel init` wrote in replica-{}", self.id);
@@ -405,7 +422,7 @@ fn cluster_id<'de, D: Deserializer<'de>>(from: D) -> Result<ClusterId, D::Error>
 }
 
 fn public_keys<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<VerifyingKey>, D::Error> {
-    let parse = |text: &String| VerifyingKey::from_bytes(&hex::FromHex::from_hex(text).ok()?).ok();
-    let keys: Option<_> = Vec::<String>::deserialize(from)?.iter().map(parse).collect();
+    let keys: Option<_> =
+        Vec::<String>::deserialize(from)?.iter().map(|it| parse_public_key(it)).collect();
     keys.ok_or_else(|| D::Error::custom("each must be an Ed25519 public key in 64 hex digits"))
 }
