@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 from cluster import ROOT
 
-from kestrel import BalanceProof, InvalidProof, Profile, Receipt
+from kestrel import BalanceProof, InvalidProof, Profile, Receipt, Unpaid
 from kestrel.profile import Replica, Timeline
 from kestrel.proof import _is_kept
 from kestrel.v1.proof_pb2 import Header
@@ -22,6 +22,8 @@ def test_a_vector_verifies_or_fails_as_it_says(vector: dict[str, Any]) -> None:
     if vector["valid"]:
         proof = kind.from_json(json.dumps(vector["proof"]), PROFILE)
         name = type(proof.fact).__name__ if isinstance(proof, Receipt) else "balance"
+        if isinstance(proof, Receipt) and isinstance(proof.fact, Unpaid):
+            name = proof.fact.event.kind.replace("_", "")
         assert name.lower() == vector["proves"].replace("_", "")
     else:
         with pytest.raises(InvalidProof):

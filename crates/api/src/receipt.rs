@@ -119,17 +119,23 @@ impl From<&Receipt> for pb::Receipt {
             Numbers::Sealed(seal) => (None, Seq(0), receipt::Numbers::Seal(seal.0.into())),
         };
         let (operation, currency, legs) = match &receipt.content {
-            Content::Whole(operation, currency) => (operation.clone(), *currency, &[][..]),
+            Content::Whole(operation, currency) => (Some(operation.clone()), *currency, &[][..]),
+            Content::Event(_) => (None, None, &[][..]),
             Content::Link(legs) => {
                 let shown = legs.iter().filter_map(Leg::shown).cloned();
-                (Operation::Linked(shown.collect()), None, &legs[..])
+                (Some(Operation::Linked(shown.collect())), None, &legs[..])
             }
         };
         let (verdict, refusal) = answer::encode(receipt.outcome);
         Self {
             member: receipt.member.0,
             client,
-            request: Some((&Request { seq, operation }).into()),
+            request: operation.map(|operation| (&Request { seq, operation }).into()),
+            event: if let Content::Event(event) = &receipt.content {
+                Some(event.into())
+            } else {
+                None
+            },
             legs: legs.iter().map(Into::into).collect(),
             currency: currency.map(|currency| currency.to_string()),
             verdict: verdict.into(),
@@ -145,7 +151,9 @@ impl TryFrom<pb::Receipt> for Receipt {
     type Error = Invalid;
 
     fn try_from(stated: pb::Receipt) -> Result<Self, Invalid> {
-        let Request { seq, operation } = part(stated.request.clone())?;
+        let request = stated.request.clone().map(Request::try_from).transpose()?;
+        let seq = request.as_ref().map_or(Seq(0), |request| request.seq);
+        let path: Path = part(stated.path.clone())?;
         let numbers = match (&stated.numbers, stated.client) {
             (Some(receipt::Numbers::Blind(bytes)), Some(client)) => {
                 Numbers::Shown(client, seq, blind(bytes)?)
@@ -153,16 +161,18 @@ impl TryFrom<pb::Receipt> for Receipt {
             (Some(receipt::Numbers::Seal(seal)), _) => Numbers::Sealed(digest(seal)?),
             _ => return Err(Invalid("a receipt needs a client number and a blind, or a seal")),
         };
-        let content = match operation {
-            Operation::Linked(shown) => Content::Link(legs(&stated.legs, shown)?),
-            operation => Content::Whole(operation, optional_currency(&stated.currency)?),
+        let content = match (request.map(|request| request.operation), &stated.event) {
+            (Some(Operation::Linked(shown)), _) => Content::Link(legs(&stated.legs, shown)?),
+            (Some(operation), _) => Content::Whole(operation, optional_currency(&stated.currency)?),
+            (None, Some(event)) => Content::Event(event.checked(path.index)?),
+            (None, None) => return Err(Invalid("a receipt needs a request or an event")),
         };
         let receipt = Self {
             member: MemberId(stated.member),
             numbers,
             content,
             outcome: answer::decode(stated.verdict(), stated.refusal)?,
-            path: part(stated.path.clone())?,
+            path,
             finality: part(stated.finality.clone())?,
         };
         let is_exact = pb::Receipt::from(&receipt) == stated;

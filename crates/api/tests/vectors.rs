@@ -50,8 +50,10 @@ fn vectors() -> Value {
         requests: vec![Request { seq: Seq(seq), operation: operation.clone() }],
     });
     let time = Timestamp(1_800_000_000_000_000);
-    let blocks =
-        [block(Height(1), time, &batches.collect::<Vec<_>>()), block(Height(2), time, &[])];
+    let blocks = [
+        block(Height(1), time, &batches.collect::<Vec<_>>()),
+        block(Height(2), BlockTime { time, elapsed_us: 60_000_000 }, &[]),
+    ];
     let executed = ledger.execute(&blocks);
     ledger.finalize(Height(1));
 
@@ -67,11 +69,17 @@ fn vectors() -> Value {
     let (link, payee) = (3, Some(AccountId(3)));
     let inherited = receipt(0, certify(*header, Some(executed[1].header), CLUSTER), None);
 
+    let expiry = |index| {
+        let receipt =
+            Receipt::build(&executed[1], index, certify(executed[1].header, None, CLUSTER));
+        json::encode(&pb::Receipt::from(&receipt.unwrap()))
+    };
     let each = requests.iter().zip(0..).map(|((name, ..), at)| (*name, receipt(at, own(), None)));
     let valid = each.chain([
         ("a link as one payee sees it", receipt(link, own(), payee)),
         ("a transfer as its payee sees it", receipt(0, own(), payee)),
         ("final through a descendant", inherited.clone()),
+        ("an expired hold", expiry(0)),
         ("a balance", balance.clone()),
     ]);
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_api::{Cursor, Invalid, pb};
 use kestrel_types::{
-    AccountId, Amount, ClientId, Effect, Height, Outcome, Place, Request, Timestamp,
+    AccountId, Amount, ClientId, Effect, Height, LedgerEvent, Outcome, Place, Request, Timestamp,
 };
 use serde::Serialize;
 use tonic::{Response, Status, Streaming};
@@ -55,11 +55,32 @@ pub struct Credit {
     pub reference: Option<String>,
 }
 
+/// An event that concerns the member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedEvent {
+    /// Where it stands in the log. Its [receipt](Client::receipt) is fetched by this.
+    pub place: Place,
+    /// The block's time.
+    pub time: Timestamp,
+    /// What happened.
+    pub event: LedgerEvent,
+}
+
+/// All that a feed holds between two cursors.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FeedPage {
+    /// In the order of the log.
+    pub entries: Vec<FeedEntry>,
+    /// Likewise.
+    pub events: Vec<FeedEvent>,
+}
+
 /// A reader of the member's entries. It reads only as fast as it is asked to.
 pub struct Feed {
     client: Client,
     cursor: Cursor,
     pages: Option<Streaming<pb::FeedPage>>,
+    only_events: bool,
 }
 
 impl Client {
@@ -68,7 +89,7 @@ impl Client {
     /// After a recovery or a restore, a cursor above the height that was kept is [`Error::Invalid`],
     /// unless a feed has given it since.
     pub fn feed(&self, cursor: impl Into<Cursor>) -> Feed {
-        Feed { client: self.clone(), cursor: cursor.into(), pages: None }
+        Feed { client: self.clone(), cursor: cursor.into(), pages: None, only_events: false }
     }
 
     /// The member's entries that become final from now on.
@@ -104,6 +125,17 @@ impl Feed {
     ///
     /// Cancelling it loses nothing, and neither does an error: call it again.
     pub async fn next(&mut self) -> Result<Vec<FeedEntry>, Error> {
+        Ok(self.next_page().await?.entries)
+    }
+
+    /// Has the replicas leave out the entries, for a reader that needs only the events.
+    #[must_use]
+    pub fn only_events(self) -> Self {
+        Self { only_events: true, pages: None, ..self }
+    }
+
+    /// As [`next`](Self::next), with the events too.
+    pub async fn next_page(&mut self) -> Result<FeedPage, Error> {
         let page = match &mut self.pages {
             Some(pages) => read(pages).await.ok(),
             None => None,
@@ -113,18 +145,23 @@ impl Feed {
             None => self.open().await?,
         };
         // The stream has moved past this page and the cursor has not, so the two must part.
-        let (entries, next) = decode(page).inspect_err(|_| self.pages = None)?;
+        let (page, next) = decode(page).inspect_err(|_| self.pages = None)?;
         self.cursor = next;
-        if let Some(last) = entries.last() {
-            self.client.observe(last.place.height.0);
+        let last_entry = page.entries.last().map(|it| it.place);
+        if let Some(last) = last_entry.max(page.events.last().map(|it| it.place)) {
+            self.client.observe(last.height.0);
         }
-        Ok(entries)
+        Ok(page)
     }
 
     /// Opens the feed at the cursor, on the first replica that gives a page.
     async fn open(&mut self) -> Result<pb::FeedPage, Error> {
         self.pages = None;
-        let request = pb::FeedRequest { cursor: Some(self.cursor.into()), ..Default::default() };
+        let request = pb::FeedRequest {
+            cursor: Some(self.cursor.into()),
+            only_events: self.only_events.then_some(true),
+            ..Default::default()
+        };
         let opened = self.client.call_that_waits(WAIT_FOR_NEWS, request, |to, it| async {
             let mut pages = ledger(to).feed(it).await?.into_inner();
             Ok(Response::new((read(&mut pages).await?, pages)))
@@ -140,9 +177,17 @@ async fn read(pages: &mut Streaming<pb::FeedPage>) -> Result<pb::FeedPage, Statu
     page.unwrap_or(Ok(None))?.ok_or_else(|| Status::unavailable("the feed stopped"))
 }
 
-fn decode(page: pb::FeedPage) -> Result<(Vec<FeedEntry>, Cursor), Invalid> {
+fn decode(page: pb::FeedPage) -> Result<(FeedPage, Cursor), Invalid> {
     let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
-    Ok((page.entries.into_iter().map(entry).collect::<Result<_, _>>()?, next.into()))
+    let entries = page.entries.into_iter().map(entry).collect::<Result<_, _>>()?;
+    let events = page.events.iter().map(event).collect::<Result<_, _>>()?;
+    Ok((FeedPage { entries, events }, next.into()))
+}
+
+fn event(wire: &pb::FeedEvent) -> Result<FeedEvent, Invalid> {
+    let event = wire.event.as_ref().ok_or(Invalid("an event is missing"))?.checked(wire.index)?;
+    let place = Place { height: Height(wire.height), index: wire.index };
+    Ok(FeedEvent { place, time: Timestamp(wire.time_us), event })
 }
 
 fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
@@ -194,13 +239,16 @@ mod tests {
         let body = Full::new(pages.iter().flat_map(frame).collect::<bytes::Bytes>());
         let pages = Streaming::new_request(ProstDecoder::new(Default::default()), body, None, None);
         let client = Client::new(&profile, key, options).unwrap();
-        Feed { client, cursor: Cursor::default(), pages: Some(pages) }
+        Feed { client, cursor: Cursor::default(), pages: Some(pages), only_events: false }
     }
 
     #[tokio::test]
     async fn a_page_that_is_not_understood_is_not_skipped() {
-        let page =
-            |height, entries| pb::FeedPage { entries, next: Some(pb::Cursor { height, index: 0 }) };
+        let page = |height, entries| pb::FeedPage {
+            entries,
+            events: Vec::new(),
+            next: Some(pb::Cursor { height, index: 0 }),
+        };
         let from_a_later_release = pb::LogEntry { verdict: 99, ..Default::default() };
         let entry = pb::FeedEntry { sent: Some(from_a_later_release), ..Default::default() };
         let mut feed = feed_of(&[page(5, vec![]), page(6, vec![entry]), page(7, vec![])]);

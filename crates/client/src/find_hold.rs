@@ -1,5 +1,5 @@
-//! Finds the request that made a hold. The ledger's state keeps neither that request's reference nor
-//! anything of a hold that has ended.
+//! Finds the request that made a hold. The ledger's state keeps nothing of a hold that has ended,
+//! and no reference of one that release 0.1.0 made.
 
 use kestrel_api::pb;
 use kestrel_types::{ClientId, Effect, Height, Hold, HoldId, Operation, Outcome, Place, Request};

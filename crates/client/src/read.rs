@@ -5,7 +5,7 @@ use std::ops::Deref;
 use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
     Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
-    MemberId, MemberLimits, Operation, Request, Seq, TimelineId, Timestamp,
+    MemberId, MemberLimits, Operation, Reference, Request, Seq, TimelineId, Timestamp,
 };
 use serde::{Serialize, Serializer};
 
@@ -82,6 +82,9 @@ pub struct OpenHold {
     /// The block time at which it expires.
     #[serde(rename = "expires_us")]
     pub expires: Timestamp,
+    /// The reference that it was given, unless it was made by release 0.1.0, which did not keep that.
+    #[serde(serialize_with = "reference_as_text")]
+    pub reference: Option<Reference>,
 }
 
 /// What a used number was used for.
@@ -95,6 +98,10 @@ pub struct Recorded {
 
 pub(crate) fn as_text<S: Serializer>(currency: &Currency, to: S) -> Result<S::Ok, S::Error> {
     to.collect_str(currency)
+}
+
+fn reference_as_text<S: Serializer>(it: &Option<Reference>, to: S) -> Result<S::Ok, S::Error> {
+    it.as_ref().and_then(Reference::text).serialize(to)
 }
 
 impl Client {
@@ -153,6 +160,7 @@ impl Client {
             to: AccountId(hold.to),
             amount: Amount(hold.amount),
             expires: Timestamp(hold.expires_us),
+            reference: (!hold.reference_unknown()).then(|| Reference::new(Some(&hold.reference))),
         };
         Ok(Read { value, height: self.finish_read(read, hold.height) })
     }

@@ -61,6 +61,7 @@ impl OldLedger {
             effects: Vec::new(),
             currencies: Currencies::default(),
             openings: Vec::new(),
+            events: Vec::new(),
         };
         executed.header.requests_root = executed.request_tree().root();
         // Elapsed time starts at the last date. So each hold keeps its expiry as a number, and has

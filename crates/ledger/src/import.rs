@@ -100,7 +100,16 @@ impl Import {
     pub fn hold(&mut self, hold: ImportedHold) {
         let ImportedHold { member, id, payer_index, to, is_external, amount, expires } = hold;
         let (from, amount) = (payer_index as Slot, amount.0 as i64);
-        self.state.holds.push(HoldRow { member, id, from, to, is_external, amount, expires });
+        self.state.holds.push(HoldRow {
+            member,
+            id,
+            from,
+            to,
+            is_external,
+            amount,
+            expires,
+            reference: None,
+        });
         self.state.edit_member(member).holds += 1;
     }
 

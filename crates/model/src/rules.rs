@@ -3,7 +3,8 @@
 use kestrel_types::{
     Account, AccountId,
     AccountStatus::{Closed, Frozen, Open},
-    Admin, Amount, Confirm, Currency, HoldId, LimitsChange, MemberId, MemberLimits, Operation,
+    Admin, Amount, Confirm, Currency, EventKind, HoldId, LedgerEvent, LimitsChange, MemberId,
+    MemberLimits, Operation, Reference,
     Refusal::{self, *},
     RulesVersion, Timestamp, Transfer,
 };
@@ -52,16 +53,31 @@ impl Model {
         }
     }
 
-    pub(crate) fn expire_holds(&mut self) {
+    pub(crate) fn expire_holds(&mut self) -> Vec<LedgerEvent> {
         let mut holds = self.holds.clone();
         holds.retain(|hold| hold.expires <= self.globals.elapsed.0);
         holds.sort_by_key(|hold| (hold.expires, hold.member, hold.id));
+        // No ledger here has so many members that the bound on a whole block applies.
+        let mut events = Vec::new();
         for (nth, hold) in holds.iter().enumerate() {
             let before = holds[..nth].iter().filter(|other| other.member == hold.member).count();
             if before < self.sweep_rows_max() {
                 self.end_hold(self.hold(hold.member, hold.id).expect("it is open"));
+                let Hold { member, id, from, to, amount, reference, .. } = *hold;
+                events.push(LedgerEvent {
+                    index: 0,
+                    kind: EventKind::HoldExpired(id),
+                    payer: member,
+                    payee: member,
+                    from,
+                    to,
+                    amount,
+                    currency: self.edit(from).currency,
+                    reference,
+                });
             }
         }
+        events
     }
 
     /// What the sender's own accounts have against a transfer, whatever their balances.
@@ -122,7 +138,8 @@ impl Model {
         let Transfer { from, to, amount, .. } = *transfer;
         let expires = self.globals.elapsed.0.saturating_add(lifetime_ms * 1000);
         let is_external = self.own(member, to).is_none();
-        self.holds.push(Hold { member, id, from, to, is_external, amount, expires });
+        let reference = Reference::new(transfer.reference.as_deref());
+        self.holds.push(Hold { member, id, from, to, is_external, amount, expires, reference });
         self.edit(from).held.0 += amount.0;
         self.revise(from);
         Ok(())

@@ -45,7 +45,7 @@ function show(receipt, height, index) {
   const rows = {
     Outcome: [element("b", tone, outcome), place],
     Request: describe(receipt).map((line) => element("div", "", line)),
-    "Sent by": [`member ${receipt.member}, client ${receipt.client}, number ${request.seq}`],
+    "Sent by": [request ? `member ${receipt.member}, client ${receipt.client}, number ${request.seq}` : `an event of member ${receipt.member}`],
     "Signed by": [`replicas ${signers.join(", ")}, in term ${finality.header.term} (not checked here)`],
     "Merkle root": [element("span", "mono", finality.header.requests_root.slice(0, 48), "…")],
   };
@@ -63,7 +63,8 @@ function show(receipt, height, index) {
 }
 
 /** Only a payment is called "settled". The operator's receipts hide no transfer of a link. */
-function proven({ request, verdict, refusal }) {
+function proven({ request, event, verdict, refusal }) {
+  if (event) return ["warn", `${event.kind.replace("_", " ")}; nothing paid`];
   if (verdict !== "settled") return ["bad", `refused: ${refusal}; nothing paid`];
   if (request.hold) return ["warn", "held; nothing paid, and it may have ended since"];
   if (request.release) return ["warn", "released; nothing paid"];
@@ -71,10 +72,11 @@ function proven({ request, verdict, refusal }) {
 }
 
 /** A line for each transfer. A reference is its sender's own text, so it is quoted. */
-function describe({ request, legs, currency }) {
+function describe({ request, event, legs, currency }) {
   const units = (code) => (code ? ` minor units of ${code}` : "");
   const payment = ({ amount, from, to, reference }, code) =>
     `${count(amount)}${units(code)} from account ${from} to account ${to}${reference ? ` ${quote(reference)}` : ""}`;
+  if (event) return [payment(event.transfer, event.currency)];
   const { transfer, linked, hold, confirm, release, admin } = request;
   if (transfer) return [payment(transfer, currency)];
   if (linked) return linked.transfers.map((one, leg) => payment(one, legs[leg].currency));

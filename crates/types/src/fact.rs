@@ -1,7 +1,7 @@
 //! What a receipt proves. A request that is "settled" may have paid nothing, and a receipt may hide
 //! part of a link, so each of those is a case of its own that no reader can overlook.
 
-use crate::{Admin, Currency, HoldId, Refusal, Transfer};
+use crate::{Admin, Currency, HoldId, LedgerEvent, Refusal, Transfer};
 
 /// A transfer with the currency of its amount.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub enum Fact {
     Administered(Admin, Option<Currency>),
     /// The request changed nothing. Its sender may have made the same payment under another number.
     Refused(Refusal),
+    /// A reservation ended, and **nothing was paid**.
+    Unpaid(LedgerEvent),
 }
 
 impl Fact {
@@ -54,6 +56,7 @@ impl Fact {
             Self::Released(_) => "released",
             Self::Administered(..) => "administered",
             Self::Refused(_) => "refused",
+            Self::Unpaid(event) => event.kind.code(),
         }
     }
 }

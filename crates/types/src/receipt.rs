@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admin, Currency, Digest, Effect, Executed, Fact, Finality, MemberId, Operation, Outcome,
-    Payment, Place, Seq, Transfer, Unproven, Verifier,
+    Admin, Currency, Digest, Effect, Executed, Fact, Finality, LedgerEvent, MemberId, Operation,
+    Outcome, Payment, Place, Seq, Transfer, Unproven, Verifier,
     leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
 };
@@ -55,6 +55,8 @@ pub enum Content {
     Whole(Operation, Option<Currency>),
     /// Every transfer of a link, in order.
     Link(Vec<Leg>),
+    /// An event. Its payee is the receipt's member, and its index is the path's.
+    Event(LedgerEvent),
 }
 
 /// One transfer of a linked request, in a receipt.
@@ -67,12 +69,24 @@ pub enum Leg {
 }
 
 impl Receipt {
-    /// The whole receipt of the request at `index` in `block`, which `finality` is about.
+    /// The whole receipt of the request or the event at `index` in `block`, which `finality` is about.
     ///
     /// `None` if there is no such request, or if it was not recorded there, as with a repeat.
     pub fn build(block: &Executed, index: u32, finality: Finality) -> Option<Self> {
         let (tree, salt, nth) = (block.request_tree(), &block.body.salt, index as usize);
-        let (client, request) = block.body.requests().nth(nth)?;
+        let mut blind = Blind::default();
+        blinds_from(salt, nth).fill(&mut blind);
+        let Some((client, request)) = block.body.requests().nth(nth) else {
+            let event = *block.event(index)?;
+            return Some(Self {
+                member: event.payee,
+                numbers: Numbers::Sealed(Digest(seal(&blind, 0, Seq(0)))),
+                content: Content::Event(event),
+                outcome: Outcome::Settled,
+                path: Path::of(index, tree.leaves()),
+                finality,
+            });
+        };
         let Effect::Recorded(outcome) = *block.effects.get(nth)? else { return None };
 
         let currency = |leg| tree.currency(nth, &request.operation, leg);
@@ -83,8 +97,6 @@ impl Receipt {
             Operation::Linked(link) => Content::Link(link.iter().enumerate().map(shown).collect()),
             operation => Content::Whole(operation.clone(), currency(0)),
         };
-        let mut blind = Blind::default();
-        blinds_from(salt, nth).fill(&mut blind);
         let numbers = Numbers::Shown(client.number, request.seq, blind);
         let path = Path::of(index, tree.leaves());
         Some(Self { member: client.member, numbers, content, outcome, path, finality })
@@ -125,6 +137,10 @@ impl Receipt {
             Content::Whole(Operation::Linked(_), _) => return None,
             Content::Whole(operation, currency) => message.operation(operation).currency(*currency),
             Content::Link(legs) => message.link(legs.iter().map(Leg::hash)),
+            Content::Event(it) if (it.payee, it.index) != (self.member, self.path.index) => {
+                return None;
+            }
+            Content::Event(event) => message.event(event),
         };
         Some(message.hash())
     }
@@ -163,6 +179,7 @@ impl Fact {
             currency.map(|currency| Payment { transfer: transfer.clone(), currency })
         };
         Some(match (outcome, content) {
+            (_, Content::Event(event)) => Self::Unpaid(*event),
             (Outcome::Refused(refusal), _) => Self::Refused(refusal),
             (Outcome::Settled, Content::Link(legs)) => {
                 let shown = legs.iter().filter_map(|leg| match leg {

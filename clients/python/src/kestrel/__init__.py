@@ -23,7 +23,8 @@ from .errors import (
     Unauthenticated,
     Unknown,
 )
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled
+from .events import Event, FeedPage
+from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
 from .logbook import Logbook
 from .model import (
     Account,
@@ -61,9 +62,11 @@ __all__ = [
     "Credit",
     "Decision",
     "Entry",
+    "Event",
     "Fact",
     "Feed",
     "FeedEntry",
+    "FeedPage",
     "Forbidden",
     "Forked",
     "Freshness",
@@ -101,4 +104,5 @@ __all__ = [
     "Transfer",
     "Unauthenticated",
     "Unknown",
+    "Unpaid",
 ]

@@ -12,6 +12,7 @@ from google.protobuf.message import Message
 from . import errors, model
 from .continuity import Continuity, height_of
 from .driver import Driver, M
+from .events import FeedPage, feed_page
 from .model import (
     Account,
     BalancePage,
@@ -433,13 +434,18 @@ class Feed:
 
         That second is added to the client's deadline.
         """
+        return self.next_page().entries
+
+    def next_page(self) -> FeedPage:
+        """As `next`, with the events too."""
         cursor = ledger_pb2.Cursor(
             height=whole(self.cursor.height), index=whole(self.cursor.position)
         )
         request = ledger_pb2.FeedRequest(cursor=cursor)
         page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage, FEED_WAIT_S)
-        entries = [model.feed_entry(entry) for entry in page.entries]
+        found = feed_page(page)
         self.cursor = Place(page.next.height, page.next.index)
-        if entries:
-            self._client._observe(entries[-1].place.height)
-        return entries
+        for items in (found.entries, found.events):
+            if items:
+                self._client._observe(items[-1].place.height)
+        return found

@@ -6,6 +6,7 @@ those is a class of its own. Only `Settled` has `payments`.
 
 from dataclasses import dataclass
 
+from .events import Event
 from .model import Transfer
 from .v1 import operation_pb2
 
@@ -68,4 +69,11 @@ class Refused:
     refusal: str
 
 
-Fact = Settled | PartlyHidden | Held | Released | Administered | Refused
+@dataclass(frozen=True)
+class Unpaid:
+    """A reservation ended, and nothing was paid. The event's `kind` says how."""
+
+    event: Event
+
+
+Fact = Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid

@@ -243,7 +243,7 @@ def _wire_transfer(transfer: Transfer) -> operation_pb2.Transfer:
     return wire
 
 
-def _transfer(wire: operation_pb2.Transfer) -> Transfer:
+def read_transfer(wire: operation_pb2.Transfer) -> Transfer:
     return Transfer(getattr(wire, "from"), wire.to, wire.amount, wire.reference)
 
 
@@ -270,13 +270,13 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
 def operation(request: operation_pb2.Request) -> Operation:
     match request.WhichOneof("operation"):
         case "transfer":
-            return _transfer(request.transfer)
+            return read_transfer(request.transfer)
         case "linked":
-            return Linked(tuple(map(_transfer, request.linked.transfers)))
+            return Linked(tuple(map(read_transfer, request.linked.transfers)))
         case "hold":
-            return Hold(request.hold.id, _transfer(request.hold.transfer), request.hold.lifetime_ms)
+            return Hold(request.hold.id, read_transfer(request.hold.transfer), request.hold.lifetime_ms)
         case "confirm":
-            return Confirm(request.confirm.id, _transfer(request.confirm.transfer))
+            return Confirm(request.confirm.id, read_transfer(request.confirm.transfer))
         case "release":
             return Release(request.release.id)
         case "admin":
@@ -302,7 +302,7 @@ def account(wire: proof_pb2.Account, height: int) -> Account:
 
 
 def open_hold(wire: ledger_pb2.GetHoldResponse) -> OpenHold:
-    transfer = Transfer(getattr(wire, "from"), wire.to, wire.amount)
+    transfer = Transfer(getattr(wire, "from"), wire.to, wire.amount, wire.reference)
     return OpenHold(wire.id, transfer, wire.expires_us, wire.height)
 
 

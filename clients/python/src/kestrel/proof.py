@@ -12,9 +12,9 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from . import jsonform, model
+from . import events, jsonform, model
 from .errors import InvalidProof, KestrelError
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled
+from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
 from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
 from .profile import TIMELINE_TERMS, Profile
 from .v1 import operation_pb2, proof_pb2
@@ -33,18 +33,24 @@ class Receipt:
     def __init__(self, wire: proof_pb2.Receipt, profile: Profile) -> None:
         header = wire.finality.header
         try:
-            operation = model.operation(wire.request)
             place = Place(header.height, wire.path.index)
             decision = model.decision(place, wire.verdict, wire.refusal)
+            if wire.HasField("event"):
+                event = events.event(wire.event, place, header.time_us)
+                leaf, fact = _event_leaf(wire, event), _event_fact(event)
+            else:
+                operation = model.operation(wire.request)
+                leaf = _request_leaf(wire, operation)
+                fact = Refused(decision.refusal) if decision.refusal else _fact(wire, operation)
         except KestrelError as error:
             raise InvalidProof(str(error)) from None
-        root = _root(_request_leaf(wire, operation), wire.path)
+        root = _root(leaf, wire.path)
         _require(root == header.requests_root, "the contents are not those in the header")
         self.signers = _signers(wire.finality, profile)
         self.member: int = wire.member
         self.numbers = (wire.client, wire.request.seq) if wire.HasField("blind") else None
         self.place = place
-        self.fact = Refused(decision.refusal) if decision.refusal else _fact(wire, operation)
+        self.fact = fact
         self.time_us: int = header.time_us
         self._wire = wire
 
@@ -156,11 +162,32 @@ def _stated_currency(wire: proof_pb2.Receipt | proof_pb2.Leg) -> bytes:
     return _currency(wire.currency) if wire.HasField("currency") else b""
 
 
-def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
+def _leaf_head(wire: proof_pb2.Receipt) -> bytes:
     _require(wire.refusal <= 256, "the refusal is unknown")
+    outcome = bytes([1, wire.refusal - 1] if wire.refusal else [0, 0])
+    return _seal(wire) + outcome + _numbers(wire.member)
+
+
+def _event_fact(event: events.Event) -> Fact:
+    return Unpaid(event)
+
+
+def _event_leaf(wire: proof_pb2.Receipt, event: events.Event) -> bytes:
+    is_alone = not (wire.HasField("request") or wire.HasField("currency") or wire.legs)
+    _require(is_alone, "the receipt of an event shows no request")
+    stated = {field.name for field, _ in wire.event.ListFields() if field.containing_oneof}
+    _require(stated == {"hold"}, "the event's fields are not those of its kind")
+    leaf = _leaf_head(wire) + bytes([55]) + _numbers(event.payer, wire.event.hold)
+    transfer, reference = event.transfer, event.transfer.reference.encode()
+    _require(len(reference) <= 64, "a reference holds at most 64 bytes")
+    leaf += _numbers(transfer.payer, transfer.payee, transfer.amount)
+    leaf += bytes([len(reference)]) + reference + _currency(event.currency)
+    return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
+
+
+def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
     _require(isinstance(operation, Linked) or not wire.legs, "only a link has legs")
-    leaf = _seal(wire) + bytes([1, wire.refusal - 1] if wire.refusal else [0, 0])
-    leaf += _numbers(wire.member)
+    leaf = _leaf_head(wire)
     match operation:
         case Transfer():
             leaf += b"\0" + _transfer(operation)

@@ -1,10 +1,10 @@
 //! Receipts, accounts, requests and a feed's entries, as JSON for programs and as text for people.
 
 use kestrel_api::pb;
-use kestrel_client::{Cursor, Decision, FeedEntry};
+use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent};
 use kestrel_types::{
-    Account, AccountStatus, Content, Fact, Height, Leg, Numbers, Operation, Payment, Place,
-    Receipt, Request, Timestamp, Transfer,
+    Account, AccountStatus, Content, EventKind, Fact, Height, LedgerEvent, Leg, Numbers, Operation,
+    Payment, Place, Receipt, Request, Timestamp, Transfer,
 };
 use serde_json::{Value, json};
 
@@ -50,6 +50,11 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
             lines.push(format!("administered {at}"));
             lines.push(format!("{}{}", json["command"], unit.unwrap_or_default()));
         }
+        Fact::Unpaid(event) => {
+            lines.push(format!("{} {at}, NOTHING PAID", describe_kind(event)));
+            lines.push(format!("It had reserved {}", in_words(&event.payment())));
+            json["event"] = kestrel_api::json::encode(&pb::Event::from(event));
+        }
         Fact::Refused(_) => {
             let asked = pb::Receipt::from(receipt).request.expect("a receipt has a request");
             json["refused_request"] = kestrel_api::json::encode(&asked);
@@ -66,13 +71,16 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
         (json["client"], json["seq"]) = (json!(client), json!(seq));
         sender += &format!(", client {client}, seq {seq}");
     }
-    lines.push(sender);
+    if !matches!(receipt.content, Content::Event(_)) {
+        lines.push(sender);
+    }
     (json, lines.join("\n  "))
 }
 
 fn describe_content(receipt: &Receipt) -> String {
     match &receipt.content {
         Content::Whole(operation, _) => describe_operation(operation),
+        Content::Event(event) => describe_kind(event),
         Content::Link(legs) => {
             let leg = |leg: &Leg| leg.shown().map_or("a hidden transfer".into(), describe_transfer);
             format!("linked: {}", legs.iter().map(leg).collect::<Vec<_>>().join(", "))
@@ -163,6 +171,22 @@ pub(super) fn describe_entry(entry: &FeedEntry) -> (Value, String) {
         format!("received {} from {from} in {}{reference}", credit.amount, credit.to)
     }));
     (json, format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; ")))
+}
+
+/// An event for programs, as the HTTP API writes it, and for people.
+pub(super) fn describe_event(FeedEvent { place, time: at, event }: &FeedEvent) -> (Value, String) {
+    let json = json!({
+        "height": place.height, "index": place.index, "time_us": at,
+        "event": kestrel_api::json::encode(&pb::Event::from(event)),
+    });
+    let (kind, transfer) = (describe_kind(event), describe_transfer(&event.payment().transfer));
+    (json, format!("{:<14} {} {kind}: {transfer}", place_text(*place), time(*at)))
+}
+
+fn describe_kind(event: &LedgerEvent) -> String {
+    match event.kind {
+        EventKind::HoldExpired(id) => format!("hold {id} expired"),
+    }
 }
 
 pub(super) fn place_text(place: impl Into<Cursor>) -> String {

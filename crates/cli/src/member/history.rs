@@ -4,12 +4,12 @@ use std::{io, process::ExitCode};
 
 use anyhow::{Context, Result};
 use kestrel_api::{StatementCsv, StatementEnd};
-use kestrel_client::{Cursor, Entry, Freshness, Period, Statement};
+use kestrel_client::{Cursor, Entry, FeedPage, Freshness, Period, Statement};
 use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
 use serde_json::json;
 
 use super::{
-    describe::{describe_entry, place_text, time},
+    describe::{describe_entry, describe_event, place_text, time},
     session::{Connection, FIRST_MEMBER},
 };
 use crate::output::note;
@@ -155,19 +155,37 @@ pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
     };
     let begins_at = (args.cursor.is_none() && !args.follow).then_some(feed.cursor().height);
     loop {
-        let mut entries = session.wait("the feed", feed.next()).await?;
+        let FeedPage { mut entries, mut events } =
+            session.wait("the feed", feed.next_page()).await?;
         // A replica's feed is a little behind its answers, so its page may end before the present.
-        while !args.follow && feed.cursor() < now && entries.len() < FEED_PAGE_ENTRIES {
-            entries.extend(session.wait("the feed", feed.next()).await?);
+        while !args.follow
+            && feed.cursor() < now
+            && entries.len() + events.len() < FEED_PAGE_ENTRIES
+        {
+            let page = session.wait("the feed", feed.next_page()).await?;
+            entries.extend(page.entries);
+            events.extend(page.events);
         }
-        if entries.is_empty() && args.follow {
+        if entries.is_empty() && events.is_empty() && args.follow {
             continue;
         }
-        let (entries, mut lines): (Vec<_>, Vec<_>) = entries.iter().map(describe_entry).unzip();
+        let mut lines = Vec::new();
+        let mut add_line = |place: Place, (json, line)| {
+            lines.push((place, line));
+            json
+        };
+        let entries =
+            Vec::from_iter(entries.iter().map(|it| add_line(it.place, describe_entry(it))));
+        let events = Vec::from_iter(events.iter().map(|it| add_line(it.place, describe_event(it))));
+        lines.sort_by_key(|(place, _)| *place);
+        let mut lines = Vec::from_iter(lines.into_iter().map(|(_, line)| line));
         let (cursor, more) = (place_text(feed.cursor()), feed.cursor() < now);
         let notice = if more { "more may follow: " } else { "" };
         lines.push(format!("  {notice}resume with --cursor {cursor}"));
         let mut page = json!({ "entries": entries, "next": cursor, "more": more });
+        if !events.is_empty() {
+            page["events"] = events.into();
+        }
         if let Some(height) = begins_at.filter(|it| *it > Height(1)) {
             lines.insert(
                 0,

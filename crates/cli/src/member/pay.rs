@@ -220,7 +220,7 @@ async fn confirming(
     Ok(Confirming::Hold(first.transfer, later.map(|_| note)))
 }
 
-/// Confirms an open hold. Only the history has its reference.
+/// Confirms an open hold. If release 0.1.0 made it, only the history has its reference.
 async fn open_hold(
     session: &Session,
     id: HoldId,
@@ -228,8 +228,9 @@ async fn open_hold(
     defaults: Defaults,
 ) -> Result<Confirming, Error> {
     let transfer = Transfer::new(hold.from, hold.to, hold.amount);
-    if !defaults.reference {
-        return Ok(Confirming::Hold(transfer, None));
+    if hold.reference.is_some() || !defaults.reference {
+        let reference = hold.reference.unwrap_or_default().text().map(Box::from);
+        return Ok(Confirming::Hold(Transfer { reference, ..transfer }, None));
     }
     let search = session.client.find_hold(id, Place { height: hold.height.next(), index: 0 });
     Ok(match session.wait("the hold's reference (or give --reference)", search).await? {

@@ -92,7 +92,8 @@ impl OldLedger {
             state: self.digest(),
             ..self.header
         };
-        let mut executed = Executed { block, body, header, effects, currencies, openings };
+        let mut executed =
+            Executed { block, body, header, effects, currencies, openings, events: Vec::new() };
         executed.header.requests_root = executed.request_tree().root();
         self.header = executed.header;
         Ok(executed)

@@ -110,6 +110,7 @@ impl Blocks {
                 header,
                 effects,
                 openings,
+                events: Vec::new(),
             }),
             certificate: Some(Certificate { claim: Claim::of(&header), signatures }),
         }

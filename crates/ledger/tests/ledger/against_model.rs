@@ -137,8 +137,9 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
         for id in (0..8).map(HoldId) {
             let hold = model.holds.iter().find(|hold| (hold.member, hold.id) == (member, id));
             let hold = hold.filter(|hold| hold.expires > model.globals.elapsed.0);
-            let expected =
-                hold.map(|&kestrel_model::Hold { from, to, amount, expires, .. }| OpenHold {
+            let expected = hold.map(
+                |&kestrel_model::Hold { from, to, amount, expires, reference, .. }| OpenHold {
+                    reference: Some(reference),
                     id,
                     from,
                     to,
@@ -146,7 +147,8 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
                     expires: Timestamp(
                         model.header.time.0.saturating_add(expires - model.globals.elapsed.0),
                     ),
-                });
+                },
+            );
             assert_eq!(state.hold(member, id), expected);
         }
         for client in (0..3).map(|number| ClientId { member, number }) {

@@ -1,9 +1,9 @@
 //! Feeds and receipts, read from the history as the server's API reads them.
 
-use kestrel_store::history::{FeedEntry, Movement, Sent};
+use kestrel_store::history::{FeedEntry, FeedEvent, Movement, Sent};
 use kestrel_types::{
-    Admin, Content, Effect, Executed, Height, Leg, MemberId, Numbers, Operation, Outcome, Place,
-    Receipt, Refusal, ReplicaId,
+    Admin, Content, Effect, EventKind, Executed, Height, Leg, MemberId, Numbers, Operation,
+    Outcome, Place, Receipt, Refusal, ReplicaId,
 };
 
 use crate::{
@@ -30,6 +30,15 @@ fn entries(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEntry
             received,
         })
     })
+}
+
+/// The events of one block that a member must be told of.
+fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent> {
+    let (height, time) = (block.header.height, block.header.time);
+    let own = block.events.iter().filter(move |event| match event.kind {
+        EventKind::HoldExpired(_) => workload::owner(event.from) == member,
+    });
+    own.map(move |&event| FeedEvent { height, time, event })
 }
 
 fn movements(operation: &Operation) -> Vec<Movement> {
@@ -91,6 +100,10 @@ impl World {
         floor: Height,
     ) -> Checked<Option<Place>> {
         let limit = self.rng.pick(&[1, 7, 1000]);
+        // The pages of these members come from memory if they can, and the others' from the disk.
+        if member.0 % 2 == 1 {
+            self.process(replica).node.history.follow(member);
+        }
         let page = match self.process(replica).node.history.feed(member, from, limit) {
             Ok(page) => page,
             Err(why) => {
@@ -102,6 +115,16 @@ impl World {
         };
         let blocks =
             (from.height.0..=page.next.height.0).filter_map(|it| self.chain.block(Height(it)));
+        let is_in_page = |it: &FeedEvent| {
+            (from..page.next).contains(&Place { height: it.height, index: it.event.index })
+        };
+        let told =
+            Vec::from_iter(blocks.clone().flat_map(|it| events(it, member)).filter(is_in_page));
+        ensure!(
+            page.events == told,
+            OnlyFinal,
+            "replica {replica} gave {page:?} as the feed of {member} from {from:?}; its events are {told:?}"
+        );
         let expected = blocks.flat_map(|block| entries(block, member));
         let expected = Vec::from_iter(expected.filter(|it| (from..page.next).contains(&it.place)));
         let ends_well = page.next >= from && (page.more || page.next.height > floor);
@@ -116,10 +139,9 @@ impl World {
         Ok(Some(page.next))
     }
 
-    /// Fetches the receipt for any request of a block that the replica has called readable.
+    /// Fetches the receipt for any request or event of a block that the replica has called readable.
     pub(super) fn check_receipt(&mut self, replica: ReplicaId, height: Height) -> Checked {
-        let Some(truth) = self.chain.block(height).filter(|it| !it.effects.is_empty()).cloned()
-        else {
+        let Some(truth) = self.chain.block(height).filter(|it| places(it) > 0).cloned() else {
             return Ok(());
         };
         let history = &self.process(replica).node.history;
@@ -128,10 +150,15 @@ impl World {
                 Ok(found) => found,
                 Err(why) => return self.check_excuse(replica, height, &why),
             };
-        let nth = self.rng.index(truth.effects.len());
+        let nth = self.rng.index(places(&truth));
         let place = Place { height, index: nth as u32 };
-        let (client, request) = truth.body.requests().nth(nth).expect("each request has an effect");
         let receipt = Receipt::build(&block.executed, place.index, finality);
+        let Some((client, request)) = truth.body.requests().nth(nth) else {
+            let expected = truth.event(place.index).copied().map(Content::Event);
+            let is_true = receipt.as_ref().map(|it| &it.content) == expected.as_ref();
+            ensure!(is_true, OnlyFinal, "replica {replica} gave {receipt:?} for {expected:?}");
+            return self.check_proof(receipt.expect("it is true"));
+        };
         let Effect::Recorded(outcome) = truth.effects[nth] else {
             ensure!(receipt.is_none(), OnlyFinal, "{place:?} was not recorded, and has a receipt");
             return Ok(());
@@ -139,7 +166,7 @@ impl World {
         let is_true = receipt.as_ref().is_some_and(|it| {
             (it.member, it.outcome, it.place(), it.finality.header) == (client.member, outcome, place, truth.header)
                 && matches!(it.numbers, Numbers::Shown(number, seq, _) if (number, seq) == (client.number, request.seq))
-                && operation(it) == request.operation
+                && is_about(it, &request.operation, &truth)
         });
         ensure!(
             is_true,
@@ -165,11 +192,17 @@ impl World {
     }
 }
 
-fn operation(receipt: &Receipt) -> Operation {
+/// How many places a block has: one for each request, and one for each event that none caused.
+fn places(block: &Executed) -> usize {
+    block.effects.len().max(block.events.last().map_or(0, |event| event.index as usize + 1))
+}
+
+fn is_about(receipt: &Receipt, asked: &Operation, block: &Executed) -> bool {
     match &receipt.content {
-        Content::Whole(operation, _) => operation.clone(),
+        Content::Whole(operation, _) => operation == asked,
         Content::Link(legs) => {
-            Operation::Linked(legs.iter().filter_map(Leg::shown).cloned().collect())
+            Operation::Linked(legs.iter().filter_map(Leg::shown).cloned().collect()) == *asked
         }
+        Content::Event(event) => block.event(receipt.path.index) == Some(event),
     }
 }

@@ -50,6 +50,7 @@ impl Results {
             effects,
             currencies: Default::default(),
             openings: Vec::new(),
+            events: Vec::new(),
         });
         self.executed.entry(id).or_insert(executed).clone()
     }

@@ -37,8 +37,9 @@ mod writer;
 pub use catalog::Extent;
 use kestrel_types::Height;
 pub use manifest::HistoryOwner;
-pub use query::feed::{Feed, FeedEntry, Sent};
+pub use query::feed::{Feed, FeedEntry, FeedEvent, FeedQuery, Sent};
 pub use query::find::Finder;
+pub use query::live::FeedNews;
 pub use query::movement::Movement;
 pub use query::reader::HistoryReader;
 pub use query::statement::{Statement, StatementEntry, StatementQuery};
@@ -60,6 +61,8 @@ pub struct HistoryOptions {
     pub skip_fanout: usize,
     /// Roughly how much memory readers may keep decoded blocks in.
     pub cache_bytes_max: usize,
+    /// Roughly how much memory the newest blocks may take while feeds are being followed.
+    pub live_bytes_max: usize,
     /// A page of a statement or a feed ends early once it has gone through this many requests.
     /// Each further segment that it reads counts for 4,096, because a cold disk makes it as slow.
     pub page_scan_requests_max: usize,
@@ -78,6 +81,7 @@ impl Default for HistoryOptions {
             segment_blocks_max: index::mentions::BLOCKS_MAX,
             skip_fanout: 8,
             cache_bytes_max: 48 << 20,
+            live_bytes_max: 256 << 20,
             page_scan_requests_max: 64 << 10,
             message_bytes_max: 4 << 20,
             copy_bytes_per_second: 62_500_000,

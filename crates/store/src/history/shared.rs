@@ -6,7 +6,12 @@ use kestrel_types::Height;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use super::{HistoryOptions, catalog::Catalog, files::Serial, query::cache::Cache};
+use super::{
+    HistoryOptions,
+    catalog::Catalog,
+    files::Serial,
+    query::{cache::Cache, live::Live},
+};
 
 pub(super) struct Shared<D> {
     pub(super) disk: D,
@@ -19,13 +24,27 @@ pub(super) struct Shared<D> {
     /// Files in which the operating system has refused a read, for the writer to try again.
     pub(super) unreadable: Mutex<BTreeSet<Serial>>,
     pub(super) cache: RwLock<Cache>,
+    pub(super) live: Live,
+    pub(super) newest_event: Mutex<Height>,
     pub(super) copy_progress: Mutex<CopyProgress>,
 }
 
 impl<D> Shared<D> {
     pub(super) fn new(disk: D, options: HistoryOptions) -> Self {
         let (catalog, damaged, refuted, unreadable, cache, copy_progress) = Default::default();
-        Self { disk, options, catalog, damaged, refuted, unreadable, cache, copy_progress }
+        let (live, newest_event) = Default::default();
+        Self {
+            disk,
+            options,
+            live,
+            newest_event,
+            catalog,
+            damaged,
+            refuted,
+            unreadable,
+            cache,
+            copy_progress,
+        }
     }
 
     /// Has the next repair drop a block that passes its checksum.

@@ -134,7 +134,15 @@ impl Machine {
         self.headers.push(header);
         let (body, (effects, currencies, openings)) =
             (block.open(parent.rules), Default::default());
-        Arc::new(Executed { block, body, header, effects, currencies, openings })
+        Arc::new(Executed {
+            block,
+            body,
+            header,
+            effects,
+            currencies,
+            openings,
+            events: Vec::new(),
+        })
     }
 
     /// A peer takes each of these for a promise, or answers it with blocks that go into the history.

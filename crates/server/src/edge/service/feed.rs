@@ -3,14 +3,13 @@
 //! A feed's whole state is its cursor, and it reads a page only when its transport asks for one.
 //! So a slow reader buffers nothing here and holds up nobody: it just reads older pages.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
-use kestrel_replica::Retry;
-use kestrel_store::history::{self, FeedEntry, Movement, Sent, Unavailable};
+use kestrel_store::history::{FeedEntry, FeedEvent, FeedQuery, Movement, Sent};
 use kestrel_types::{Effect, Height, MemberId, MemberKey, Place, Term};
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::watch,
     time::{Instant, timeout_at},
 };
 
@@ -18,17 +17,14 @@ use super::{
     History, Service,
     access::{View, bad_key, is_recent},
     cursor::place_of,
-    history::unavailable,
     retryable,
     stream_watcher::Pass,
-    turned_away,
 };
 
 /// Keeps a page to about 200 KiB.
 const PAGE_TRANSFERS_MAX: usize = 1024;
 /// A feed that is further behind than this may have to wait for the disk, so it is not *live*.
 const LIVE_BLOCKS_MAX: u64 = 512;
-const LIVE_READS_QUEUED_MAX: usize = 1024;
 /// The longest between two pages, so that a reader can tell a quiet feed from a dead one.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
@@ -47,6 +43,9 @@ pub(crate) struct Feed {
     /// A reader that gave no cursor is told at once where it stands.
     owes_cursor: bool,
     cleared: watch::Receiver<Height>,
+    /// Rises ahead of `cleared` when the member has an event. Unset until the reader first waits.
+    events: Option<watch::Receiver<Height>>,
+    only_events: bool,
     pass: Pass,
 }
 
@@ -84,6 +83,8 @@ impl Service {
             timeline,
             owes_cursor: from.is_none(),
             cleared: self.stream_watcher.cleared(),
+            events: None,
+            only_events: request.only_events(),
             pass,
         })
     }
@@ -102,88 +103,88 @@ impl Feed {
     pub(crate) async fn page(&mut self) -> Result<pb::FeedPage, Problem> {
         let deadline = Instant::now() + SILENCE_MAX;
         let final_height = self.service.gateway.current_status().final_header.height;
-        let mut entries = Vec::new();
+        let mut page = pb::FeedPage::default();
         let at_once = std::mem::take(&mut self.owes_cursor);
         while !at_once
-            && entries.is_empty()
+            && is_empty(&page)
             && self.next.height <= self.last
             && Instant::now() < deadline
         {
-            let next = self.next.height;
-            let cleared = timeout_at(deadline, self.cleared.wait_for(|it| *it >= next)).await;
-            let cleared = cleared.ok().and_then(|cleared| cleared.ok().map(|height| *height));
+            let cleared = timeout_at(deadline, self.wait_for_news()).await.ok().flatten();
             // A tick marks the revoked before it clears a height, so this must come second.
             if *self.pass.revoked.borrow() {
                 return Err(bad_key());
             }
             let Some(cleared) = cleared else { break };
-            entries = self.read(cleared.min(self.last)).await?;
+            page = self.read(cleared.min(self.last)).await?;
         }
         // A replica that survives a recovery keeps its streams. Resuming checks the cursor.
         if self.service.gateway.current_status().timeline.first_term != self.timeline {
             let detail = "the cluster has been recovered: resume from the last cursor";
             return Err(retryable(ProblemCode::Stalled, detail));
         }
-        if entries.is_empty() && !self.service.stream_watcher.is_serving() {
+        if is_empty(&page) && !self.service.stream_watcher.is_serving() {
             let detail = "this replica is out of touch with a majority: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
         }
         // An empty page says that nothing has happened, which a history that stands still cannot know.
         let is_behind = *self.cleared.borrow() < final_height
             && self.next.height <= final_height.min(self.last);
-        if entries.is_empty() && !at_once && is_behind {
+        if is_empty(&page) && !at_once && is_behind {
             let detail = "this replica's history has fallen behind the ledger: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
         }
-        if !entries.is_empty() && !self.confirmed_at.is_some_and(is_recent) {
+        if !is_empty(&page) && !self.confirmed_at.is_some_and(is_recent) {
             self.confirmed_at = Some(self.service.confirm(&self.key).await?);
         }
-        Ok(pb::FeedPage { entries, next: Some(self.service.cursor_at(self.next, self.timeline)) })
+        Ok(pb::FeedPage { next: Some(self.service.cursor_at(self.next, self.timeline)), ..page })
     }
 
-    async fn read(&mut self, through: Height) -> Result<Vec<pb::FeedEntry>, Problem> {
-        let (member, from) = (self.member, self.next);
+    /// Waits until the member may read the next block, and says how far it may.
+    async fn wait_for_news(&mut self) -> Option<Height> {
+        let next = self.next.height;
+        let events = self.events.get_or_insert_with(|| self.service.live_feeds.follow(self.member));
+        tokio::select! {
+            is_open = async { self.cleared.wait_for(|it| *it >= next).await.is_ok() } => is_open,
+            is_open = async { events.wait_for(|it| *it >= next).await.is_ok() } => is_open,
+        }
+        .then(|| Height::max(*self.cleared.borrow(), *events.borrow()))
+    }
+
+    async fn read(&mut self, through: Height) -> Result<pb::FeedPage, Problem> {
+        let Self { member, next: from, only_events, .. } = *self;
         let (service, reader) = (&self.service, self.key.identity.member);
-        let read = move |history: &History| history.feed(member, from, PAGE_TRANSFERS_MAX);
-        let page = if through.above(from.height) < LIVE_BLOCKS_MAX {
+        let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
+        let read = move |history: &History| {
+            let page = history.feed_page(query)?;
+            let next = page.next.min(Place { height: through.next(), index: 0 });
+            let entries = page.entries.into_iter().take_while(|one| one.place < next).map(entry);
+            let events = page.events.iter().take_while(|one| one.height <= through).map(event);
+            Ok((
+                pb::FeedPage { entries: entries.collect(), events: events.collect(), next: None },
+                next,
+            ))
+        };
+        let page;
+        (page, self.next) = if through.above(from.height) < LIVE_BLOCKS_MAX {
             service.live_feeds.read(Box::new(service.scan(reader, read).await)).await?
         } else {
             service.read_history(reader, read).await?
         };
-        self.next = page.next.min(Place { height: through.next(), index: 0 });
-        Ok(page.entries.into_iter().take_while(|one| one.place < self.next).map(entry).collect())
+        Ok(page)
     }
 }
 
-/// Reads the pages of all live feeds, on one thread and in rounds.
-///
-/// They all wake on the same tick and want the same few blocks. A page then takes less time than
-/// the two thread switches that it would cost to read each by itself.
-pub(super) struct LiveFeeds(mpsc::Sender<(Read, oneshot::Sender<Page>)>);
+fn is_empty(page: &pb::FeedPage) -> bool {
+    page.entries.is_empty() && page.events.is_empty()
+}
 
-type Read = Box<dyn FnOnce(&History) -> Page + Send>;
-type Page = Result<history::Feed, Unavailable>;
-
-impl LiveFeeds {
-    pub(super) fn start(history: History) -> Self {
-        let (sender, mut receiver) = mpsc::channel(LIVE_READS_QUEUED_MAX);
-        let feeds = Self(sender);
-        let run = move || {
-            let mut round = Vec::new();
-            while receiver.blocking_recv_many(&mut round, LIVE_READS_QUEUED_MAX) > 0 {
-                let read = |(read, to): (Read, _)| (to, read(&history));
-                let pages: Vec<(oneshot::Sender<Page>, _)> = round.drain(..).map(read).collect();
-                pages.into_iter().for_each(|(to, page)| _ = to.send(page));
-            }
-        };
-        thread::Builder::new().name("feeds".into()).spawn(run).expect("a thread can be started");
-        feeds
-    }
-
-    async fn read(&self, read: Read) -> Result<history::Feed, Problem> {
-        let (sender, page) = oneshot::channel();
-        _ = self.0.send((read, sender)).await;
-        page.await.map_err(|_| turned_away(Retry::Draining))?.map_err(unavailable)
+fn event(FeedEvent { height, time, event }: &FeedEvent) -> pb::FeedEvent {
+    pb::FeedEvent {
+        height: height.0,
+        index: event.index,
+        time_us: time.0,
+        event: Some(event.into()),
     }
 }
 

@@ -5,8 +5,8 @@ use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_replica::Retry;
 use kestrel_store::history::{StatementEntry, StatementQuery, Unavailable};
 use kestrel_types::{
-    AccountId, Answer, ClientId, Effect, Executed, Header, Height, MemberId, MemberKey, Operation,
-    Outcome, Place, Receipt, Request, Seq, Timestamp, Transfer,
+    AccountId, Answer, ClientId, Effect, Executed, Header, Height, LedgerEvent, MemberId,
+    MemberKey, Operation, Outcome, Place, Receipt, Request, Seq, Timestamp, Transfer,
 };
 
 use super::{
@@ -141,14 +141,14 @@ impl Service {
         let read = move |it: &History| Ok((it.block(height)?.executed, it.finality(height)?));
         let (block, finality) = self.look_up(key, height, read).await?;
         let found = block.body.requests().nth(index as usize);
-        let (sender, request) = found.ok_or_else(|| not_found("request"))?;
-
-        let mut own = accounts_named(&request.operation);
-        let sees_all = caller.may_read(sender.member);
-        if !sees_all {
+        let sees_all = found.is_some_and(|(sender, _)| caller.may_read(sender.member));
+        let is_party =
+            |event: &LedgerEvent| caller.may_read(event.payer) || caller.may_read(event.payee);
+        let mut own = found.map_or_else(Vec::new, |(_, it)| accounts_named(&it.operation));
+        if !sees_all && !block.event(index).is_some_and(is_party) {
             // A refusal is its sender's affair. It takes the same way out as a stranger's request,
             // so that not even the time that the answer takes tells them apart.
-            if block.effects[index as usize] != Effect::Recorded(Outcome::Settled) {
+            if block.effects.get(index as usize) != Some(&Effect::Recorded(Outcome::Settled)) {
                 own.clear();
             }
             let look = move |view: View<'_>| {

@@ -12,6 +12,7 @@
 //! balances  all balances at one height
 //! history   reads of the final history
 //! feed      the history as it grows
+//! live feeds  the thread that reads their pages, and the task that wakes them for events
 //! continuity  whether this is the ledger that a caller's timeline or token is of
 //! cursor    where a feed or a statement goes on, and in which timeline
 //! backup    snapshots and blocks as they are stored, for the operator
@@ -28,6 +29,7 @@ mod feed;
 mod floor;
 mod history;
 mod keys;
+mod live_feeds;
 mod state;
 mod status;
 mod stream_watcher;
@@ -43,8 +45,8 @@ use kestrel_types::MemberKey;
 pub(crate) use self::access::bearer;
 use self::{
     balances::Rewinds,
-    feed::LiveFeeds,
     keys::{Against, KeyChecker},
+    live_feeds::LiveFeeds,
     stream_watcher::{KeysInUse, StreamWatcher},
 };
 use crate::{
@@ -65,7 +67,7 @@ pub(crate) struct Service {
     gateway: Gateway,
     keys_in_use: KeysInUse,
     stream_watcher: Arc<StreamWatcher>,
-    live_feeds: LiveFeeds,
+    live_feeds: Arc<LiveFeeds>,
     rewinds: Arc<Rewinds>,
     local_checks: KeyChecker,
     current_checks: KeyChecker,
@@ -76,9 +78,10 @@ impl Service {
     /// Must be called on the runtime that is to serve the calls.
     pub(crate) fn start(gateway: Gateway, budgets: Arc<Budgets>) -> Arc<Self> {
         let keys = KeysInUse::default();
+        let stream_watcher = StreamWatcher::start(&gateway, keys.clone());
         Arc::new(Self {
-            stream_watcher: StreamWatcher::start(&gateway, keys.clone()),
-            live_feeds: LiveFeeds::start(gateway.history().clone()),
+            live_feeds: LiveFeeds::start(&gateway, stream_watcher.clone()),
+            stream_watcher,
             rewinds: Rewinds::start(),
             local_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Local),
             current_checks: KeyChecker::start(gateway.clone(), keys.clone(), Against::Current),

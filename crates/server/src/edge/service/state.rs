@@ -101,6 +101,8 @@ impl Service {
                 to: hold.to.0,
                 amount: hold.amount.0,
                 expires_us: hold.expires.0,
+                reference: hold.reference.unwrap_or_default().text().unwrap_or_default().into(),
+                reference_unknown: hold.reference.is_none().then_some(true),
                 height: view.height().0,
             })
         })

@@ -23,7 +23,7 @@ use crate::{
     runtime::admission::Permit,
 };
 
-/// The least time between ticks: how late a feed's page or a stream's revocation can be.
+/// The least time between ticks: how late a feed's entry or a stream's revocation can be.
 const TICK: Duration = Duration::from_millis(100);
 /// How late a new key's token can become known, or a revoked one's be forgotten.
 const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
@@ -157,12 +157,17 @@ impl StreamWatcher {
         *self.archived.borrow()
     }
 
+    /// Marks the streams whose keys any archived block has revoked. `None` if the replica is stopping.
+    pub(super) async fn sweep(&self, gateway: &Gateway) -> Option<()> {
+        let keys = self.keys.clone();
+        gateway.inspect(move |state, _| keys.sweep(state)).await.ok()
+    }
+
     async fn tick(self: Arc<Self>, gateway: Gateway, cleared: watch::Sender<Height>) {
         let mut archived = gateway.archived();
         loop {
             let height = *archived.borrow_and_update();
-            let keys = self.keys.clone();
-            if gateway.inspect(move |state, _| keys.sweep(state)).await.is_err() {
+            if self.sweep(&gateway).await.is_none() {
                 return;
             }
             cleared.send_replace(height);

@@ -32,7 +32,7 @@ const CHUNK_POSTINGS: usize = 4096;
 pub(in crate::history) enum Key {
     /// The account's balance changed.
     Account(AccountId),
-    /// The member sent a request or was paid.
+    /// The member sent a request, was paid, or is party to an event.
     Member(MemberId),
 }
 
@@ -165,14 +165,15 @@ pub(in crate::history) struct Postings {
 
 impl Postings {
     pub(in crate::history) fn add(&mut self, executed: &Executed) {
-        let Executed { header, body, openings, .. } = executed;
+        let Executed { header, body, openings, events, .. } = executed;
         let posting = |key: Key| key.posting().at(header.height.0 as u32);
         self.newest.extend(openings.iter().map(|opening| posting(Key::Account(opening.account))));
 
         // Members come many times in a block. Most of those repeats are caught here, with no branch
         // to mispredict, and the rest at the seal. Each slot starts with an id that belongs in another.
         let mut seen: [u64; SEEN_MEMBERS] = std::array::from_fn(|slot| !slot as u64);
-        let (mut members, mut end) = (vec![0; body.batches.len() + openings.len()], 0);
+        let (mut members, mut end) =
+            (vec![0; body.batches.len() + openings.len() + 2 * events.len()], 0);
         let mut note = |MemberId(member)| {
             members[end] = member;
             let seen = &mut seen[member as usize % SEEN_MEMBERS];
@@ -180,6 +181,7 @@ impl Postings {
         };
         body.batches.iter().for_each(|batch| note(batch.client.member));
         openings.iter().for_each(|opening| note(opening.owner));
+        events.iter().flat_map(|event| [event.payer, event.payee]).for_each(note);
         self.newest.extend(members[..end].iter().map(|id| posting(Key::Member(MemberId(*id)))));
 
         self.last = self.last.max(header.height);

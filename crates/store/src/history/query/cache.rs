@@ -1,15 +1,20 @@
 //! Blocks that were read lately, decoded.
 //!
-//! Appending puts nothing here, so a replica that nobody reads pays nothing. The first feed that
-//! wants a block decodes it and builds the table it needs; the next 899 find it done.
+//! Appending puts nothing here, so a replica that nobody reads pays nothing. The first few feeds that
+//! want a block scan it. The next builds a table of all members' entries, and the rest find it done.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU32, Ordering},
+    },
 };
 
+use hashbrown::HashMap;
 use kestrel_types::{
-    AccountId, ClientId, Effect, FinalBlock, Height, MemberId, Outcome, Place, Request,
+    AccountId, ClientId, Effect, Executed, FinalBlock, Height, LedgerEvent, MemberId, Outcome,
+    Place, Request,
 };
 
 use crate::history::Movement;
@@ -17,15 +22,19 @@ use crate::history::Movement;
 /// About what a decoded block takes in memory, and each request in it, with all tables built.
 const BLOCK_BYTES: usize = 1024;
 const REQUEST_BYTES: usize = 320;
+/// Sorting a block by member costs about as much as this many scans for one member.
+const SCANS_MAX: u32 = 4;
 
 /// A block, with tables that are built when they are first needed.
 pub(in crate::history) struct Decoded {
     pub(in crate::history) block: FinalBlock,
     /// The index of each batch's first request.
     batch_starts: Vec<u32>,
-    /// Sorted: the owner of each account whose balance changed.
-    owners: OnceLock<Vec<(AccountId, MemberId)>>,
-    /// Sorted: the requests that belong in each member's feed.
+    /// The owner of each account whose balance changed.
+    owners: OnceLock<HashMap<AccountId, MemberId>>,
+    /// How many feeds have read the block.
+    scans: AtomicU32,
+    /// Sorted: the indexes that belong in each member's feed.
     parties: OnceLock<Vec<(MemberId, u32)>>,
 }
 
@@ -45,13 +54,6 @@ impl Recorded<'_> {
     }
 }
 
-fn sorted<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
-    let mut items: Vec<_> = items.collect();
-    items.sort_unstable();
-    items.dedup();
-    items
-}
-
 impl Decoded {
     pub(in crate::history) fn new(block: FinalBlock) -> Self {
         let sizes = block.executed.body.batches.iter().map(|batch| batch.requests.len() as u32);
@@ -60,13 +62,18 @@ impl Decoded {
             batch_starts: batch_starts.collect(),
             block,
             owners: OnceLock::new(),
+            scans: AtomicU32::new(0),
             parties: OnceLock::new(),
         }
     }
 
     /// About how much memory it takes.
     fn bytes(&self) -> usize {
-        BLOCK_BYTES + REQUEST_BYTES * self.requests() + 2 * self.block.executed.block.bytes.len()
+        let Executed { block, events, .. } = &*self.block.executed;
+        BLOCK_BYTES
+            + REQUEST_BYTES * self.requests()
+            + 2 * block.bytes.len()
+            + size_of::<LedgerEvent>() * events.len()
     }
 
     pub(in crate::history) fn requests(&self) -> usize {
@@ -81,30 +88,67 @@ impl Decoded {
 
     pub(in crate::history) fn owner(&self, account: AccountId) -> Option<MemberId> {
         let openings = self.block.executed.openings.iter();
-        let owners =
-            self.owners.get_or_init(|| sorted(openings.map(|one| (one.account, one.owner))));
-        owners.binary_search_by_key(&account, |one| one.0).ok().map(|found| owners[found].1)
+        let build = || openings.map(|one| (one.account, one.owner)).collect();
+        self.owners.get_or_init(build).get(&account).copied()
     }
 
-    /// The requests that this member sent or was paid by, in order.
-    pub(in crate::history) fn involving(
+    /// Gives `note` each member with each index that belongs in its feed, by rising index. A pair may
+    /// come more than once. It leaves out the payee of any account whose `owner` is not given.
+    pub(super) fn each_party(
         &self,
-        member: MemberId,
-    ) -> impl Iterator<Item = Recorded<'_>> {
+        owner: impl Fn(AccountId) -> Option<MemberId>,
+        mut note: impl FnMut(MemberId, u32),
+    ) {
+        let Executed { body, effects, events, .. } = &*self.block.executed;
+        let mut events = events.iter().peekable();
+        for ((index, effect), (client, request)) in (0..).zip(effects).zip(body.requests()) {
+            let Effect::Recorded(outcome) = effect else { continue };
+            note(client.member, index);
+            if let Some(event) = events.next_if(|event| event.index == index) {
+                event.readers().for_each(|reader| note(reader, index));
+            } else if *outcome == Outcome::Settled {
+                let payees = Movement::of(&request.operation).filter_map(|it| owner(it.to));
+                payees.for_each(|payee| note(payee, index));
+            }
+        }
+        events.for_each(|event| event.readers().for_each(|reader| note(reader, event.index)));
+    }
+
+    /// The accounts of these members whose balances changed, with their owners.
+    pub(super) fn accounts_of(
+        &self,
+        is_wanted: impl Fn(MemberId) -> bool,
+    ) -> HashMap<AccountId, MemberId> {
+        let openings = self.block.executed.openings.iter().filter(|one| is_wanted(one.owner));
+        openings.map(|one| (one.account, one.owner)).collect()
+    }
+
+    /// The indexes of the requests and the events in this member's feed, rising.
+    pub(super) fn involving(&self, member: MemberId) -> Vec<u32> {
+        let mut own = Vec::new();
+        if self.parties.get().is_none() && self.scans.fetch_add(1, Ordering::Relaxed) < SCANS_MAX {
+            let accounts = self.accounts_of(|owner| owner == member);
+            let owner = |account| accounts.get(&account).copied();
+            self.each_party(owner, |of, index| own.extend((of == member).then_some(index)));
+            own.dedup();
+            return own;
+        }
         let parties = self.parties.get_or_init(|| {
             let mut parties = Vec::new();
-            for one in self.recorded() {
-                let payees = one.movements().filter_map(|movement| self.owner(movement.to));
-                parties.extend(payees.chain([one.client.member]).map(|of| (of, one.place.index)));
-            }
-            sorted(parties.into_iter())
+            self.each_party(|account| self.owner(account), |of, index| parties.push((of, index)));
+            parties.sort_unstable();
+            parties.dedup();
+            parties
         });
         let start = parties.partition_point(|one| one.0 < member);
-        let own = parties[start..].iter().take_while(move |one| one.0 == member);
-        own.filter_map(|one| self.at(one.1))
+        parties[start..].iter().take_while(|one| one.0 == member).map(|one| one.1).collect()
     }
 
-    fn at(&self, index: u32) -> Option<Recorded<'_>> {
+    /// The request at this index, if it was recorded.
+    pub(super) fn at(&self, index: u32) -> Option<Recorded<'_>> {
+        if index as usize >= self.requests() {
+            return None;
+        }
         let position = self.batch_starts.partition_point(|start| *start <= index) - 1;
         let batch = &self.block.executed.body.batches[position];
         let request = &batch.requests[(index - self.batch_starts[position]) as usize];

@@ -1,7 +1,7 @@
-//! A member's feed: what it sent and what it was paid, in the order of the log. A reader's whole
+//! A member's feed: what it sent, what it was paid and its events, in the order of the log. A reader's whole
 //! state is a [`Place`], so it can go on at any replica, and a slow one holds nothing here.
 
-use kestrel_types::{ClientId, Height, MemberId, Outcome, Place, Request, Timestamp};
+use kestrel_types::{ClientId, Height, LedgerEvent, MemberId, Outcome, Place, Request, Timestamp};
 
 use super::cache::{Decoded, Recorded};
 use crate::{
@@ -33,11 +33,38 @@ pub struct FeedEntry {
     pub received: Vec<Movement>,
 }
 
+/// An event in a member's feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedEvent {
+    /// Its block.
+    pub height: Height,
+    /// The time of that block.
+    pub time: Timestamp,
+    /// What happened.
+    pub event: LedgerEvent,
+}
+
+/// Asks for one page of a feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedQuery {
+    /// Whose feed it is.
+    pub member: MemberId,
+    /// The first place to include.
+    pub from: Place,
+    /// The page ends with the place that brings it to this many transfers. An event counts as one,
+    /// and so does an entry that shows none.
+    pub limit: usize,
+    /// Whether to leave out the entries.
+    pub only_events: bool,
+}
+
 /// One page of a feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Feed {
     /// In the order of their places.
     pub entries: Vec<FeedEntry>,
+    /// Likewise.
+    pub events: Vec<FeedEvent>,
     /// Where the next page starts.
     pub next: Place,
     /// Whether the page ended before the history did.
@@ -61,33 +88,96 @@ impl FeedEntry {
     }
 }
 
+impl FeedQuery {
+    /// Asks for both entries and events.
+    pub fn new(member: MemberId, from: Place, limit: usize) -> Self {
+        Self { member, from, limit, only_events: false }
+    }
+}
+
+/// A page that is being filled.
+pub(super) struct PageBuilder {
+    query: FeedQuery,
+    page: Feed,
+    transfers: usize,
+}
+
+impl PageBuilder {
+    pub(super) fn new(query: FeedQuery) -> Self {
+        let page = Feed { entries: Vec::new(), events: Vec::new(), next: query.from, more: true };
+        Self { query, page, transfers: 0 }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.transfers >= self.query.limit
+    }
+
+    /// Adds what the member may see at one index of a block.
+    pub(super) fn add(&mut self, decoded: &Decoded, index: u32) {
+        let (member, executed) = (self.query.member, &decoded.block.executed);
+        if !self.query.only_events
+            && let Some(recorded) = decoded.at(index)
+        {
+            let entry = FeedEntry::new(member, decoded, &recorded);
+            let sent = entry.sent.as_ref().map(|sent| sent.request.operation.cost() as usize);
+            if sent.is_some() || !entry.received.is_empty() {
+                self.transfers += sent.unwrap_or(entry.received.len());
+                self.page.entries.push(entry);
+            }
+        }
+        if let Some(&event) = executed.event(index).filter(|it| it.readers().any(|it| it == member))
+        {
+            let (height, time) = (executed.header.height, executed.header.time);
+            self.page.events.push(FeedEvent { height, time, event });
+            self.transfers += 1;
+        }
+    }
+
+    /// The page, with more to read from `next` on.
+    pub(super) fn cut(self, next: Place) -> Feed {
+        Feed { next, ..self.page }
+    }
+
+    /// The page, which has all up to the `newest` block.
+    pub(super) fn complete(self, newest: Height) -> Feed {
+        let next = self.query.from.max(Place { height: newest.next(), index: 0 });
+        Feed { next, more: false, ..self.page }
+    }
+}
+
 impl<D: Disk> HistoryReader<D> {
-    /// A member's feed from this place on. The page ends with the entry that brings it to `limit`
-    /// transfers, where an entry that shows none counts as one.
+    /// One page of a member's entries and events: see [`FeedQuery`].
     pub fn feed(&self, member: MemberId, from: Place, limit: usize) -> Result<Feed, Unavailable> {
-        let newest = self.newest();
-        let (mut page, mut transfers) = (Feed { entries: Vec::new(), next: from, more: true }, 0);
+        self.feed_page(FeedQuery::new(member, from, limit))
+    }
+
+    /// One page of a feed.
+    pub fn feed_page(&self, query: FeedQuery) -> Result<Feed, Unavailable> {
+        if let Some(page) = self.live_page(query) {
+            return Ok(page);
+        }
+        let (FeedQuery { member, from, .. }, newest) = (query, self.newest());
+        let (mut page, mut next) = (PageBuilder::new(query), from);
         let mut blocks = self.mentions(Key::Member(member), from.height.max(Height(1)), newest);
         while let Some(decoded) = blocks.next() {
             let decoded = match decoded {
                 Ok(decoded) => decoded,
-                Err(_) if page.next > from => return Ok(page),
+                Err(_) if next > from => return Ok(page.cut(next)),
                 Err(error) => return Err(error),
             };
-            for recorded in decoded.involving(member).filter(|one| one.place >= from) {
-                if transfers >= limit {
-                    return Ok(Feed { next: recorded.place, ..page });
+            let height = decoded.block.executed.header.height;
+            let places = decoded.involving(member).into_iter().map(|index| Place { height, index });
+            for place in places.filter(|place| *place >= from) {
+                if page.is_full() {
+                    return Ok(page.cut(place));
                 }
-                let entry = FeedEntry::new(member, &decoded, &recorded);
-                let sent = entry.sent.as_ref().map(|sent| sent.request.operation.transfers().len());
-                transfers += sent.unwrap_or(entry.received.len()).max(1);
-                page.entries.push(entry);
+                page.add(&decoded, place.index);
             }
-            page.next = Place { height: decoded.block.executed.header.height.next(), index: 0 };
+            next = Place { height: height.next(), index: 0 };
             if blocks.is_page_spent() {
-                return Ok(page);
+                return Ok(page.cut(next));
             }
         }
-        Ok(Feed { next: from.max(Place { height: newest.next(), index: 0 }), more: false, ..page })
+        Ok(page.complete(newest))
     }
 }

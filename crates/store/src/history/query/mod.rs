@@ -3,6 +3,7 @@
 pub(super) mod cache;
 pub(super) mod feed;
 pub(super) mod find;
+pub(super) mod live;
 pub(super) mod movement;
 pub(super) mod reader;
 pub(super) mod statement;

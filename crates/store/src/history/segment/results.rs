@@ -10,13 +10,14 @@
 //!   account             unless implied
 //!   owner               unless implied
 //!   balance
+//! events                to the end, so none if the block has none, as under the first rules
 //! ```
 //!
 //! Execution lists openings about as payments first name them, so nearly every account is implied.
 //! Any other order only takes more room.
 
 use kestrel_types::{
-    AccountId, Body, Currencies, Effect, Executed, MemberId, Opening, Outcome,
+    AccountId, Body, Currencies, Effect, Executed, LedgerEvent, MemberId, Opening, Outcome,
     codec::{self, Malformed},
 };
 use serde::de::DeserializeOwned;
@@ -25,6 +26,8 @@ use crate::history::varint;
 
 const USUAL: Effect = Effect::Recorded(Outcome::Settled);
 const STEPS_MAX: usize = 127;
+
+type Results = (Vec<Effect>, Currencies, Vec<Opening>, Vec<LedgerEvent>);
 
 /// Each payment's payer and payee, with the member that sent it.
 fn names(body: &Body) -> Vec<(AccountId, MemberId)> {
@@ -58,13 +61,11 @@ pub(in crate::history) fn encode(executed: &Executed) -> Vec<u8> {
         varint::put_signed(balance.0, &mut bytes);
         ahead = &ahead[found + 1..];
     }
+    executed.events.iter().for_each(|event| codec::encode_into(event, &mut bytes));
     bytes
 }
 
-pub(in crate::history) fn decode(
-    body: &Body,
-    mut bytes: &[u8],
-) -> Result<(Vec<Effect>, Currencies, Vec<Opening>), Malformed> {
+pub(in crate::history) fn decode(body: &Body, mut bytes: &[u8]) -> Result<Results, Malformed> {
     let bytes = &mut bytes;
     let (unusual, currencies, count): (Vec<(u32, Effect)>, _, usize) = take(bytes)?;
     let mut effects = vec![USUAL; body.batches.iter().map(|batch| batch.requests.len()).sum()];
@@ -84,7 +85,11 @@ pub(in crate::history) fn decode(
         };
         openings.push(Opening { account, owner, balance: take(bytes)? });
     }
-    Ok((effects, currencies, openings))
+    let mut events = Vec::new();
+    while !bytes.is_empty() {
+        events.push(LedgerEvent { index: (effects.len() + events.len()) as u32, ..take(bytes)? });
+    }
+    Ok((effects, currencies, openings, events))
 }
 
 #[inline]

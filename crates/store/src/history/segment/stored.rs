@@ -17,7 +17,7 @@ pub struct StoredBlock {
     pub certificate: Option<Certificate>,
     /// The block exactly as it was ordered.
     bytes: Bytes,
-    /// Its effects, currencies and openings.
+    /// Its effects, currencies, openings and events.
     results: Bytes,
 }
 
@@ -61,9 +61,16 @@ impl StoredBlock {
     pub fn decode(&self) -> Option<FinalBlock> {
         let block = self.block();
         let body = block.open(self.header.rules);
-        let (effects, currencies, openings) = results::decode(&body, &self.results).ok()?;
-        let executed =
-            Arc::new(Executed { block, body, header: self.header, effects, currencies, openings });
+        let (effects, currencies, openings, events) = results::decode(&body, &self.results).ok()?;
+        let executed = Arc::new(Executed {
+            block,
+            body,
+            header: self.header,
+            effects,
+            currencies,
+            openings,
+            events,
+        });
         Some(FinalBlock { executed, certificate: self.certificate.clone() })
     }
 }

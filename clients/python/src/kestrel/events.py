@@ -1,0 +1,52 @@
+"""Events: what becomes of a reservation of money."""
+
+from dataclasses import dataclass
+
+from .errors import KestrelError
+from .model import FeedEntry, Place, Transfer, feed_entry, read_transfer
+from .v1 import ledger_pb2, operation_pb2
+
+
+@dataclass(frozen=True)
+class Event:
+    """A change to a reservation, with the `transfer` that the money was reserved for.
+
+    `kind` is `hold_expired`, and `hold` then names the hold. `payer` is a member.
+    """
+
+    place: Place
+    time_us: int
+    kind: str
+    payer: int
+    transfer: Transfer
+    currency: str
+    hold: int | None = None
+
+
+@dataclass(frozen=True)
+class FeedPage:
+    """All that a feed holds between two cursors. Each list is in the order of the log."""
+
+    entries: list[FeedEntry]
+    events: list[Event]
+
+
+def event(wire: operation_pb2.Event, place: Place, time_us: int) -> Event:
+    """Never takes a kind that it does not know for another."""
+    known = operation_pb2.EventKind.DESCRIPTOR.values_by_number.get(wire.kind)
+    if not known or not wire.kind:
+        raise KestrelError(f"event kind {wire.kind} is unknown")
+    return Event(
+        place,
+        time_us,
+        known.name.removeprefix("EVENT_KIND_").lower(),
+        wire.payer,
+        read_transfer(wire.transfer),
+        wire.currency,
+        hold=wire.hold if wire.HasField("hold") else None,
+    )
+
+
+def feed_page(page: ledger_pb2.FeedPage) -> FeedPage:
+    events = [event(it.event, Place(it.height, it.index), it.time_us) for it in page.events]
+    return FeedPage([feed_entry(entry) for entry in page.entries], events)
