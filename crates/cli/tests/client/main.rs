@@ -3,6 +3,7 @@
 mod answers;
 mod commands;
 mod endings;
+mod events;
 mod failover;
 mod flood;
 mod impostor;
