@@ -29,7 +29,8 @@ async fn on_an_idle_ledger_a_holds_expiry_reaches_its_owner_and_nobody_else() {
     let transfer = Transfer { reference: Some("order-417".into()), ..plain };
     for (id, lifetime_ms) in [(1, 200), (2, 3_600_000)] {
         let hold = Hold { id: HoldId(id), transfer: transfer.clone(), lifetime_ms };
-        bank.submit(7, Seq(id), Operation::Hold(hold.into())).await.unwrap();
+        let held = bank.submit(7, Seq(id), Operation::Hold(hold.into())).await.unwrap();
+        assert_eq!(held.outcome, Outcome::Settled);
     }
 
     let expiry = events(&mut feed, 1).await[0];
