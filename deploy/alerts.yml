@@ -6,8 +6,8 @@ groups:
     rules:
       - alert: KestrelStalled
         expr: |
-          sum by (job) (kestrel_serving) == 0
-            or min by (job) (kestrel_stuck_seconds and kestrel_serving == 1) > 2
+          sum by (job) (kestrel_serving unless kestrel_observer == 1) == 0
+            or min by (job) (kestrel_stuck_seconds and kestrel_serving == 1 unless kestrel_observer == 1) > 2
             or sum by (job) (up{job="kestrel"}) == 0
         for: 15s
         labels: { severity: page }
@@ -16,7 +16,7 @@ groups:
 
       - alert: KestrelNothingToSpare
         expr: |
-          sum by (job) (kestrel_serving == 1 and kestrel_history_missing_blocks == 0 unless kestrel_sync_wait_seconds > 2)
+          sum by (job) (kestrel_serving == 1 and kestrel_history_missing_blocks == 0 unless kestrel_sync_wait_seconds > 2 unless kestrel_observer == 1)
             <= floor(max by (job) (kestrel_replicas > 1) / 2) + 1
         for: 1m
         labels: { severity: page }

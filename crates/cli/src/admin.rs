@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_server::{Config, Report};
+use kestrel_server::{Config, ObserverReport, Report};
 use kestrel_types::ClusterId;
 use serde::Deserialize;
 
@@ -16,6 +16,8 @@ pub(crate) struct Overview {
     pub(crate) cluster: String,
     /// By id; `None` for a replica that the one asked cannot reach.
     pub(crate) reports: Vec<Option<Report>>,
+    #[serde(default)]
+    pub(crate) observers: Vec<ObserverReport>,
 }
 
 /// Where a replica is asked for its [`Overview`].

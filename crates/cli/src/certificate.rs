@@ -116,7 +116,7 @@ fn newest_authority(layout: &Layout, profile: &Profile) -> Result<Authority> {
 
 /// A replica does not start with a certificate from an authority that it has stopped trusting.
 fn ensure_renewed(layout: &Layout, profile: &Profile) -> Result<()> {
-    for id in (0..profile.replicas.len() as u8).map(ReplicaId) {
+    for id in profile.all_replicas().ids().iter() {
         let certificate = fs::read_to_string(layout.replica(id).join("tls.pem"));
         ensure!(
             certificate.is_ok_and(|it| is_certified_by(&profile.ca_certificate, &it)),
@@ -153,15 +153,16 @@ fn ensure_members_renewed(layout: &Layout, profile: &Profile) -> Result<()> {
     Ok(())
 }
 
-fn renew(
+pub(crate) fn renew(
     layout: &Layout,
     profile: &Profile,
     id: ReplicaId,
     hosts: &[String],
     days: u32,
 ) -> Result<Vec<PathBuf>> {
-    ensure!(id.index() < profile.replicas.len(), "the cluster has no replica {id}");
-    let address = &profile.replicas[id.index()].address;
+    let replicas = profile.all_replicas();
+    let address =
+        &replicas.get(id).with_context(|| format!("the cluster has no replica {id}"))?.address;
     let host = address.rsplit_once(':').map_or(&address[..], |(host, _)| host);
     let hosts = [hosts, &[host.trim_matches(['[', ']']).into()]].concat();
     let home = layout.replica(id);
@@ -173,7 +174,7 @@ fn renew(
 /// Writes the profile, and its authorities for each replica.
 fn publish(layout: &Layout, profile: &Profile) -> Result<Vec<PathBuf>> {
     let mut written = Vec::new();
-    for home in (0..profile.replicas.len() as u8).map(|id| layout.replica(ReplicaId(id))) {
+    for home in profile.all_replicas().ids().iter().map(|id| layout.replica(id)) {
         create_private_dir(&home)?;
         replace(&home.join("ca.pem"), &profile.ca_certificate)?;
         written.push(home.join("ca.pem"));
@@ -206,7 +207,7 @@ pub(crate) fn certify(
     let mut names =
         BTreeSet::from([Profile::server_name(id), "localhost".into(), "127.0.0.1".into()]);
     names.extend(hosts.iter().cloned());
-    let public_key = &profile.replicas[id.index()].public_key;
+    let public_key = &profile.all_replicas()[id].public_key;
     let credentials = authority.issue_sealed(id, public_key, Vec::from_iter(names), valid_days)?;
     write_secret(&dir.join("tls.key"), &credentials.key)?;
     replace(&dir.join("tls.pem"), &credentials.certificate)

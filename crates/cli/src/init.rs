@@ -198,7 +198,13 @@ pub(crate) fn found(
         address: site.address(site.client_port),
         public_key: key.verifying_key(),
     });
-    let profile = Profile { cluster, ca_certificate, replicas: replicas.collect(), timeline: None };
+    let profile = Profile {
+        cluster,
+        ca_certificate,
+        replicas: replicas.collect(),
+        observers: Default::default(),
+        timeline: None,
+    };
 
     let first = layout.replica(ReplicaId(0));
     kestrel_node::save_snapshot(&RealDisk::new(&first)?, GENESIS_FILE, &ledger.checkpoint(), None)?;
@@ -206,14 +212,14 @@ pub(crate) fn found(
         let home = layout.replica(id);
         if home != first {
             create_private_dir(&home)?;
-            let (original, copy) = (first.join(GENESIS_FILE), home.join(GENESIS_FILE));
-            fs::hard_link(&original, &copy).or_else(|_| fs::copy(&original, &copy).map(drop))?;
+            share_genesis(&first.join(GENESIS_FILE), &home)?;
         }
         let hosts = [sites[id.index()].host.clone()];
         certify(&authority, &profile, id, &hosts, CERTIFICATE_DAYS, &home)?;
         fs::write(home.join("ca.pem"), &profile.ca_certificate)?;
         write_secret(&home.join("signing.key"), &(hex::encode(key.as_bytes()) + "\n"))?;
-        fs::write(layout.config(id), settings(id, &profile, sites))?;
+        let peers = sites.iter().map(|site| site.addresses().0).collect();
+        fs::write(layout.config(id), settings(id, &profile, &sites[id.index()], peers))?;
     }
     bootstrap::write_key(layout, sites.len())?;
     if sites.iter().any(|site| site.requires_member_certificates) {
@@ -234,19 +240,41 @@ fn sync_tree(path: &Path) -> std::io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-fn settings(id: ReplicaId, profile: &Profile, sites: &[Site]) -> String {
+/// Syncs a directory and the files in it, but nothing below it.
+pub(crate) fn sync_files(dir: &Path) -> std::io::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        File::open(entry?.path())?.sync_all()?;
+    }
+    File::open(dir)?.sync_all()
+}
+
+/// Gives a replica's directory the genesis, unless it has it.
+pub(crate) fn share_genesis(original: &Path, home: &Path) -> std::io::Result<()> {
+    let (copy, draft) = (home.join(GENESIS_FILE), home.join("genesis.new"));
+    if copy.exists() || fs::hard_link(original, &copy).is_ok() {
+        return Ok(());
+    }
+    fs::copy(original, &draft).and_then(|_| fs::rename(draft, copy))
+}
+
+/// The text of a `replica.toml`. `peers` says where to dial each voter.
+pub(crate) fn settings(
+    id: ReplicaId,
+    profile: &Profile,
+    site: &Site,
+    peers: Vec<String>,
+) -> String {
     let list = |items: Vec<String>| {
         let lines = items.into_iter().map(|item| format!("    {},\n", toml::Value::from(item)));
         format!("[\n{}]", String::from_iter(lines))
     };
-    let site = &sites[id.index()];
     format!(
         include_str!("replica.toml.in"),
         id = id,
         cluster = profile.cluster.0,
         public_keys =
             list(profile.replicas.iter().map(|one| hex::encode(one.public_key)).collect()),
-        peers = list(sites.iter().map(|site| site.address(site.peer_port)).collect()),
+        peers = list(peers),
         require_member_certificates = site.requires_member_certificates,
         listen_peers = SocketAddr::new(site.interface(), site.peer_port),
         listen_clients = SocketAddr::new(site.interface(), site.client_port),
@@ -270,18 +298,23 @@ impl Sites {
         };
         ensure!(ports.len() == 3 * count, "{count} replicas need {} ports", 3 * count);
         let sites = hosts.into_iter().zip(ports.as_chunks().0);
-        let site = |(host, &[peer_port, client_port, admin_port]): (String, &[u16; 3])| Site {
-            host,
-            peer_port,
-            client_port,
-            admin_port,
-            requires_member_certificates: self.member_certificates,
-        };
+        let site = |(host, ports): (_, &_)| Site::new(host, *ports, self.member_certificates);
         Ok(sites.map(site).collect())
     }
 }
 
 impl Site {
+    /// Its ports are those for peers, for clients and for the operator.
+    pub(crate) fn new(host: String, ports: [u16; 3], requires_member_certificates: bool) -> Self {
+        let [peer_port, client_port, admin_port] = ports;
+        Self { host, peer_port, client_port, admin_port, requires_member_certificates }
+    }
+
+    /// Where peers dial it, and where clients do.
+    pub(crate) fn addresses(&self) -> (String, String) {
+        (self.address(self.peer_port), self.address(self.client_port))
+    }
+
     fn address(&self, port: u16) -> String {
         match self.host.parse::<IpAddr>() {
             Ok(ip) => SocketAddr::new(ip, port).to_string(),

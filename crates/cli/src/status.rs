@@ -1,6 +1,7 @@
 //! `kestrel status`: each replica at a glance, and a [`Diagnosis`] of the whole.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     path::PathBuf,
     process::ExitCode,
@@ -11,7 +12,7 @@ use std::{
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
 use kestrel_server::{
-    Config, Diagnosis, Health, Report, Versions, name_replicas,
+    Config, Diagnosis, Health, ObserverReport, Report, Versions, name_replicas,
     usage::{Party, Rate, Summary},
 };
 use serde_json::json;
@@ -46,7 +47,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let (Overview { cluster, reports }, mut diagnosis) = examine(&args.ports()?)?;
+    let (Overview { cluster, reports, observers }, mut diagnosis) = examine(&args.ports()?)?;
     let archiver = args.archiver.as_ref().map(|it| crate::archive::diagnose(it, &mut diagnosis));
     let Diagnosis { health, summary, advice, replaceable, lost_blocks } = diagnosis;
     let status = json!({
@@ -57,6 +58,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "replaceable": replaceable,
         "lost_blocks": lost_blocks,
         "replicas": reports,
+        "observers": observers,
         "archiver": archiver,
     });
     let (word, exit) = match health {
@@ -65,7 +67,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         Health::Stalled => ("stalled", ExitCode::FAILURE),
     };
     let mut paragraphs =
-        vec![format!("Cluster {cluster:.12} is {word}. {summary}"), table(&reports)];
+        vec![format!("Cluster {cluster:.12} is {word}. {summary}"), table(&reports, &observers)];
     paragraphs.push(rules(&reports));
     paragraphs.push(match replaceable.len() {
         0 => "Replace no disk now: too few replicas hold the whole history.".into(),
@@ -98,7 +100,7 @@ fn examine(ports: &[Port]) -> Result<(Overview, Diagnosis)> {
     loop {
         let has_lasted = start.elapsed() >= STALL_MIN;
         let overview = survey(ports)?;
-        let diagnosis = Diagnosis::of(&overview.reports);
+        let diagnosis = Diagnosis::of(&overview.reports).with_observers(&overview.observers);
         if diagnosis.health != Health::Stalled || has_lasted {
             return Ok((overview, diagnosis));
         }
@@ -117,6 +119,9 @@ pub(crate) fn survey(ports: &[Port]) -> Result<Overview> {
             for (known, report) in known.reports.iter_mut().zip(answer.reports) {
                 *known = known.take().into_iter().chain(report).max_by_key(|report| report.at);
             }
+            known.observers.extend(answer.observers);
+            known.observers.sort_by_key(|it| (it.id, Reverse(it.report.as_ref().map(|it| it.at))));
+            known.observers.dedup_by_key(|it| it.id);
             Ok(known)
         }
         (Err(_), Ok(answer)) => Ok(answer),
@@ -126,7 +131,7 @@ pub(crate) fn survey(ports: &[Port]) -> Result<Overview> {
         .unwrap_or_else(|| Err(anyhow!("found no replica to ask: give --config, --admin or --dir")))
 }
 
-fn table(reports: &[Option<Report>]) -> String {
+fn table(reports: &[Option<Report>], observers: &[ObserverReport]) -> String {
     // After a recovery, terms are long.
     let terms = reports.iter().flatten().map(|report| report.term.to_string().len());
     let width = terms.fold(6, Ord::max) + 1;
@@ -134,8 +139,9 @@ fn table(reports: &[Option<Report>]) -> String {
         "replica  role       {:>width$}     ordered    executed       final  state digest  release   runs rules",
         "term"
     );
-    let rows = reports.iter().enumerate().map(|(id, report)| match report {
-        Some(report) => format!("{id:>7}  {}", row(report, width)),
+    let observers = observers.iter().map(|it| (it.id.index(), &it.report));
+    let rows = reports.iter().enumerate().chain(observers).map(|(id, report)| match report {
+        Some(report) => format!("{id:>7}  {}", row(report, id >= reports.len(), width)),
         None => format!("{id:>7}  unreachable"),
     });
     format!("{heading}\n{}", Vec::from_iter(rows).join("\n"))
@@ -159,8 +165,9 @@ fn ranking(title: &str, reports: &[Option<Report>], of: fn(&Summary) -> &[Rate])
     (!lines.is_empty()).then(|| format!("{title}, per second:{lines}"))
 }
 
-fn row(report: &Report, term_width: usize) -> String {
+fn row(report: &Report, is_observer: bool, term_width: usize) -> String {
     let role = match report.standing {
+        Standing::Active if is_observer => "observer",
         Standing::Active if report.leader == Some(report.id) => "leader",
         Standing::Active => "follower",
         Standing::Recovering => "suspect",

@@ -41,7 +41,7 @@ pub enum Freshness {
 
 /// One pass of a read over the usable replicas.
 #[derive(Default)]
-struct Round {
+pub(crate) struct Round {
     tried: Vec<ReplicaId>,
     /// Then waiting may help, and more connections would only add to the load.
     met_overload: bool,
@@ -155,33 +155,16 @@ impl Client {
         let attempts = async {
             let mut round = Round::default();
             loop {
-                let (id, channel) = self.pick(&mut round).await?;
-                // What a replica said tells more than an attempt that the deadline cuts short.
-                if !matches!(obstacle, Obstacle::TurnedAway(..)) {
-                    obstacle = Obstacle::Unanswered(id);
+                if round.tried.is_empty()
+                    && let Some(response) =
+                        self.ask_observers(&message, &method, &mut obstacle).await?
+                {
+                    return Ok(response);
                 }
-                let timeline = shared.token.timeline();
-                let attempt = method(channel, self.0.bearer.sign(message.clone()));
-                let status = match self.watch_over(id, attempt).await {
-                    Some(Ok(response)) => {
-                        shared
-                            .token
-                            .raise_checked(timeline, token_of(&response).unwrap_or_default());
-                        return Ok(response.into_inner());
-                    }
-                    Some(Err(status)) => status,
-                    None => continue,
-                };
-                obstacle = Obstacle::TurnedAway(id, link::describe(&status));
-                let Some(problem) = Problem::from_status(&status) else { continue };
-                if let Some(error) = Error::lasting(&problem) {
-                    shared.coverage.miss();
-                    return Err(error);
-                }
-                if problem.code == ProblemCode::Overloaded {
-                    shared.overloads.fetch_add(1, Ordering::Relaxed);
-                    round.met_overload = true;
-                    sleep(problem.retry_after).await;
+                let Some(route) = self.pick(&mut round).await? else { continue };
+                let attempt = self.attempt(route, (&message, &method), &mut round, &mut obstacle);
+                if let Some(response) = attempt.await? {
+                    return Ok(response);
                 }
             }
         };
@@ -190,29 +173,81 @@ impl Client {
             .unwrap_or_else(|_| Err(self.0.routes.borrow().view.unknown(begun.elapsed(), obstacle)))
     }
 
+    /// Makes the call on one replica. `None` means that another may do better.
+    pub(crate) async fn attempt<M: Clone, R, F>(
+        &self,
+        (place, channel): (ReplicaId, Channel),
+        (message, method): (&M, &impl Fn(Channel, Request<M>) -> F),
+        round: &mut Round,
+        obstacle: &mut Obstacle,
+    ) -> Result<Option<R>, Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        let (id, shared) = (self.0.endpoints[place.index()].id, &self.0.shared);
+        // What a replica said tells more than an attempt that the deadline cuts short.
+        if !matches!(obstacle, Obstacle::TurnedAway(..)) {
+            *obstacle = Obstacle::Unanswered(id);
+        }
+        let timeline = shared.token.timeline();
+        let attempt = method(channel, self.0.bearer.sign(message.clone()));
+        let status = match self.watch_over(place, attempt).await {
+            Some(Ok(response)) => {
+                shared.token.raise_checked(timeline, token_of(&response).unwrap_or_default());
+                return Ok(Some(response.into_inner()));
+            }
+            Some(Err(status)) => status,
+            None => return Ok(None),
+        };
+        *obstacle = Obstacle::TurnedAway(id, link::describe(&status));
+        let Some(problem) = Problem::from_status(&status) else { return Ok(None) };
+        if let Some(error) = Error::lasting(&problem) {
+            shared.coverage.miss();
+            return Err(error);
+        }
+        if problem.code == ProblemCode::Overloaded {
+            shared.overloads.fetch_add(1, Ordering::Relaxed);
+            round.met_overload = true;
+            sleep(problem.retry_after).await;
+        }
+        Ok(None)
+    }
+
     /// The best usable replica that has not been tried in this round. When none is left, it asks
     /// for a connection to one more, and begins a new round.
-    async fn pick(&self, round: &mut Round) -> Result<(ReplicaId, Channel), Error> {
-        loop {
-            let mut routes = self.0.routes.clone();
-            let untried = {
-                let known = |it: &Routes| !it.channels.is_empty() || it.view.denial().is_some();
-                let routes = routes.wait_for(known).await.expect("the driver outlives its client");
-                routes.view.denial().map_or(Ok(()), Err)?;
-                routes.channels.iter().find(|(id, _)| !round.tried.contains(id)).cloned()
-            };
-            let needed = round.tried.len() + 1;
-            if needed > KEPT && (untried.is_some() || !round.met_overload) {
-                self.0.shared.replicas_needed.fetch_max(needed, Ordering::Relaxed);
-                self.nudge();
-            }
-            if let Some((id, channel)) = untried {
-                round.tried.push(id);
-                return Ok((id, channel));
-            }
+    async fn pick(&self, round: &mut Round) -> Result<Option<(ReplicaId, Channel)>, Error> {
+        let mut routes = self.0.routes.clone();
+        // An observer may come to serve while no voter can be reached.
+        let known = |it: &Routes| {
+            !it.channels.is_empty() || it.view.denial().is_some() || self.0.observers.is_some()
+        };
+        let denial =
+            routes.wait_for(known).await.expect("the driver outlives its client").view.denial();
+        denial.map_or(Ok(()), Err)?;
+        let untried = self.untried(round);
+        if untried.is_none() {
             *round = Round::default();
             sleep(ROUND_PAUSE).await;
         }
+        Ok(untried)
+    }
+
+    /// The next replica of this round, if any is usable now.
+    pub(crate) fn untried(&self, round: &mut Round) -> Option<(ReplicaId, Channel)> {
+        let untried = self
+            .0
+            .routes
+            .borrow()
+            .channels
+            .iter()
+            .find(|(id, _)| !round.tried.contains(id))
+            .cloned();
+        let needed = round.tried.len() + 1;
+        if needed > KEPT && (untried.is_some() || !round.met_overload) {
+            self.0.shared.replicas_needed.fetch_max(needed, Ordering::Relaxed);
+            self.nudge();
+        }
+        untried.inspect(|(id, _)| round.tried.push(*id))
     }
 
     /// Waits for `attempt`, unless replica `id` is given up first.

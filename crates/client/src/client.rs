@@ -6,7 +6,8 @@ use std::{
 };
 
 use kestrel_types::{
-    ClusterId, ClusterKeys, Height, Identity, MemberKey, ReadToken, ReplicaId, TimelineId,
+    ClusterId, ClusterKeys, Height, Identity, MemberKey, REPLICAS_MAX, ReadToken, ReplicaId,
+    TimelineId,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -37,7 +38,21 @@ pub(crate) struct Inner {
     pub(crate) waiters: Waiters,
     pub(crate) keys: ClusterKeys,
     identity: Identity,
-    endpoints: Vec<Endpoint>,
+    /// The replicas that it asks itself.
+    pub(crate) endpoints: Vec<Endpoint>,
+    /// Those of the whole profile.
+    all_endpoints: Vec<Endpoint>,
+    /// A client of the observers alone, which reads try first.
+    pub(crate) observers: Option<Client>,
+    pub(crate) started: Instant,
+}
+
+/// Which of the profile's replicas a client asks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asked {
+    Voters,
+    Observers,
+    Only(ReplicaId),
 }
 
 /// What a client has met so far.
@@ -90,16 +105,30 @@ impl Client {
         for term in timeline.branch_points.iter().map(|it| it.term).chain([timeline.first_term]) {
             shared.token.enter(TimelineId::of(profile.cluster, term));
         }
-        Self::start(shared, Bearer::new(key), profile.keys(), key.identity, endpoints, None)
+        Self::start(
+            shared,
+            Bearer::new(key),
+            profile.keys(),
+            key.identity,
+            endpoints,
+            Asked::Voters,
+        )
     }
 
     /// A client that asks only `replica`, over a connection of its own, to compare replicas. It
     /// shares this one's read token.
     pub fn pinned(&self, replica: ReplicaId) -> Self {
-        let Inner { shared, bearer, keys, identity, endpoints, .. } = &*self.0;
+        let Inner { shared, bearer, keys, identity, all_endpoints: endpoints, .. } = &*self.0;
         let mut own = Shared::new(shared.options, shared.token.clone());
         own.coverage = shared.coverage.clone();
-        Self::start(own, bearer.clone(), keys.clone(), *identity, endpoints.clone(), Some(replica))
+        Self::start(
+            own,
+            bearer.clone(),
+            keys.clone(),
+            *identity,
+            endpoints.clone(),
+            Asked::Only(replica),
+        )
     }
 
     fn start(
@@ -107,12 +136,42 @@ impl Client {
         bearer: Bearer,
         keys: ClusterKeys,
         identity: Identity,
-        endpoints: Vec<Endpoint>,
-        only: Option<ReplicaId>,
+        all_endpoints: Vec<Endpoint>,
+        asked: Asked,
     ) -> Self {
+        let is_observer = |endpoint: &Endpoint| !keys.roster.voters().contains(endpoint.id);
+        let has_observers = asked == Asked::Voters
+            && shared.options.prefer_observers
+            && all_endpoints.iter().any(is_observer);
+        let observers = has_observers.then(|| {
+            let mut own = Shared::new(shared.options, shared.token.clone());
+            own.coverage = shared.coverage.clone();
+            Self::start(
+                own,
+                bearer.clone(),
+                keys.clone(),
+                identity,
+                all_endpoints.clone(),
+                Asked::Observers,
+            )
+        });
+        let mut endpoints = all_endpoints.clone();
+        endpoints.retain(|endpoint| match asked {
+            Asked::Voters => !is_observer(endpoint),
+            Asked::Observers => is_observer(endpoint),
+            // A voter keeps its place, by which the others speak of it.
+            Asked::Only(id) => {
+                endpoint.id == id || !is_observer(endpoint) && id.index() < REPLICAS_MAX
+            }
+        });
+        // A route compares only so many, so each client takes its own sample of them.
+        while endpoints.len() > REPLICAS_MAX {
+            endpoints.remove(rand::random_range(..endpoints.len()));
+        }
         let shared = Arc::new(shared);
-        let allowed = (0..endpoints.len()).map(|id| only.is_none_or(|only| only.index() == id));
-        let allowed = Vec::from_iter(allowed);
+        let is_allowed =
+            |endpoint: &Endpoint| !matches!(asked, Asked::Only(id) if id != endpoint.id);
+        let allowed = Vec::from_iter(endpoints.iter().map(is_allowed));
         let protocol = Protocol::new(Instant::now(), shared.clone(), &allowed, rand::random());
         let (nudges, nudged) = mpsc::channel(1);
         let (publisher, routes) = watch::channel(Routes::default());
@@ -128,6 +187,9 @@ impl Client {
             keys,
             identity,
             endpoints,
+            all_endpoints,
+            observers,
+            started: Instant::now(),
         }))
     }
 
@@ -178,7 +240,14 @@ impl Client {
     /// What the client has met so far.
     pub fn stats(&self) -> Stats {
         Stats {
-            replica: self.0.routes.borrow().view.usable.first().copied(),
+            replica: self
+                .0
+                .routes
+                .borrow()
+                .view
+                .usable
+                .first()
+                .map(|place| self.0.endpoints[place.index()].id),
             overloads: self.0.shared.overloads.load(Ordering::Relaxed),
             failovers: self.0.shared.failovers(),
             send_interval_max: Duration::from_micros(

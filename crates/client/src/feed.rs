@@ -80,6 +80,8 @@ pub struct Feed {
     client: Client,
     cursor: Cursor,
     pages: Option<Streaming<pb::FeedPage>>,
+    /// Whether no observer served when the stream was opened. It moves to one as soon as one does.
+    lacked_observer: bool,
     only_events: bool,
 }
 
@@ -89,7 +91,13 @@ impl Client {
     /// After a recovery or a restore, a cursor above the height that was kept is [`Error::Invalid`],
     /// unless a feed has given it since.
     pub fn feed(&self, cursor: impl Into<Cursor>) -> Feed {
-        Feed { client: self.clone(), cursor: cursor.into(), pages: None, only_events: false }
+        Feed {
+            client: self.clone(),
+            cursor: cursor.into(),
+            lacked_observer: false,
+            pages: None,
+            only_events: false,
+        }
     }
 
     /// The member's entries that become final from now on.
@@ -131,11 +139,14 @@ impl Feed {
     /// Has the replicas leave out the entries, for a reader that needs only the events.
     #[must_use]
     pub fn only_events(self) -> Self {
-        Self { only_events: true, pages: None, ..self }
+        Self { only_events: true, lacked_observer: false, pages: None, ..self }
     }
 
     /// As [`next`](Self::next), with the events too.
     pub async fn next_page(&mut self) -> Result<FeedPage, Error> {
+        if self.lacked_observer && self.client.observer().is_some() {
+            self.pages = None;
+        }
         let page = match &mut self.pages {
             Some(pages) => read(pages).await.ok(),
             None => None,
@@ -168,6 +179,7 @@ impl Feed {
         });
         let (page, pages) = opened.await?;
         self.pages = Some(pages);
+        self.lacked_observer = self.client.observer().is_none();
         Ok(page)
     }
 }
@@ -229,6 +241,7 @@ mod tests {
             cluster: ClusterId::default(),
             ca_certificate,
             replicas: vec![],
+            observers: Default::default(),
             timeline: None,
         };
         let key = format!("kestrel_1_1_{:064}", 0).parse().unwrap();
@@ -239,7 +252,13 @@ mod tests {
         let body = Full::new(pages.iter().flat_map(frame).collect::<bytes::Bytes>());
         let pages = Streaming::new_request(ProstDecoder::new(Default::default()), body, None, None);
         let client = Client::new(&profile, key, options).unwrap();
-        Feed { client, cursor: Cursor::default(), pages: Some(pages), only_events: false }
+        Feed {
+            client,
+            cursor: Cursor::default(),
+            lacked_observer: false,
+            pages: Some(pages),
+            only_events: false,
+        }
     }
 
     #[tokio::test]

@@ -44,7 +44,7 @@ async fn connect(
 ) -> Result<OperatorClient<Channel>, Status> {
     let endpoints = Endpoint::all(profile, None, certificate)
         .map_err(|it| Status::invalid_argument(it.to_string()))?;
-    let endpoint = endpoints.into_iter().nth(replica.index());
+    let endpoint = endpoints.into_iter().find(|it| it.id == replica);
     let endpoint = endpoint.ok_or_else(|| Status::invalid_argument("there is no such replica"))?;
     let channel = endpoint.connect().await.map_err(|error| Status::from_error(error.into()))?;
     Ok(OperatorClient::new(channel))

@@ -14,6 +14,9 @@ pub struct Options {
     pub linger: Duration,
     /// The most transfers that are sent and unanswered at once. The gateway's credit bounds them too.
     pub in_flight_max: usize,
+    /// Whether reads and feeds go to the observers that the profile lists, and to the voters only while none
+    /// serves. That spares the voters, and gives the same answers. A read of what has just become final waits longer.
+    pub prefer_observers: bool,
     /// The most requests that wait to be sent.
     pub queued_max: usize,
 }
@@ -32,6 +35,7 @@ impl Default for Options {
             deadline: Duration::from_secs(30),
             linger: Duration::from_micros(500),
             in_flight_max: 256 * 1024,
+            prefer_observers: false,
             queued_max: 1024 * 1024,
         }
     }

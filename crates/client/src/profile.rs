@@ -12,6 +12,11 @@
 //! address = "10.0.0.1:7400"
 //! public_key = "<64 hex digits>"
 //!
+//! [[observer]]                      # one for each, if there are any
+//! id = 7
+//! address = "10.0.0.8:7400"
+//! public_key = "<64 hex digits>"
+//!
 //! [timeline]                        # only after `kestrel recover`
 //! first_term = 268435456
 //! branch_points = [{ term = 2, height = 60 }]
@@ -23,7 +28,8 @@ use std::{
 };
 
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, REPLICAS_MAX, ReplicaId, Roster, Timeline, VerifyingKey,
+    ClusterId, ClusterKeys, Digest, REPLICAS_MAX, ReplicaId, ReplicaMap, Roster, Timeline,
+    VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,8 +43,10 @@ pub struct Profile {
     /// The PEM certificate of the authority that signs the replicas' TLS certificates. It may be
     /// followed by others while one is being replaced.
     pub ca_certificate: String,
-    /// The replicas, by id.
+    /// The voters, by id.
     pub replicas: Vec<ReplicaProfile>,
+    /// The replicas that only serve reads.
+    pub observers: ReplicaMap<ReplicaProfile>,
     /// What the last recovery kept, if there has been one.
     pub timeline: Option<Timeline>,
 }
@@ -48,7 +56,7 @@ pub struct Profile {
 pub struct ReplicaProfile {
     /// Where it serves members: `host:port`.
     pub address: String,
-    /// What its votes are checked with.
+    /// What its connections and its votes are checked with.
     pub public_key: VerifyingKey,
 }
 
@@ -71,6 +79,8 @@ struct ProfileText {
     cluster: [u8; 32],
     ca_certificate: String,
     replica: Vec<ReplicaText>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    observer: Vec<ObserverText>,
     timeline: Option<Timeline>,
 }
 
@@ -82,7 +92,30 @@ struct ReplicaText {
     public_key: [u8; 32],
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ObserverText {
+    id: ReplicaId,
+    address: String,
+    #[serde(with = "hex")]
+    public_key: [u8; 32],
+}
+
+impl ReplicaProfile {
+    fn parse(id: ReplicaId, address: String, public_key: &[u8; 32]) -> Result<Self, ProfileError> {
+        let public_key = VerifyingKey::from_bytes(public_key).map_err(|_| {
+            ProfileError::Invalid(format!("replica {id}'s public_key is no Ed25519 key"))
+        })?;
+        Ok(Self { address, public_key })
+    }
+}
+
 impl Profile {
+    /// The voters, and then the observers.
+    pub fn all_replicas(&self) -> ReplicaMap<&ReplicaProfile> {
+        (0..).map(ReplicaId).zip(&self.replicas).chain(self.observers.iter()).collect()
+    }
+
     /// The name for a client to expect if it checks only a replica's TLS certificate. It does not
     /// depend on the address, so a replica can be reached through a proxy or moved to another
     /// machine.
@@ -111,15 +144,24 @@ impl Profile {
         if !(1..=REPLICAS_MAX).contains(&text.replica.len()) {
             return Err(invalid(format!("it must list 1 to {REPLICAS_MAX} replicas")));
         }
-        let replicas = text.replica.into_iter().enumerate().map(|(id, replica)| {
-            let public_key = VerifyingKey::from_bytes(&replica.public_key)
-                .map_err(|_| invalid(format!("replica {id}'s public_key is no Ed25519 key")))?;
-            Ok(ReplicaProfile { address: replica.address, public_key })
-        });
+        let replicas = (0..).map(ReplicaId).zip(text.replica);
+        let replicas =
+            replicas.map(|(id, it)| ReplicaProfile::parse(id, it.address, &it.public_key));
+        let observer = |it: ObserverText| {
+            Ok((it.id, ReplicaProfile::parse(it.id, it.address, &it.public_key)?))
+        };
+        let observers: Vec<_> =
+            text.observer.into_iter().map(observer).collect::<Result<_, _>>()?;
+        let observers = (ReplicaMap::try_from(observers).ok())
+            .filter(|all| all.ids().iter().all(|id| id.index() >= REPLICAS_MAX))
+            .ok_or_else(|| {
+                invalid("it must list its observers by rising id, from 7 to 31".into())
+            })?;
         Ok(Self {
             cluster: ClusterId(Digest(text.cluster)),
             ca_certificate: text.ca_certificate,
             replicas: replicas.collect::<Result<_, _>>()?,
+            observers,
             timeline: text.timeline,
         })
     }
@@ -130,7 +172,13 @@ impl Profile {
             address: replica.address.clone(),
             public_key: replica.public_key.to_bytes(),
         });
+        let observers = self.observers.iter().map(|(id, observer)| ObserverText {
+            id,
+            address: observer.address.clone(),
+            public_key: observer.public_key.to_bytes(),
+        });
         let text = ProfileText {
+            observer: observers.collect(),
             version: VERSION,
             cluster: self.cluster.0.0,
             ca_certificate: self.ca_certificate.clone(),
@@ -159,6 +207,12 @@ mod tests {
             cluster: ClusterId(Digest([7; 32])),
             ca_certificate: "-----BEGIN CERTIFICATE-----\nAAAA\n".into(),
             replicas: vec![ReplicaProfile { address: "bank.example:7400".into(), public_key }],
+            observers: [(
+                ReplicaId(9),
+                ReplicaProfile { address: "reads.example:7400".into(), public_key },
+            )]
+            .into_iter()
+            .collect(),
             timeline: Timeline::default().branch(Default::default(), Default::default(), 7),
         }
     }

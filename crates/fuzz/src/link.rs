@@ -42,6 +42,7 @@ fn report(id: u8) -> Report {
     };
     let (peer, at) = (ReplicaId(1), Timestamp(9));
     Report {
+        source: None,
         id: ReplicaId(id),
         at,
         standing,

@@ -5,7 +5,7 @@
 
 use ed25519_dalek::Signer;
 
-use crate::{ClusterId, ClusterKeys, ReplicaId, Signature, SigningKey};
+use crate::{ClusterId, ClusterKeys, ReplicaId, Signature, SigningKey, VerifyingKey};
 
 /// The label under which both ends export a [`Session`], with no context.
 pub const SESSION_LABEL: &[u8] = b"EXPORTER-kestrel-session";
@@ -32,8 +32,19 @@ impl Session {
 
     /// Whether `replica` has made this proof for this session.
     pub fn is_proven(&self, keys: &ClusterKeys, replica: ReplicaId, proof: &SessionProof) -> bool {
-        let (message, proof) = (self.message(keys.cluster, replica), Signature::from_bytes(proof));
-        keys.roster.key(replica).is_some_and(|key| key.verify_strict(&message, &proof).is_ok())
+        keys.roster
+            .key(replica)
+            .is_some_and(|key| self.is_proven_by(key, (keys.cluster, replica), proof))
+    }
+
+    /// Likewise, given the key of that replica of that cluster.
+    pub fn is_proven_by(
+        &self,
+        key: &VerifyingKey,
+        (cluster, replica): (ClusterId, ReplicaId),
+        proof: &SessionProof,
+    ) -> bool {
+        key.verify_strict(&self.message(cluster, replica), &Signature::from_bytes(proof)).is_ok()
     }
 
     fn message(&self, cluster: ClusterId, replica: ReplicaId) -> Vec<u8> {

@@ -66,6 +66,9 @@ class Client:
 
     If the cluster requires client certificates, `certificate` is the PEM text that the operator
     issued: the certificate, and its private key.
+
+    With `prefer_observers`, reads and feeds go to the observers that the profile lists, and to the
+    voters only while none serves.
     """
 
     def __init__(
@@ -75,6 +78,7 @@ class Client:
         deadline_s: float = 30.0,
         *,
         certificate: str | None = None,
+        prefer_observers: bool = False,
     ) -> None:
         parts = re.fullmatch(r"kestrel_(\d+)_\d+_[0-9a-fA-F]{64}", key.strip())
         if not parts:
@@ -84,7 +88,13 @@ class Client:
         self.member = int(parts[1])
         self._profile, self._deadline_s = profile, deadline_s
         self._continuity = Continuity()
-        self._driver = Driver(profile, parts[0], certificate, self._continuity)
+        self._driver = Driver(
+            profile,
+            parts[0],
+            certificate,
+            self._continuity,
+            asks="observers first" if prefer_observers else "voters",
+        )
         self._close = weakref.finalize(self, self._driver.close)
         self._token, self._token_lock = 0, threading.Lock()
         # How many things the application was told that have no height, and how many of them the
@@ -126,6 +136,11 @@ class Client:
     def replica(self) -> int | None:
         """The replica that it sends to now."""
         return self._driver.gateway()
+
+    @property
+    def observer(self) -> int | None:
+        """The observer that its reads go to now, if it prefers observers."""
+        return self._driver.observer()
 
     def submit(
         self, client: int, seq: int, operation: Operation, *, timeline: int | None = None

@@ -9,7 +9,7 @@ import random
 import threading
 import time
 from collections.abc import Sequence
-from typing import TypeAlias, TypeVar
+from typing import Literal, TypeAlias, TypeVar
 
 import grpc
 from google.protobuf.message import Message
@@ -20,7 +20,7 @@ from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
 from .outbox import End, Outbox
 from .profile import Profile
-from .route import HANG_UP_MIN_S, Action, Replica, Route, Stream
+from .route import CONNECTING, HANG_UP_MIN_S, Action, Replica, Route, Stream
 from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
 from .v1.operation_pb2 import Request
 
@@ -39,6 +39,8 @@ ROUND_PAUSE_S = 0.05
 DEADLINE_TICK_S = 0.05
 # A member that is over a limit may be told to wait for hours, but the operator can raise that.
 RETRY_AFTER_MAX_S = 1.0
+# A new client's reads wait this long for its first connection to an observer.
+FIRST_CONNECTION_MAX_S = 1.0
 
 
 class Link:
@@ -91,7 +93,7 @@ class Link:
 
 
 class Driver:
-    """The links to the replicas of one cluster."""
+    """The links to the voters of one cluster, or to its observers."""
 
     def __init__(
         self,
@@ -99,6 +101,8 @@ class Driver:
         key: str,
         certificate: str | None,
         continuity: Continuity | None = None,
+        *,
+        asks: Literal["voters", "observers", "observers first"] = "voters",
     ) -> None:
         self._continuity = continuity or Continuity()
         for timeline in profile.timeline_ids():
@@ -106,7 +110,13 @@ class Driver:
         own = certificate.encode() if certificate else None
         self._tls = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
         self._profile, self._key = profile, key
-        self._route = Route(time.monotonic(), len(profile.replicas), random.SystemRandom().random())
+        # The route knows each by its place here. That is the id of a voter, but not of an observer.
+        self._places = profile.observers if asks == "observers" else [*enumerate(profile.replicas)]
+        self._started = time.monotonic()
+        self._route = Route(self._started, len(self._places), random.SystemRandom().random())
+        self._observers: Driver | None = None
+        if asks == "observers first" and profile.observers:
+            self._observers = Driver(profile, key, certificate, self._continuity, asks="observers")
         self._outbox, self._links = Outbox(self._continuity.ended), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
@@ -120,6 +130,8 @@ class Driver:
         shielded(lambda _: self._close(), 0)
 
     def _close(self) -> None:
+        if self._observers:
+            self._observers._close()
         with self._lock:
             self._is_closed = True
             for id in list(self._links):
@@ -128,7 +140,16 @@ class Driver:
 
     def gateway(self) -> int | None:
         gateway = self._route.gateway
-        return gateway.id if gateway else None
+        return self._id(gateway) if gateway else None
+
+    def observer(self) -> int | None:
+        return self._observers.gateway() if self._observers else None
+
+    def _id(self, replica: Replica) -> int:
+        return self._places[replica.id][0]
+
+    def _address(self, replica: Replica) -> str:
+        return self._places[replica.id][1].address
 
     def submit(
         self,
@@ -176,6 +197,10 @@ class Driver:
     def _read(self, method: str, request: Message, reply: type[M], deadline: Deadline) -> M:
         asked, obstacle, met_overload = set[int](), "no replica has answered", False
         while deadline.left_s():
+            if self._observers and not asked:
+                response = self._observers._ask_each(method, request, reply, deadline)
+                if response is not None:
+                    return response
             with self._lock:
                 if error := self._hopeless():
                     raise error
@@ -200,6 +225,38 @@ class Driver:
                 met_overload |= _problem(attempt) == "overloaded"
                 time.sleep(min(_retry_after(attempt), deadline.left_s()))
         raise self._unknown(obstacle)
+
+    def _ask_each(
+        self, method: str, request: Message, reply: type[M], deadline: Deadline
+    ) -> M | None:
+        """Asks each observer that serves, the nearest first. None leaves the call to the voters."""
+        route, asked = self._route, set[int]()
+
+        def is_known() -> bool:
+            return bool(route.gateway) or all(it.trouble != CONNECTING for it in route.replicas)
+
+        while deadline.left_s():
+            with self._lock:
+                patience_s = self._started + FIRST_CONNECTION_MAX_S - time.monotonic()
+                self._got_gateway.wait_for(is_known, min(max(patience_s, 0), deadline.left_s()))
+                route.keep(time.monotonic(), len(asked) + 1)
+                replica = next((it for it in route.usable() if it.id not in asked), None)
+                if not replica or self._is_closed:
+                    break
+                asked.add(replica.id)
+                timeline = self._continuity.timeline
+                attempt = self._links[replica.id].start(method, request, reply)
+            if not self._watch_over(replica, attempt, deadline):
+                attempt.cancel()
+            elif attempt.code() == grpc.StatusCode.OK:
+                self._continuity.observe(timeline, _token(attempt))
+                return attempt.result()
+            # It may be a call that only a voter can answer, because it goes through the log.
+            elif _problem(attempt) == "forbidden":
+                break
+            else:
+                time.sleep(min(_retry_after(attempt), deadline.left_s()))
+        return None
 
     def _watch_over(
         self, replica: Replica, attempt: "grpc._CallFuture[M]", deadline: Deadline
@@ -311,13 +368,13 @@ class Driver:
                 self._hang_up(replica)
 
     def _dial(self, replica: Replica) -> Link:
-        name = self._profile.server_name(replica.id, self._key)
-        return Link(name, self._profile.replicas[replica.id].address, self._tls, self._key)
+        name = self._profile.server_name(self._id(replica), self._key)
+        return Link(name, self._address(replica), self._tls, self._key)
 
     def _adopt(self, replica: Replica, link: Link) -> None:
         self._links[replica.id] = link
         self._start_listening(replica)
-        arguments = (replica, link, self._profile.replicas[replica.id].address)
+        arguments = (replica, link, self._address(replica))
         threading.Thread(target=self._watch_dial, args=arguments, daemon=True).start()
 
     def _watch_dial(self, replica: Replica, link: Link, address: str) -> None:

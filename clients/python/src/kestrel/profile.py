@@ -4,7 +4,7 @@ import re
 import tomllib
 from dataclasses import dataclass
 from os import PathLike
-from typing import Self
+from typing import Any, Self
 
 from blake3 import blake3
 
@@ -36,6 +36,8 @@ class Profile:
     ca_certificate: str
     replicas: tuple[Replica, ...]
     timeline: Timeline | None = None
+    # The replicas that only serve reads, each with its id.
+    observers: tuple[tuple[int, Replica], ...] = ()
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
@@ -44,12 +46,13 @@ class Profile:
             text = tomllib.load(file)
         if text.get("version") != 1:
             raise ValueError(f"{path} is not a cluster profile of version 1")
-        replicas = (Replica(r["address"], bytes.fromhex(r["public_key"])) for r in text["replica"])
+        replicas = tuple(map(_replica, text["replica"]))
+        observers = tuple((it["id"], _replica(it)) for it in text.get("observer", []))
         if timeline := text.get("timeline"):
             points = tuple((it["term"], it["height"]) for it in timeline["branch_points"])
             timeline = Timeline(timeline["first_term"], points)
         cluster = bytes.fromhex(text["cluster"])
-        return cls(cluster, text["ca_certificate"], tuple(replicas), timeline)
+        return cls(cluster, text["ca_certificate"], replicas, timeline, observers)
 
     def timeline_ids(self) -> list[int]:
         """The names of the cluster's timelines when this profile was written, the oldest first."""
@@ -68,3 +71,7 @@ class Profile:
         message = hashed.digest() + self.cluster + bytes([replica])
         token = blake3(message, key=b"kestrel hello token v1".ljust(32, b"\0")).hexdigest(16)
         return f"kestrel-token-{token}.{name}"
+
+
+def _replica(table: dict[str, Any]) -> Replica:
+    return Replica(table["address"], bytes.fromhex(table["public_key"]))

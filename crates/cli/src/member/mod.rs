@@ -12,6 +12,7 @@ mod floor;
 mod history;
 mod limits;
 mod number;
+mod observer;
 mod pay;
 mod proof;
 mod read;
@@ -55,6 +56,8 @@ pub(crate) enum Command {
     Rules(rules::Args),
     /// Show the first height that the replicas retain, or raise it by hand, as the operator.
     Floor(floor::Args),
+    /// Add, list or remove the replicas that only serve reads, as the operator.
+    Observer(observer::Args),
     /// Show the ledger's date, or confirm a jump of over a day, as the operator.
     Date(date::Args),
 }
@@ -71,6 +74,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Verify(args) => proof::verify(&args, json).await,
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
+        Command::Observer(args) => observer::run(args, json).await,
         Command::Floor(args) => floor::run(args, json).await,
         Command::Rules(args) => rules::run(args, json).await,
         Command::Date(args) => date::run(args, json).await,

@@ -39,7 +39,7 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    fn path(&self) -> PathBuf {
+    pub(super) fn path(&self) -> PathBuf {
         self.profile.clone().unwrap_or_else(|| Layout(DEV_DIR.into()).profile())
     }
 
@@ -69,6 +69,9 @@ pub(crate) struct Connection {
     /// about payments uses member 1's, and what is about accounts the operator's.
     #[arg(long = "as", global = true, value_name = "MEMBER")]
     acting_as: Option<MemberId>,
+    /// Send reads to the observers that the profile lists, and to the voters only if none serves.
+    #[arg(long, global = true, env = "KESTREL_PREFER_OBSERVERS")]
+    prefer_observers: bool,
     /// Give up after this long.
     #[arg(long, global = true, default_value_t = 10_000, value_name = "MS")]
     deadline_ms: u32,
@@ -100,7 +103,8 @@ impl Connection {
         };
         let key = read_key(&path).context("no key: name one with --key or --as")?;
         let deadline = Duration::from_millis(self.deadline_ms.into());
-        let options = Options { deadline, ..Options::default() };
+        let options =
+            Options { deadline, prefer_observers: self.prefer_observers, ..Options::default() };
         let usual = [path.with_extension("pem"), self.layout().certificate(key.identity.member)];
         let client = match self.certificate.clone().or(usual.into_iter().find(|path| path.exists()))
         {

@@ -22,6 +22,7 @@ mod left_out;
 mod lost_majority;
 mod lost_majority_mishaps;
 mod lost_revocations;
+mod observers;
 mod overtaken_opening;
 #[cfg(target_os = "linux")]
 mod power;

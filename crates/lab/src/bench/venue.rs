@@ -37,7 +37,7 @@ impl Venue {
                 Genesis::Written(Box::new(move |file| population.write_genesis(file)))
             }
         };
-        let cluster = Cluster::init(Spec {
+        let mut cluster = Cluster::init(Spec {
             replicas: args.cluster.replicas,
             network: args.cluster.network(args.cluster.replicas)?,
             packets: args.cluster.packets(),
@@ -53,6 +53,9 @@ impl Venue {
         }
         cluster.start_all()?;
         cluster.ready().await?;
+        for voter in cluster.ids().cycle().take(args.cluster.observers.into()) {
+            cluster.add_observer(voter.index(), Some(voter)).await?;
+        }
         let (dir, profile) = (cluster.dir(), cluster.profile().clone());
         Ok(Self { cluster: Some(Arc::new(cluster)), dir, profile, admitted: HashMap::new() })
     }

@@ -15,6 +15,7 @@
 
 mod direct;
 mod network;
+mod observers;
 mod ports;
 mod power;
 mod process;
@@ -31,7 +32,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Client, Options, Profile};
-use kestrel_types::{Height, MemberId, MemberKey, Outcome, ReplicaId};
+use kestrel_types::{Height, MemberId, MemberKey, Outcome, ReplicaId, ReplicaMap};
 use kestrel_wan::Site;
 use parking_lot::Mutex;
 
@@ -45,7 +46,9 @@ pub use self::{
     status::{Counters, ReplicaView, Status, StorageView, eventually},
 };
 pub(crate) use self::{network::delays, process::raise_open_files_limit};
-use self::{process::Process, sandbox::Sandbox, spec::run_init, status::Admin};
+use self::{
+    observers::Placement, process::Process, sandbox::Sandbox, spec::run_init, status::Admin,
+};
 
 /// How long the harness waits for what must happen. Only a failing run ever waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -59,7 +62,9 @@ pub fn skip_outside_ci(why: &str) {
 
 /// Replicas, their network and their files. However the program ends, they all go away.
 pub struct Cluster {
-    replicas: Vec<Mutex<Replica>>,
+    /// The voters and the observers.
+    replicas: ReplicaMap<Mutex<Replica>>,
+    observers: ReplicaMap<Placement>,
     network: Network,
     profile: Profile,
     admin: Admin,
@@ -114,7 +119,8 @@ impl Cluster {
             Mutex::new(Replica { process: None, settings, program: None })
         };
         Ok(Self {
-            replicas: ids(spec.replicas).map(replica).collect(),
+            replicas: ids(spec.replicas).map(|id| (id, replica(id))).collect(),
+            observers: ReplicaMap::default(),
             network,
             profile: Profile::load(dir.join("cluster.toml"))?,
             admin: Admin::new(),
@@ -125,9 +131,9 @@ impl Cluster {
         })
     }
 
-    /// The ids of all replicas, running or not.
+    /// The ids of all voters, running or not.
     pub fn ids(&self) -> impl ExactSizeIterator<Item = ReplicaId> + Clone + use<> {
-        ids(self.replicas.len())
+        ids(self.profile.replicas.len())
     }
 
     /// The links between sites, to cut and heal.
@@ -137,7 +143,8 @@ impl Cluster {
 
     /// Where a replica really listens.
     pub fn addresses(&self, id: ReplicaId) -> Addresses {
-        self.ports.addresses(id)
+        let observer = self.observers.get(id).map(|it| it.ports.addresses(ReplicaId(0)));
+        observer.unwrap_or_else(|| self.ports.addresses(id))
     }
 
     /// What `kestrel init` wrote: `cluster.toml`, `keys/` and a directory for each replica.
@@ -172,12 +179,16 @@ impl Cluster {
         {
             replica.address = address.to_string();
         }
+        // The network has no links from members to other sites' observers.
+        for (id, _) in self.observers.iter().filter(|(_, it)| it.site != site) {
+            profile.observers.remove(id);
+        }
         profile
     }
 
     /// A client for a member at its own site, which waits as long as [`TIMEOUT`].
     pub fn client(&self, member: MemberId) -> Result<Client> {
-        let site = site_of(member, self.replicas.len());
+        let site = site_of(member, self.profile.replicas.len());
         self.client_at(site, member, Options { deadline: TIMEOUT, ..Options::default() })
     }
 
@@ -203,20 +214,20 @@ impl Cluster {
 
     /// Adds a `KEY=VALUE` override for one replica, from its next start.
     pub fn set(&self, id: ReplicaId, setting: &str) {
-        self.replicas[id.index()].lock().settings.push(setting.into());
+        self.replicas[id].lock().settings.push(setting.into());
     }
 
     /// Has one replica run another program from its next start, or the built one again.
     pub fn install(&self, id: ReplicaId, program: Option<&Path>) {
-        self.replicas[id.index()].lock().program = program.map(PathBuf::from);
+        self.replicas[id].lock().program = program.map(PathBuf::from);
     }
 
     /// `kestrel <subcommand> --config <the replica's> --set ...`, ready to run.
     pub fn command(&self, subcommand: &str, id: ReplicaId) -> Result<Command> {
-        let program = self.replicas[id.index()].lock().program.clone();
+        let program = self.replicas[id].lock().program.clone();
         let mut command = Command::new(program.map_or_else(kestrel_binary, Ok)?);
         command.args([subcommand, "--config"]).arg(self.replica_dir(id).join("replica.toml"));
-        for setting in &self.replicas[id.index()].lock().settings {
+        for setting in &self.replicas[id].lock().settings {
             command.args(["--set", setting]);
         }
         Ok(command)
@@ -232,7 +243,7 @@ impl Cluster {
         self.plug_in(id, &mut command)?;
         let log = fs::File::options().create(true).append(true).open(self.log_path(id))?;
         self.sandbox.adopt(command.stdout(log.try_clone()?).stderr(log));
-        let process = &mut self.replicas[id.index()].lock().process;
+        let process = &mut self.replicas[id].lock().process;
         if process.is_none() {
             *process = Some(Process::spawn(&mut command, self.cores)?);
         }
@@ -251,21 +262,24 @@ impl Cluster {
 
     /// A replica's process, if it runs.
     pub fn pid(&self, id: ReplicaId) -> Option<u32> {
-        let mut replica = self.replicas[id.index()].lock();
+        let mut replica = self.replicas[id].lock();
         let process = replica.process.as_mut()?;
         process.exit_status().is_none().then(|| process.id())
     }
 
     /// How a replica ended, if it did so by itself and nobody has waited for it.
     pub fn crashed(&self, id: ReplicaId) -> Option<ExitStatus> {
-        let mut replica = self.replicas[id.index()].lock();
+        let mut replica = self.replicas[id].lock();
         replica.process.as_mut().filter(|process| !process.is_terminating())?.exit_status()
     }
 
     /// Each time that a replica has [`crashed`](Self::crashed), with its last words.
     pub fn crashes(&self) -> Vec<String> {
         let earlier = self.crashes.lock().clone();
-        earlier.into_iter().chain(self.ids().filter_map(|id| self.describe_crash(id))).collect()
+        earlier
+            .into_iter()
+            .chain(self.replicas.ids().iter().filter_map(|id| self.describe_crash(id)))
+            .collect()
     }
 
     fn describe_crash(&self, id: ReplicaId) -> Option<String> {
@@ -276,7 +290,7 @@ impl Cluster {
     /// SIGKILL. The replica is gone when this returns.
     pub fn kill(&self, id: ReplicaId) {
         self.crashes.lock().extend(self.describe_crash(id));
-        let process = self.replicas[id.index()].lock().process.take();
+        let process = self.replicas[id].lock().process.take();
         drop(process);
     }
 
@@ -299,7 +313,7 @@ impl Cluster {
     /// Waits for a replica to end.
     pub async fn exited(&self, id: ReplicaId) -> Result<ExitStatus> {
         let ended = eventually(|| async { self.with_process(id, Process::exit_status)? }).await;
-        self.replicas[id.index()].lock().process = None;
+        self.replicas[id].lock().process = None;
         ended.with_context(|| format!("replica {id} did not end\n{}", self.logs()))
     }
 
@@ -364,7 +378,11 @@ impl Cluster {
 
     /// The last lines of every replica's log. A test that panics prints them by itself.
     pub fn logs(&self) -> String {
-        self.ids().map(|id| format!("--- replica {id} ---\n{}\n", self.log_tail(id))).collect()
+        self.replicas
+            .ids()
+            .iter()
+            .map(|id| format!("--- replica {id} ---\n{}\n", self.log_tail(id)))
+            .collect()
     }
 
     fn log_tail(&self, id: ReplicaId) -> String {
@@ -379,7 +397,7 @@ impl Cluster {
     }
 
     fn with_process<T>(&self, id: ReplicaId, act: impl FnOnce(&mut Process) -> T) -> Option<T> {
-        self.replicas[id.index()].lock().process.as_mut().map(act)
+        self.replicas[id].lock().process.as_mut().map(act)
     }
 }
 
@@ -388,10 +406,12 @@ impl Drop for Cluster {
         if std::thread::panicking() {
             eprintln!("{}", self.logs());
         }
-        self.ids().for_each(|id| self.kill(id));
+        self.replicas.ids().iter().for_each(|id| self.kill(id));
         if let Some(dir) = std::env::var_os("KESTREL_LAB_LOGS").map(PathBuf::from) {
             let keep = |id| fs::write(dir.join(format!("replica-{id}.log")), self.log(id));
-            if let Err(error) = fs::create_dir_all(&dir).and(self.ids().try_for_each(keep)) {
+            if let Err(error) =
+                fs::create_dir_all(&dir).and(self.replicas.ids().iter().try_for_each(keep))
+            {
                 eprintln!("cannot keep the replicas' logs in {}: {error}", dir.display());
             }
         }

@@ -92,7 +92,10 @@ async fn only_the_operator(
 
 async fn overview(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
     let (status, reports) = (admin.status(), admin.reports());
-    let (history, compared) = (admin.gateway.history().clone(), reports.clone());
+    let (history, observers) =
+        (admin.gateway.history().clone(), admin.dispatcher.peers.observer_reports());
+    let of_observers = observers.iter().map(|it| &it.report);
+    let compared = Vec::from_iter(reports.iter().chain(of_observers).cloned());
     let own = status.final_header;
     // Each replica's digest against this one's at the same height, if it has got that far.
     let agrees = move |report: Option<Report>| {
@@ -105,7 +108,8 @@ async fn overview(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
     Json(json!({
         "cluster": admin.gateway.keys().cluster.0.to_string(),
         "replica": status.id,
-        "diagnosis": Diagnosis::of(&reports),
+        "diagnosis": Diagnosis::of(&reports).with_observers(&observers),
+        "observers": observers,
         "reports": reports,
         "agreement": agreement.unwrap_or_default(),
     }))

@@ -11,7 +11,7 @@ use kestrel_ledger::FinalState;
 use kestrel_node::ExecutionWork;
 use kestrel_replica::{CallId, Event, Freshness, Listener, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
-use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId};
+use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId, ReplicaRole};
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
 
@@ -95,6 +95,14 @@ impl Gateway {
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
         self.dispatcher.tell_replica(Event::Submit(submission));
+    }
+
+    /// Fails at an observer, which orders nothing.
+    pub(crate) fn must_vote(&self) -> Result<(), Problem> {
+        match self.dispatcher.status.borrow().role {
+            ReplicaRole::Voter => Ok(()),
+            ReplicaRole::Observer => Err(turned_away(Retry::Observer)),
+        }
     }
 
     pub(crate) fn next_call(&self) -> CallId {

@@ -62,7 +62,7 @@ impl Peers {
         self.observers.roster.send_if_modified(replace);
     }
 
-    /// Each observer of the roster, with its report if that is recent.
+    /// Each observer of the roster, with its report if that is recent. An observer lists only those that it hears.
     pub(crate) fn observer_reports(&self) -> Vec<ObserverReport> {
         let roster = self.observers.roster.borrow().clone();
         let of = |id| ObserverReport {
@@ -70,7 +70,8 @@ impl Peers {
             address: roster.replicas[id].client_address.clone(),
             report: self.other_end(id).and_then(Peer::recent_report),
         };
-        roster.observers().iter().map(of).collect()
+        let all = roster.observers().iter().map(of);
+        all.filter(|it| it.report.is_some() || !self.is_observer()).collect()
     }
 
     pub(super) fn is_observer(&self) -> bool {

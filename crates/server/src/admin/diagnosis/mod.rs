@@ -1,6 +1,7 @@
 //! Turns the replicas' reports into plain words: is the cluster well, and what should be done?
 
 mod date;
+mod observers;
 mod storage;
 
 use std::time::{Duration, UNIX_EPOCH};

@@ -213,7 +213,7 @@ impl Service {
     /// says how far they reach.
     ///
     /// A barrier is the quickest way, but adds to the history. A member that cannot pay for one waits
-    /// until the heartbeats show the same, which writes nothing.
+    /// until the heartbeats show the same, which writes nothing. At an observer, both ways wait for a survey.
     async fn catch_up(&self, member: MemberId) -> Result<Height, Retry> {
         let gateway = &self.gateway;
         let asked = gateway.monotonic();

@@ -94,6 +94,7 @@ impl Service {
     /// Takes a place for one batch outside a stream. A transport calls this before it reads the body.
     pub(crate) async fn reserve_batch(&self, key: &MemberKey) -> Result<Permit, Problem> {
         self.screen(key).await?;
+        self.gateway.must_vote()?;
         self.gateway.open(key.identity.member, Quota::Batch)
     }
 

@@ -255,6 +255,12 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         self.arrived_at = arrival::current();
         let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
         self.ending = received.err().map(Err);
+        // An observer answers pings, by which clients choose among observers.
+        if self.session.is_waiting()
+            && let Err(problem) = gateway.must_vote()
+        {
+            self.failure = Some(problem);
+        }
     }
 
     /// Gives the replica all the batches that can go in now.
