@@ -82,16 +82,14 @@ impl Import {
         (row.money, row.credit) = (money.0 as i64, credit.0 as i64);
     }
 
-    /// Adds accounts in the order in which they were opened, each with the count of its changes.
-    pub fn accounts(&mut self, accounts: impl ExactSizeIterator<Item = (Account, u64)>) {
+    /// Adds accounts in the order in which they were opened.
+    pub fn accounts(&mut self, accounts: impl ExactSizeIterator<Item = Account>) {
         self.state.accounts.unopened(accounts.len());
-        for (Account { id, owner, currency, balance, held, overdraft, status }, revision) in
-            accounts
-        {
+        for Account { id, owner, currency, balance, held, overdraft, status } in accounts {
             let empty =
                 AccountRow::empty(id, owner, currency, self.state.position(owner, currency));
             let (balance, held, overdraft) = (balance.0, held.0 as i64, overdraft.0 as i64);
-            let row = AccountRow { status, balance, held, overdraft, revision, ..empty };
+            let row = AccountRow { status, balance, held, overdraft, ..empty };
             self.state.accounts.unopened(0).push(row);
         }
     }

@@ -67,11 +67,6 @@ impl Account {
         bytes[59] = self.status as u8;
         bytes
     }
-
-    /// The owner that a [`leaf`](Self::leaf) names.
-    pub fn owner_in(leaf: &[u8; 64]) -> MemberId {
-        MemberId(u64::from_le_bytes(std::array::from_fn(|byte| leaf[24 + byte])))
-    }
 }
 
 /// A header's `state`, from the root that accounts' paths lead to, and a digest of all the tables.
@@ -86,9 +81,9 @@ pub struct BalanceProof {
     pub account: Account,
     /// The blind of its leaf.
     pub blind: Blind,
-    /// From its leaf to the root above all accounts.
+    /// From its leaf to the root of the accounts that its block proves.
     pub path: Path,
-    /// The digest of all the state's tables.
+    /// The digest of all the rest of the state.
     pub rest: Digest,
     /// The block's header, and why it is final.
     pub finality: Finality,

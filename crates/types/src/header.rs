@@ -32,7 +32,7 @@ pub struct Header {
     pub parent: Digest,
     /// The Merkle root of the block's requests with their effects.
     pub requests_root: Digest,
-    /// The Merkle root of everything that execution reads, after the block.
+    /// The digest of everything that execution reads, after the block.
     pub state: Digest,
 }
 

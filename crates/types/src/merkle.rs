@@ -1,4 +1,4 @@
-//! The one shape of Merkle tree, for requests and for state.
+//! The one shape of Merkle tree, for requests and for balances.
 //!
 //! A node is the hash of its four children, with zeros for those that are missing. A tree has as
 //! few levels as hold its leaves: one leaf is its own root, and the root of none is zero.
@@ -46,7 +46,7 @@ impl Domain {
     }
 
     /// Fills `hashes` with the [`hash`](Self::hash) of each message, several times as fast as one
-    /// by one. `N` is 64 or 128.
+    /// by one. `N` is a multiple of 64, up to 1,024.
     ///
     /// The `blake3` crate does not document this entry point, so a test holds it to the public one.
     pub fn hash_each<'a, const N: usize>(

@@ -5,17 +5,18 @@ mod sheet;
 
 use kestrel_types::{
     AccountId, Amount, ClusterId, Currency, Digest, Globals, Header, KeyId, MemberId, Refusal,
-    Timestamp, merkle::Node,
+    Timestamp,
 };
 
 pub use self::sheet::SheetError;
 use crate::{
     Ledger, Limits, Options,
-    digest::{Forest, GenesisParams},
+    digest::{ChunkDigests, GenesisParams, Roots},
+    ledger::Loaded,
     parallelism::Pool,
     rows::AccountRow,
     state::{ROWS_MAX, State},
-    storage::{AnyTable, CHUNK_ROWS, Slot},
+    storage::{AnyTable, Slot},
 };
 
 /// What a new cluster holds. The order of members and of accounts is part of its digest.
@@ -23,7 +24,7 @@ use crate::{
 pub struct Genesis {
     /// The cluster.
     pub cluster: ClusterId,
-    /// Random, and known only to replicas. It blinds what a balance proof shows of other accounts.
+    /// Random, and known only to replicas. It keys the sums of the state digest, and blinds balance proofs.
     pub secret: [u8; 32],
     /// The first header's time.
     pub time: Timestamp,
@@ -126,21 +127,12 @@ impl Ledger {
         }
 
         let lens = state.tables().map(AnyTable::final_len);
-        let (digest, forest) = pool.run(usize::MAX, |parallelism| {
-            let mut forest = Forest::blank(params, lens, parallelism);
-            let Forest { params, trees, .. } = &mut forest;
-            for (nth, (table, tree)) in state.tables_mut().into_iter().zip(trees).enumerate() {
-                let all = 0..lens[nth].div_ceil(CHUNK_ROWS);
-                let mut roots = vec![Node::default(); all.len()];
-                let chunks = table.chunks_mut(all.clone()).into_iter().zip(tree.subtrees(all));
-                parallelism.each(chunks.zip(&mut roots), |((rows, subtree), root)| {
-                    *root = params.hash_chunk(nth, &*rows, subtree).0;
-                });
-                tree.top().fill(roots);
-            }
-            (forest.complete(&state, &globals, parallelism), forest)
-        });
-        Ok(Self::new(Header { state: digest, ..header }, globals, state, forest, pool))
+        let chunks =
+            pool.run(usize::MAX, |parallelism| ChunkDigests::of(&mut state, &params, parallelism));
+        let roots = Roots { tables: params.tables(lens, chunks.totals()), ..Roots::default() };
+        let header = Header { state: roots.with(globals).state(), ..header };
+        let loaded = Loaded { header, params, globals, roots, state, chunks, earlier_seal: None };
+        Ok(Self::new(loaded, pool))
     }
 }
 

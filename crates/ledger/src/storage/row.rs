@@ -1,0 +1,63 @@
+//! What a table needs to know of its rows.
+
+use kestrel_types::merkle::{Domain, Node};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{Index, Slot};
+
+/// What a [`Table`](super::Table) holds.
+pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'static {
+    /// All of the row that its index depends on.
+    type Key: Copy + Eq;
+    /// Finds rows by key.
+    type Index: Index<Self::Key>;
+    /// The row as it is hashed.
+    type Leaf: Leaf;
+
+    /// Fills a slot until its chunk arrives.
+    fn blank() -> Self;
+
+    fn key(&self) -> Self::Key;
+
+    /// Two rows that serialize differently must have different leaves. The last four bytes are
+    /// zero, and are left for the row's slot.
+    fn leaf(&self) -> Self::Leaf;
+
+    /// The number of the undo record that holds the row's previous value, if the row keeps that
+    /// itself. Only rows that never move can. It spares a change a bitmap's cache miss, and a read a
+    /// search.
+    #[inline]
+    fn previous(&self) -> Option<u64> {
+        None
+    }
+
+    #[inline]
+    fn set_previous(&mut self, _: u64) {}
+}
+
+/// An array of whole BLAKE3 blocks, which have 64 bytes each.
+pub(crate) trait Leaf: Copy {
+    const ZERO: Self;
+
+    /// Without its slot in its tag, a row could move unnoticed, and two equal rows would cancel.
+    fn set_slot(&mut self, slot: Slot);
+
+    /// Fills `tags` with the keyed hashes of the first of `leaves`.
+    fn hash_each(key: Domain, leaves: &[Self], tags: &mut [Node]);
+}
+
+impl<const BYTES: usize> Leaf for [u8; BYTES] {
+    const ZERO: Self = [0; BYTES];
+
+    #[inline]
+    fn set_slot(&mut self, slot: Slot) {
+        let room = self.last_chunk_mut().expect("a leaf is longer than a slot");
+        assert!(*room == [0; size_of::<Slot>()], "a row leaves room for its slot");
+        *room = slot.to_le_bytes();
+    }
+
+    #[inline]
+    fn hash_each(key: Domain, leaves: &[Self], tags: &mut [Node]) {
+        key.hash_each(leaves.iter(), tags);
+    }
+}
