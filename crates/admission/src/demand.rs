@@ -22,7 +22,9 @@ pub struct Cost {
 impl Cost {
     /// It looks at every request, so a host should work it out before it takes a lock.
     pub fn of(batch: &Batch) -> Self {
-        let (mut count, mut bytes) = (0, BATCH_BYTES);
+        // A query is charged as a request.
+        let mut count = u64::from(batch.annex.query.is_some());
+        let mut bytes = BATCH_BYTES + count as usize * REQUEST_BYTES;
         for request in &batch.requests {
             let transfers = request.operation.transfers();
             let references = transfers.iter().filter_map(|transfer| transfer.reference.as_deref());
@@ -62,6 +64,8 @@ impl Quota {
 pub struct Offer {
     pub(crate) cost: Cost,
     pub(crate) requests: usize,
+    /// A query serves a read, so a suspended member may send one.
+    pub(crate) is_query: bool,
     pub(crate) submission: Submission,
 }
 
@@ -69,7 +73,12 @@ impl Offer {
     /// Encodes `batch`, whose key and bounds the caller has checked.
     pub fn new(call: CallId, batch: &Batch, interest: Interest) -> Self {
         let submission = Submission::new(call, batch).while_wanted(interest);
-        Self { cost: Cost::of(batch), requests: batch.requests.len(), submission }
+        Self {
+            cost: Cost::of(batch),
+            requests: batch.requests.len(),
+            is_query: batch.annex.query.is_some(),
+            submission,
+        }
     }
 
     pub(crate) fn after(self, height: Height) -> Self {

@@ -50,6 +50,8 @@ fn vectors() -> Value {
         requests: vec![Request { seq: Seq(seq), operation: operation.clone() }],
         annex: Default::default(),
     });
+    let ask = |id| Batch::querying(MemberId(2), TimelineId::FIRST, Query::Balance(AccountId(id)));
+    let batches = batches.chain([1, 3, 4, 6, 7, 2].map(ask));
     let time = Timestamp(1_800_000_000_000_000);
     let blocks =
         [block(Height(1), time, &batches.collect::<Vec<_>>()), block(Height(2), time, &[])];
@@ -63,7 +65,7 @@ fn vectors() -> Value {
         json::encode(&pb::Receipt::from(&receipt))
     };
     let own = || certify(*header, None, CLUSTER);
-    let balance = ledger.final_state().prove_balance(AccountId(2), &own()).unwrap();
+    let balance = ledger.final_state().proven_balance(AccountId(2)).unwrap().with(own());
     let balance = json::encode(&pb::BalanceProof::from(&balance));
     let (link, payee) = (3, Some(AccountId(3)));
     let inherited = receipt(0, certify(*header, Some(executed[1].header), CLUSTER), None);

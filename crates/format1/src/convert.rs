@@ -65,7 +65,7 @@ impl OldLedger {
         executed.header.requests_root = executed.request_tree().root();
         // Elapsed time starts at the last date. So each hold keeps its expiry as a number, and has
         // as long left as it had at the last block.
-        let globals = Globals { elapsed: Elapsed(parent.time.0), confirmed_date, floor };
+        let globals = Globals { elapsed: Elapsed(parent.time.0), confirmed_date, floor, ..Globals::default() };
         let ledger = self.into_import()?.finish(executed.header, globals, options)?;
         executed.header = *ledger.final_header();
         Ok((ledger, FinalBlock { executed: executed.into(), certificate: None }))
@@ -74,8 +74,10 @@ impl OldLedger {
     fn into_import(mut self) -> Result<Import> {
         let rows::Params { secret, member_limits, sweep_rows_max } = self.params;
         let sweep_rows_max = NonZero::new(sweep_rows_max).context("the limits are malformed")?;
-        let mut import =
-            Import::new(secret, Limits { member: member_limits.into(), sweep_rows_max });
+        let mut import = Import::new(
+            secret,
+            Limits { member: member_limits.into(), sweep_rows_max, ..Limits::default() },
+        );
         // The accounts' trees and index are freed before the new rows take their memory.
         let accounts = std::mem::take(&mut self.accounts).rows;
         for member in &self.members.rows {
@@ -94,7 +96,7 @@ impl OldLedger {
         for &rows::Supply { currency, money, credit } in &self.supplies.rows {
             import.supply(currency, Amount(money as u64), Amount(credit as u64));
         }
-        import.accounts(accounts.iter().map(|row| (row.into(), row.revision)));
+        import.accounts(accounts.iter().map(Into::into));
         for &rows::Hold { member, id, from, to, is_external, amount, expires } in &self.holds.rows {
             let (amount, expires) = (Amount(amount as u64), Elapsed(expires.0));
             import.hold(ImportedHold {

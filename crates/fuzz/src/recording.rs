@@ -128,6 +128,8 @@ fn record() -> Recording {
     cluster.inboxes.clear();
     cluster.run_until(is_well);
     cluster.step(Some(Submission::new(CallId(0), &batches()[0])));
+    let query = Batch::querying(MemberId(1), TimelineId::FIRST, Query::Balance(AccountId(1)));
+    cluster.step(Some(Submission::new(CallId(1), &query)));
     cluster.run_until(is_well);
 
     let Cluster { mut hosts, envelopes, inboxes, .. } = cluster;
@@ -140,8 +142,9 @@ fn record() -> Recording {
         Some([whole.clone().redacted(|it| it.to.0 == 3), whole])
     };
     let receipts = blocks.iter().filter_map(receipt).flatten().collect();
-    let finality = node.execution.finality().expect("blocks are final");
-    let balance = node.execution.final_state().prove_balance(AccountId(1), finality);
-    let balance = balance.expect("the account exists");
+    let proven = node.execution.final_state().proven_balance(AccountId(1));
+    let proven = proven.expect("the query is final");
+    let finality = node.history.finality(proven.height).expect("it is held");
+    let balance = proven.with(finality);
     Recording { envelopes, inboxes, blocks, receipts, balance, disks: [disk, boot_marker] }
 }

@@ -96,13 +96,4 @@ impl Parallelism {
             items.par_extend(positions.into_par_iter().with_min_len(1 << 14).map(new));
         }
     }
-
-    /// Does both: `here` on this thread, and `aside` on another if one is free.
-    pub(crate) fn join<A: Send, B: Send>(
-        self,
-        here: impl FnOnce() -> A + Send,
-        aside: impl FnOnce() -> B + Send,
-    ) -> (A, B) {
-        if self.0 == 1 { (here(), aside()) } else { rayon::join(here, aside) }
-    }
 }

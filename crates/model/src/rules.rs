@@ -124,7 +124,6 @@ impl Model {
         let is_external = self.own(member, to).is_none();
         self.holds.push(Hold { member, id, from, to, is_external, amount, expires });
         self.edit(from).held.0 += amount.0;
-        self.revise(from);
         Ok(())
     }
 
@@ -310,7 +309,6 @@ impl Model {
     fn end_hold(&mut self, nth: usize) {
         let hold = self.holds.swap_remove(nth);
         self.edit(hold.from).held.0 -= hold.amount.0;
-        self.revise(hold.from);
     }
 
     fn edit(&mut self, id: AccountId) -> &mut Account {

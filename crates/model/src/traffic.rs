@@ -6,8 +6,8 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
     Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
-    MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq, Support,
-    Term, Ticket, TimelineId, Timestamp, Transfer, codec,
+    MemberLimits, Operation, Parcel, Query, ReplicaId, Request, RulesSet, RulesVersion, Seq,
+    Support, Term, Ticket, TimelineId, Timestamp, Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -95,7 +95,8 @@ impl Traffic {
         let accounts = accounts.collect();
         let member = MemberLimits { ranges_max: 12, holds_max: 3, ..MemberLimits::default() };
         let sweep_rows_max = NonZero::new(self.random.random_range(1..3)).expect("not 0");
-        let limits = Limits { member, sweep_rows_max };
+        let seal_interval_ms = NonZero::new(5).expect("not 0");
+        let limits = Limits { member, sweep_rows_max, seal_interval_ms };
         let secret = self.random.random();
         Genesis { secret, limits, members: members.collect(), accounts, ..Genesis::default() }
     }
@@ -139,6 +140,8 @@ impl Traffic {
     fn batch(&mut self) -> Batch {
         if self.random.random_bool(0.02) {
             return self.archivers_batch();
+        } else if self.random.random_bool(0.08) {
+            return Batch::querying(self.member(), TimelineId::FIRST, self.query());
         }
         let (member, number) = (self.member(), self.random.random_range(0..CLIENTS));
         let requests = (0..self.random.random_range(0..=6))
@@ -152,6 +155,13 @@ impl Traffic {
             timeline,
             requests,
             annex: Default::default(),
+        }
+    }
+
+    fn query(&mut self) -> Query {
+        match self.random.random_range(0..5) {
+            0 => Query::Seal { at_least: Height(self.random.random_range(0..100)) },
+            _ => Query::Balance(AccountId(self.random.random_range(0..20))),
         }
     }
 

@@ -24,7 +24,11 @@ pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 
 fn tight_limits() -> Limits {
     let member = MemberLimits { ranges_max: 4, holds_max: 2, ..MemberLimits::default() };
-    Limits { member, sweep_rows_max: NonZero::<u32>::MIN }
+    Limits {
+        member,
+        sweep_rows_max: NonZero::<u32>::MIN,
+        seal_interval_ms: NonZero::new(500).expect("not 0"),
+    }
 }
 
 #[derive(Debug)]

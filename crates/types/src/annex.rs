@@ -18,12 +18,13 @@ use serde::{
     ser::{self, SerializeTuple},
 };
 
-use crate::{Batch, Height, KeyId, Signature, TimelineId, Timestamp};
+use crate::{Batch, Height, KeyId, Query, Signature, TimelineId, Timestamp};
 
 const COUNT_BITS: u32 = 16;
 const HAS_SIGNATURE: u32 = 1;
 const HAS_ABSENT_THROUGH: u32 = 2;
 const HAS_APPROVAL: u32 = 4;
+const HAS_QUERY: u32 = 16;
 
 /// What a batch may carry besides its requests.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,6 +35,8 @@ pub struct Annex {
     pub absent_through: Height,
     /// The approvers' signatures, if the batch is an order of the operator's.
     pub approval: Option<Box<Approval>>,
+    /// What its gateway asks of the block. A batch with a query holds no request.
+    pub query: Option<Query>,
 }
 
 /// The last second of the ledger's date in which a signature holds, counted from the Unix epoch.
@@ -78,6 +81,7 @@ impl Annex {
         flag(self.signature.is_some(), HAS_SIGNATURE)
             | flag(self.absent_through != Height(0), HAS_ABSENT_THROUGH)
             | flag(self.approval.is_some(), HAS_APPROVAL)
+            | flag(self.query.is_some(), HAS_QUERY)
     }
 }
 
@@ -96,6 +100,7 @@ impl Serialize for Batch {
             parts.serialize_element(&annex.absent_through)?;
         }
         annex.approval.iter().try_for_each(|it| parts.serialize_element(it))?;
+        annex.query.iter().try_for_each(|it| parts.serialize_element(it))?;
         parts.end()
     }
 }
@@ -129,6 +134,7 @@ impl<'de> de::Visitor<'de> for BatchVisitor {
             signature: has(HAS_SIGNATURE).then(|| next(&mut parts)).transpose()?,
             absent_through: if has(HAS_ABSENT_THROUGH) { next(&mut parts)? } else { Height(0) },
             approval: has(HAS_APPROVAL).then(|| next(&mut parts)).transpose()?,
+            query: has(HAS_QUERY).then(|| next(&mut parts)).transpose()?,
         };
         if annex.flags() != flags {
             return Err(de::Error::custom("the annex has an unknown part"));
@@ -164,16 +170,17 @@ mod tests {
     #[test]
     fn every_set_of_parts_survives_and_an_unknown_part_is_malformed() {
         let (expires, signature) = (Expiry(1_800_000_000), Signature::from_bytes(&[9; 64]));
-        for flags in 0..8 {
+        for flags in 0..32 {
             let signatures = vec![(KeyId(2), signature)];
             let sent = batch(Annex {
                 signature: (flags & 1 != 0).then(|| BatchSignature { expires, signature }.into()),
                 absent_through: Height(flags & 2),
                 approval: (flags & 4 != 0).then(|| Approval { expires, signatures }.into()),
+                query: (flags & 16 != 0).then_some(Query::Seal { at_least: Height(9) }),
             });
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
         }
-        let unknown = codec::encode(&(CLIENT, 5u32, 8u32 << COUNT_BITS));
+        let unknown = codec::encode(&(CLIENT, 5u32, 1u32 << 15 << COUNT_BITS));
         assert!(codec::decode::<Batch>(&unknown).is_err());
     }
 }

@@ -152,15 +152,16 @@ impl Batch {
         each.fold(if is_first { RulesVersion::V1 } else { RulesVersion::V2 }, Ord::max)
     }
 
-    /// Whether it must wait while the date is in doubt. Only the operator's batches need not, and
-    /// only if they move no money, since that would stand in a statement under a wrong date.
+    /// Whether it must wait while the date is in doubt. Only a query need not, or a batch of the
+    /// operator's that moves no money, since that would stand in a statement under a wrong date.
     #[inline]
     pub fn needs_date(&self) -> bool {
         let moves_money = |request: &Request| match &request.operation {
             Operation::Admin(admin) => matches!(**admin, Admin::Issue { .. }),
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
         };
-        self.client.member != MemberId::OPERATOR || self.requests.iter().any(moves_money)
+        self.client.member != MemberId::OPERATOR && self.annex.query.is_none()
+            || self.requests.iter().any(moves_money)
     }
 }
 

@@ -71,8 +71,10 @@ pub(crate) fn write(mut ledger: Ledger, blocks: &[Block]) -> Result<Files> {
         let name = snapshot::name(SNAPSHOT);
         save_snapshot(disk, &name, &ledger.checkpoint(), Some(finality.clone()))?;
     }
-    let balance = ledger.final_state().prove_balance(AccountId(1), &finality);
-    let balance = json::encode(&pb::BalanceProof::from(&balance.context("there is no account 1")?));
+    let proven = ledger.final_state().proven_balance(AccountId(1));
+    let proven = proven.context("no block proves account 1")?;
+    let finality = certify(blocks[proven.height.0 as usize - 1].executed.header);
+    let balance = json::encode(&pb::BalanceProof::from(&proven.with(finality)));
 
     write_log(&replica, &blocks)?;
     write_history(&replica, &blocks)?;

@@ -38,7 +38,11 @@ pub(crate) fn pin() -> Result<Files> {
 /// Only the last block activates rules, so the trial rules execute none, and are free to change.
 fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let mut blocks = vec![bounds(Height(1)), unknown_operation(Height(2)), crowds(Height(3))];
-    blocks.push(block(Height(4), BlockTime { time: Timestamp(5000), elapsed_us: 3000 }, &[]));
+    let [first, second] = [2, 1].map(|id| Query::Balance(AccountId(id)));
+    let queries = [first, second, Query::Seal { at_least: Height(4) }];
+    let queries =
+        queries.map(|query| Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query));
+    blocks.push(block(Height(4), BlockTime { time: Timestamp(5000), elapsed_us: 3000 }, &queries));
     ledger.execute(&blocks);
     while ledger.tip().height.0 < RANDOM_BLOCKS {
         let (parent, block) = (ledger.tip(), traffic.block(ledger.tip().height.next()));

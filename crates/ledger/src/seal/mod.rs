@@ -11,6 +11,8 @@
 
 mod schedule;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

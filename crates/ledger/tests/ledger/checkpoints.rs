@@ -7,7 +7,7 @@ use kestrel_model::Shape;
 use kestrel_types::{AccountId, ClusterId, Digest, Height, RulesSet, codec};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{SMALL, begin_restore, chunks, extend, next_blocks, proofs::certify, restore, start};
+use crate::{SMALL, begin_restore, chunks, extend, next_blocks, restore, start};
 
 /// Three chunks of accounts, the last one short.
 const WIDE: Shape = Shape { accounts: 40_000, batches_max: 300, others_share: 0.1 };
@@ -192,7 +192,7 @@ fn every_checkpoint_that_is_read_beside_a_stream_matches_its_header() {
                     } else {
                         it.finalize(Height(height))
                     }
-                    it.final_state().prove_balance(AccountId(1), &certify(*it.final_header()))
+                    it.final_state().proven_balance(AccountId(1))
                 });
                 assert!(proofs[0] == proofs[1], "seed {seed}");
             }

@@ -1,15 +1,16 @@
 //! The ledger, through its public interface.
 
 mod against_model;
+mod balances;
 mod checkpoints;
 mod genesis;
-mod groups;
 mod limits;
 mod privacy;
 mod proofs;
 mod redo;
 mod rollback;
 mod rules;
+mod seals;
 mod streaming;
 mod timelines;
 mod versions;
@@ -17,8 +18,10 @@ mod versions;
 use std::sync::Arc;
 
 use kestrel_ledger::{Checkpoint, Ledger, Options, Restore};
-use kestrel_model::{Model, Shape, Traffic};
-use kestrel_types::{Block, Executed, Height};
+use kestrel_model::{Model, Shape, Traffic, block};
+use kestrel_types::{
+    AccountId, BalanceProof, Batch, Block, Executed, Height, MemberId, Query, TimelineId, Timestamp,
+};
 
 /// So few accounts that nearly every request depends on the last.
 const SMALL: Shape = Shape { accounts: 14, batches_max: 8, others_share: 0.4 };
@@ -58,4 +61,17 @@ fn restore(checkpoint: &Checkpoint, threads: usize) -> Ledger {
         restore.add(index, chunk).unwrap();
     }
     restore.finish().unwrap()
+}
+
+fn query(query: Query) -> Batch {
+    Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query)
+}
+
+/// Proves accounts in a block of their own, which becomes final.
+fn prove<const N: usize>(ledger: &mut Ledger, accounts: [u64; N]) -> [BalanceProof; N] {
+    let (height, accounts) = (ledger.tip().height.next(), accounts.map(AccountId));
+    ledger.execute(&[block(height, Timestamp(0), &accounts.map(Query::Balance).map(query))]);
+    ledger.finalize(height);
+    let proven = accounts.map(|id| ledger.final_state().proven_balance(id).unwrap());
+    proven.map(|proven| proven.with(proofs::certify(ledger.tip())))
 }

@@ -6,6 +6,8 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger};
 use kestrel_model::block;
 use kestrel_types::*;
 
+use crate::prove;
+
 /// Members 1 and 2 own the accounts of those ids, which were opened one after the other.
 const SPY: u64 = 1;
 const VICTIM: u64 = 2;
@@ -49,16 +51,21 @@ impl Neighbourhood {
         assert_eq!(self.send(member, operation), Effect::Recorded(Outcome::Settled));
     }
 
-    /// The hash of the victim's account, from a proof of its other one.
-    fn spy(&self) -> Digest {
-        self.path(SHOWN)[0][0]
+    /// The hash of the victim's account, from a proof of its other one in the same block.
+    fn spy(&mut self) -> Digest {
+        prove(&mut self.0, [SHOWN, VICTIM])[0].path.siblings[0][0]
     }
 
-    fn path(&self, account: u64) -> Vec<[Digest; 3]> {
-        let header = *self.0.final_header();
-        let certificate = Certificate { claim: Claim::of(&header), signatures: Vec::new() };
-        let finality = Finality { header, descendants: Vec::new(), certificate };
-        self.0.final_state().prove_balance(AccountId(account), &finality).unwrap().path.siblings
+    /// Every hash in the spy's own proof, from a block that proves all accounts.
+    fn hashes(&mut self) -> Vec<Digest> {
+        let [proof, ..] = prove(&mut self.0, [SPY, 2, 3, 4, 5, 6]);
+        proof.path.siblings.into_iter().flatten().chain([proof.rest]).collect()
+    }
+
+    /// Which of them differ after a request.
+    fn changes(&mut self, member: u64, operation: Operation) -> (Effect, Vec<bool>) {
+        let (before, effect) = (self.hashes(), self.send(member, operation));
+        (effect, before.iter().zip(self.hashes()).map(|(old, new)| *old != new).collect())
     }
 }
 
@@ -110,16 +117,14 @@ fn an_account_that_returns_to_an_earlier_state_has_a_new_hash() {
 
 /// Or the spy could find out who its neighbours are for free, and without their knowing.
 #[test]
-fn a_request_that_its_payee_does_not_see_leaves_the_hash_of_the_account_alone() {
-    let mut ledger = Neighbourhood::new();
-    let (before, probe) = (ledger.spy(), transfer(SPY, VICTIM, 1));
+fn a_request_that_its_payee_does_not_see_changes_the_same_hashes_as_any_other() {
+    let (mut ledger, probe) = (Neighbourhood::new(), transfer(SPY, VICTIM, 1));
     let link = Operation::Linked([probe.clone(), transfer(SPY, 3, u64::MAX)].into());
-    let refused = Effect::Recorded(Outcome::Refused(Refusal::InsufficientFunds));
-    assert_eq!(ledger.send(SPY, link), refused);
     let hold = Hold { id: HoldId(1), transfer: probe, lifetime_ms: 60_000 };
-    ledger.settle(SPY, Operation::Hold(Box::new(hold)));
-    ledger.settle(SPY, Operation::Release(HoldId(1)));
-    assert_eq!(ledger.spy(), before);
+    let (_, unrelated) = ledger.changes(3, Operation::Release(HoldId(9)));
+    for probe in [link, Operation::Hold(Box::new(hold)), Operation::Release(HoldId(1))] {
+        assert_eq!(ledger.changes(SPY, probe).1, unrelated);
+    }
 }
 
 /// Whatever the layout of the tree, the same hashes of the proof must change for every pair of accounts,
@@ -131,11 +136,10 @@ fn on_a_quiet_ledger_a_neighbour_cannot_see_which_two_accounts_a_payment_was_bet
     for (member, from, to, amount) in
         [(2, 2, 3, 37), (2, 2, 4, 1), (3, 3, 5, 1), (2, 4, 6, 1), (3, 6, 5, 1), (2, 2, 3, u64::MAX)]
     {
-        let before = ledger.path(SPY).concat();
-        let effect = ledger.send(member, Operation::Transfer(transfer(from, to, amount)));
+        let (effect, changed) =
+            ledger.changes(member, Operation::Transfer(transfer(from, to, amount)));
         assert_eq!(effect == Effect::Recorded(Outcome::Settled), amount != u64::MAX);
-        let after = ledger.path(SPY).concat();
-        changes.insert(Vec::from_iter(before.iter().zip(after).map(|(old, new)| *old != new)));
+        changes.insert(changed);
     }
     assert_eq!(changes.len(), 1, "S6: the proofs show who paid whom");
 }
@@ -144,19 +148,16 @@ fn on_a_quiet_ledger_a_neighbour_cannot_see_which_two_accounts_a_payment_was_bet
 #[test]
 fn one_proof_does_not_let_a_neighbour_watch_for_its_owners_next_payment() {
     let mut ledger = Neighbourhood::new();
-    let (own, other) = (ledger.path(VICTIM)[0][0], ledger.path(SHOWN)[0][0]);
-    // Both follow from either proof, which holds its own account and blind.
-    let group = merkle::root(vec![other.0, own.0]).0;
-    let shown = ledger.path(VICTIM)[1][2];
-    let [[first, second, _], masks] = ledger.path(SPY)[..] else { panic!("two levels") };
-    let mask = merkle::root(vec![group, first.0, second.0, shown.0]);
-    assert!(masks.contains(&mask), "the guesses below must fit the layout of the tree");
+    let [shown] = prove(&mut ledger.0, [VICTIM]);
     let mut is_recognised = |member, from, to| {
         ledger.settle(member, Operation::Transfer(transfer(from, to, 1)));
-        let [[first, second, third], masks] = ledger.path(SPY)[..] else { panic!("two levels") };
-        // It tries what it was shown then, what it is shown now, and `rest` alone.
-        let guess = |last: Digest| merkle::root(vec![group, first.0, second.0, last.0]);
-        [shown, third, first].into_iter().any(|last| masks.contains(&guess(last)))
+        let [own, hidden] = prove(&mut ledger.0, [SPY, VICTIM]);
+        let fits = |account: Account, blind| {
+            own.path.siblings[0][0].0 == Account::DOMAIN.hash(&account.leaf(&blind))
+        };
+        assert!(fits(hidden.account, hidden.blind), "the guesses must fit the layout of the tree");
+        // It tries what it was shown then, what it is shown now, and no blind at all.
+        [shown.blind, own.blind, [0; 16]].into_iter().any(|blind| fits(shown.account, blind))
     };
     let (while_idle, after_paying) = (is_recognised(SPY, SPY, 3), is_recognised(VICTIM, VICTIM, 3));
     assert_eq!(while_idle, after_paying, "K3: one proof shows when its owner next pays");

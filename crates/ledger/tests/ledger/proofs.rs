@@ -2,15 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_ledger::{GenesisAccount, GenesisMember};
 use kestrel_model::{Shape, Traffic, block};
 use kestrel_types::{
     AccountId, Admin, BalanceProof, Batch, Certificate, Claim, ClientId, ClusterKeys, Content,
     Currency, Effect, Fact, Finality, Header, Height, KeyId, Leg, MemberId, Numbers, Operation,
-    Payment, Receipt, ReplicaId, Request, Seq, SigningKey, TimelineId, Timestamp, codec,
+    Payment, Query, Receipt, ReplicaId, Request, Seq, SigningKey, TimelineId, Timestamp, codec,
 };
 
-use crate::{SMALL, extend, start};
+use crate::{SMALL, extend, prove, query, start};
 
 fn signers() -> impl Iterator<Item = (ReplicaId, SigningKey)> {
     (0..3).map(|id| (ReplicaId(id), SigningKey::from_bytes(&[id; 32])))
@@ -125,22 +124,29 @@ fn a_balance_is_proven_from_beneath_speculation() {
     let keys = cluster_keys(&ledger.tip());
     let mut chain = extend(&mut traffic, &mut ledger, 5);
     chain.extend(ledger.execute(&[block(Height(6), Timestamp(0), &[opening(AccountId(19))])]));
-    chain.extend(extend(&mut traffic, &mut ledger, 34));
+    let everything = Vec::from_iter((0..20).map(|id| query(Query::Balance(AccountId(id)))));
+    for height in (8..=40).step_by(2) {
+        chain.extend(extend(&mut traffic, &mut ledger, 1));
+        chain.extend(ledger.execute(&[block(Height(height), Timestamp(0), &everything)]));
+    }
     for executed in chain {
         model.check(&executed);
-        let finality = certify(executed.header);
-        assert_eq!(ledger.final_state().prove_balance(AccountId(1), &finality), None);
-        ledger.finalize(executed.header.height);
-        for id in (0..20).map(AccountId) {
-            let proof = ledger.final_state().prove_balance(id, &finality);
+        let height = executed.header.height;
+        let early = ledger.final_state().proven_balance(AccountId(1));
+        assert!(early.is_none_or(|proven| proven.height < height));
+        ledger.finalize(height);
+        for id in (0..20).map(AccountId).filter(|_| executed.body.batches == everything) {
+            let proof = ledger.final_state().proven_balance(id);
+            let proof = proof.map(|proven| proven.with(certify(executed.header)));
             assert_eq!(proof.as_ref().map(|proof| proof.account), model.account(id));
             proof.inspect(|proof| assert_eq!(proof.verify(&keys), Ok(())));
         }
     }
     assert_eq!(ledger.final_header().height, Height(40));
-    assert!(model.accounts.len() > 16, "the tree grew a level meanwhile");
+    assert!(model.accounts.len() > 16, "the tree has three levels");
 
-    let proof = ledger.final_state().prove_balance(AccountId(5), &certify(model.header)).unwrap();
+    let proven = ledger.final_state().proven_balance(AccountId(5)).unwrap();
+    let proof = proven.with(certify(model.header));
     for altered in alterations(codec::encode(&proof)) {
         let Ok(altered) = codec::decode::<BalanceProof>(&altered) else { continue };
         assert!(altered.verify(&keys).is_err(), "{altered:?}");
@@ -154,35 +160,9 @@ fn a_proof_shows_no_hash_that_balances_alone_decide() {
     let [first, second] = [1, 2].map(|secret| {
         let mut genesis = Traffic::new(4, SMALL).genesis();
         genesis.secret = [secret; 32];
-        let ledger = kestrel_ledger::Ledger::genesis(genesis, Default::default()).unwrap();
-        let proof =
-            ledger.final_state().prove_balance(AccountId(1), &certify(ledger.tip())).unwrap();
+        let mut ledger = kestrel_ledger::Ledger::genesis(genesis, Default::default()).unwrap();
+        let [proof, ..] = prove(&mut ledger, [1, 2, 3, 4]);
         proof.path.siblings.into_iter().flatten().chain([proof.rest]).collect::<Vec<_>>()
     });
     assert!(first.iter().all(|node| !second.contains(node)));
-}
-
-/// Behind this many other owners, a group is full at 4,096 accounts.
-#[test]
-fn an_owner_with_more_accounts_than_a_path_can_count_gets_a_second_group() {
-    const OWNERS: u64 = 1 << 16;
-    let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: Vec::new() };
-    let mut genesis = Traffic::new(4, SMALL).genesis();
-    genesis.members.extend((100..100 + OWNERS).map(member));
-    let (first, balance) = (genesis.accounts[0], Default::default());
-    let account = |id, owner| GenesisAccount { id: AccountId(id), owner, balance, ..first };
-    genesis.accounts = Vec::from_iter((100..100 + OWNERS).map(|id| account(id, MemberId(id))));
-    genesis.accounts.extend((0..4096).map(|nth| account(1 << 20 | nth, MemberId::OPERATOR)));
-    let mut ledger = kestrel_ledger::Ledger::genesis(genesis, Default::default()).unwrap();
-    let opened = [block(Height(1), Timestamp(0), &[opening(AccountId(1))])];
-    let header = ledger.execute(&opened)[0].header;
-    ledger.rollback(Height(0));
-    assert_eq!(ledger.execute(&opened)[0].header, header);
-    ledger.finalize(Height(1));
-    let indices = [100, 1 << 20 | 4095, 1].map(|id| {
-        let proof = ledger.final_state().prove_balance(AccountId(id), &certify(header)).unwrap();
-        assert_eq!(proof.verify(&cluster_keys(&header)), Ok(()));
-        u64::from(proof.path.index)
-    });
-    assert_eq!(indices, [0, OWNERS * 4 * 4096 + 4095, (OWNERS + 1) * 4]);
 }

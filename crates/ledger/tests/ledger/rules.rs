@@ -452,6 +452,7 @@ fn genesis(sweep_rows_max: u32) -> Ledger {
         limits: Limits {
             member: MemberLimits { ranges_max: 3, holds_max: 2, ..MemberLimits::default() },
             sweep_rows_max: NonZero::new(sweep_rows_max).unwrap(),
+            ..Limits::default()
         },
         members: members.collect(),
         accounts: GenesisAccount::from_csv(ACCOUNTS.as_bytes()).unwrap(),

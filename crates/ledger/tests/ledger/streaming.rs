@@ -7,7 +7,7 @@ use kestrel_model::Shape;
 use kestrel_types::{AccountId, Height, RulesSet};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{chunks, proofs::certify, start};
+use crate::{chunks, start};
 
 /// Some blocks are small enough to stay on the caller's thread, and most are not.
 const MIXED: Shape = Shape { accounts: 3000, batches_max: 600, others_share: 0.05 };
@@ -38,8 +38,7 @@ fn a_stream_gives_what_one_block_at_a_time_does() {
                     2 => return (chunks(&ledger.checkpoint()), None),
                     _ => {}
                 }
-                let finality = certify(*ledger.final_header());
-                (Vec::new(), ledger.final_state().prove_balance(AccountId(1), &finality))
+                (Vec::new(), ledger.final_state().proven_balance(AccountId(1)))
             });
             assert!(seen[0] == seen[1], "seed {seed}");
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Answer, Effect, FinalBlock, Place};
+use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place};
 
 use super::Gateway;
 use crate::{
@@ -42,7 +42,12 @@ impl Gateway {
                 // A second copy of a batch finds it answered.
                 if let Some(batch) = self.forwarder.finish(number) {
                     let first = Place { height, index: index as u32 };
-                    self.answer_batch(batch, first, &effects[index..][..read.requests.len()], cx);
+                    // A query has no effect, and its one answer only names its block.
+                    let effects = match read.annex.query {
+                        Some(_) => &[Effect::Recorded(Outcome::Settled)],
+                        None => &effects[index..][..read.requests.len()],
+                    };
+                    self.answer_batch(batch, first, effects, cx);
                 }
                 (number, index) = (number + 1, index + read.requests.len());
             }

@@ -27,7 +27,7 @@ const _: () = assert!(MEMBER_CORES / LOOK_WEIGHT as f64 <= 0.05);
 
 /// A read that waits for the heartbeats fails once no block has become final for this long, as one
 /// that waits for a barrier does, and in any case after the second figure.
-const STANDSTILL_MAX: Duration = Duration::from_secs(2);
+pub(super) const STANDSTILL_MAX: Duration = Duration::from_secs(2);
 const HEARTBEATS_WAIT_MAX: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 

@@ -21,6 +21,7 @@
 
 mod access;
 mod backup;
+mod balance_proof;
 mod balances;
 mod continuity;
 mod cursor;

@@ -6,7 +6,7 @@ use kestrel_types::{Account, AccountId, ClientId, HoldId, Identity, MemberKey};
 use super::{
     Service,
     access::{View, refuse_archiver},
-    not_found, retryable,
+    not_found,
 };
 
 /// Copying this many keeps the execution worker from its blocks for well under a millisecond.
@@ -34,20 +34,6 @@ impl Service {
             available: account.available().0,
             height: height.0,
         })
-    }
-
-    pub(crate) async fn get_balance_proof(
-        &self,
-        key: &MemberKey,
-        request: pb::GetBalanceProofRequest,
-    ) -> Result<pb::BalanceProof, Problem> {
-        let look = move |view: View<'_>| {
-            let id = view.account(request.account)?.id;
-            Ok(view.finality.and_then(|finality| view.state.prove_balance(id, finality)))
-        };
-        let proof = self.view(key, request.token, look).await?;
-        let unsigned = || retryable(ProblemCode::Stalled, "no block has been certified yet");
-        Ok((&proof.ok_or_else(unsigned)?).into())
     }
 
     pub(crate) async fn get_member(

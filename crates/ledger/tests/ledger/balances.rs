@@ -1,4 +1,4 @@
-//! The tree of balance proofs, while members join and their groups grow.
+//! Balance proofs, while accounts are opened and blocks are undone.
 
 use std::time::Instant;
 
@@ -9,13 +9,13 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
     proofs::{certify, cluster_keys},
-    restore,
+    prove, query, restore,
 };
 
 const MEMBERS: u64 = 24;
 const ACCOUNTS: u64 = 600;
 
-/// The operator opens runs of accounts for one owner, so that a group can grow by several levels at once.
+/// The operator opens runs of accounts for one owner, and asks for proofs.
 fn next_block(random: &mut StdRng, height: Height) -> Block {
     let mut commands = Vec::new();
     for _ in 0..random.random_range(0..4) {
@@ -40,10 +40,11 @@ fn next_block(random: &mut StdRng, height: Height) -> Block {
         requests,
         annex: Default::default(),
     });
-    block(height, Timestamp(height.0), batch.as_slice())
+    let asked = (0..8).map(|_| query(Query::Balance(AccountId(random.random_range(1..ACCOUNTS)))));
+    block(height, Timestamp(height.0), &Vec::from_iter(asked.chain(batch)))
 }
 
-fn genesis(members: u64, accounts: u64) -> Genesis {
+pub(crate) fn genesis(members: u64, accounts: u64) -> Genesis {
     let keys = vec![(KeyId(0), Digest::default())];
     let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
     let (currency, balance) = (Currency::EUR, Amount(0));
@@ -59,6 +60,7 @@ fn run(seed: u64) {
     // The last final state, and then each speculative one.
     let mut models = vec![Model::new(&genesis)];
     let mut ledger = Ledger::genesis(genesis, Options { threads }).unwrap();
+    let mut asked = std::collections::BTreeMap::new();
     for _ in 0..40 {
         let (tip, nth) = (ledger.tip().height, random.random_range(0..models.len()));
         match random.random_range(0..8) {
@@ -72,6 +74,7 @@ fn run(seed: u64) {
             }
             3 => {
                 models.truncate(1);
+                asked.clear();
                 ledger = restore(&ledger.checkpoint(), threads);
             }
             _ => {
@@ -80,14 +83,16 @@ fn run(seed: u64) {
                 for executed in ledger.execute(&blocks) {
                     let mut model = models[models.len() - 1].clone();
                     model.check(&executed);
+                    asked.insert(model.header.height, Vec::from_iter(executed.body.queries()));
                     models.push(model);
                 }
             }
         }
         assert_eq!(ledger.tip(), models[models.len() - 1].header, "seed {seed}");
         let (finality, keys) = (certify(models[0].header), cluster_keys(&models[0].header));
-        for id in (0..8).map(|_| AccountId(random.random_range(1..ACCOUNTS))) {
-            let proof = ledger.final_state().prove_balance(id, &finality);
+        for query in asked.get(&finality.header.height).into_iter().flatten() {
+            let Query::Balance(id) = *query else { unreachable!() };
+            let proof = ledger.final_state().proven_balance(id).map(|it| it.with(finality.clone()));
             assert_eq!(proof.as_ref().map(|it| it.account), models[0].account(id), "seed {seed}");
             proof.inspect(|proof| assert_eq!(proof.verify(&keys), Ok(()), "seed {seed}"));
         }
@@ -95,7 +100,7 @@ fn run(seed: u64) {
 }
 
 #[test]
-fn groups_that_grow_are_the_same_after_a_rollback_and_after_a_restore() {
+fn proofs_are_the_same_after_a_rollback_and_after_a_restore() {
     (0..40).for_each(run);
 }
 
@@ -104,14 +109,26 @@ fn groups_that_grow_are_the_same_after_a_rollback_and_after_a_restore() {
 #[expect(clippy::disallowed_methods, reason = "it measures time")]
 fn a_proof_takes_about_as_long_among_ten_thousand_members_as_among_ten() {
     let [few, many] = [10, 10_000].map(|members| {
-        let ledger = Ledger::genesis(genesis(members, 10_000), Options { threads: 1 }).unwrap();
-        let finality = certify(ledger.tip());
+        let mut ledger = Ledger::genesis(genesis(members, 10_000), Options { threads: 1 }).unwrap();
         let times = (0..200).map(|_| {
             let began = Instant::now();
-            assert!(ledger.final_state().prove_balance(AccountId(1), &finality).is_some());
+            prove(&mut ledger, [1]);
             began.elapsed()
         });
         times.min().unwrap()
     });
     assert!(many < 10 * few, "K4: a proof holds up blocks for {many:?}, and not {few:?}");
+}
+
+#[test]
+fn only_the_newest_proofs_are_kept() {
+    let mut ledger = Ledger::genesis(genesis(3, 40_000), Options::default()).unwrap();
+    for height in 1..=40 {
+        let ids = (height * 1000 - 999..=height * 1000).chain([7]);
+        let queries = Vec::from_iter(ids.map(|id| query(Query::Balance(AccountId(id)))));
+        ledger.execute(&[block(Height(height), Timestamp(0), &queries)]);
+        ledger.finalize(Height(height));
+    }
+    let height = |id| ledger.final_state().proven_balance(AccountId(id)).map(|it| it.height.0);
+    assert_eq!([1, 20_000, 30_000, 7].map(height), [None, None, Some(30), Some(40)]);
 }

@@ -1,0 +1,102 @@
+//! What the sums and the seal each notice. These tests write to rows behind the ledger's back.
+
+use kestrel_types::{merkle::Node, *};
+
+use crate::{
+    Genesis, GenesisAccount, GenesisMember, Ledger, Options, Restore,
+    rows::AccountRow,
+    storage::{AnyChunk, Leaf, Row},
+};
+
+const ACCOUNTS: usize = 300;
+
+fn ledger() -> Ledger {
+    let (owner, currency, balance) = (MemberId::OPERATOR, Currency::EUR, Amount(10));
+    let keys = vec![(KeyId(0), Digest::default())];
+    let account = |id| GenesisAccount { id: AccountId(id), owner, currency, balance };
+    let genesis = Genesis {
+        members: vec![GenesisMember { id: owner, name: "".into(), keys }],
+        accounts: (1..=ACCOUNTS as u64).map(account).collect(),
+        ..Genesis::default()
+    };
+    Ledger::genesis(genesis, Options::default()).unwrap()
+}
+
+fn corrupt(slot: usize) -> Ledger {
+    let ledger = ledger();
+    ledger.state.write().accounts.rows_mut()[slot].balance ^= 1 << 20;
+    ledger
+}
+
+fn execute(ledger: &mut Ledger, batch: &Batch) -> Header {
+    let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
+    let parcel = Parcel { ticket, bytes: codec::encode(batch).into() };
+    let id = BlockId { term: Term(1), height: ledger.tip().height.next() };
+    ledger.execute(&[Block { id, bytes: Block::pack(Timestamp(0), &[0; 32], &[parcel]) }])[0].header
+}
+
+fn asking(query: Query) -> Batch {
+    Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query)
+}
+
+#[test]
+fn a_corrupt_balance_changes_the_state_of_the_first_block_that_pays_from_it_or_proves_it() {
+    let proof = asking(Query::Balance(AccountId(1)));
+    let operation = Operation::Transfer(Transfer::new(AccountId(1), AccountId(2), Amount(1)));
+    let requests = vec![Request { seq: Seq(1), operation }];
+    for batch in [Batch { requests, annex: Annex::default(), ..proof.clone() }, proof] {
+        assert_ne!(execute(&mut corrupt(0), &batch).state, execute(&mut ledger(), &batch).state);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the ledger in memory is corrupt")]
+fn a_sweep_finds_a_corrupt_account_that_no_block_touches() {
+    execute(&mut corrupt(200), &asking(Query::Seal { at_least: Height(1) }));
+}
+
+/// Finds some of `changes` whose XOR is zero, by Gaussian elimination.
+fn cancelling(changes: impl Iterator<Item = Node>) -> [bool; ACCOUNTS] {
+    let mut basis: Vec<Option<(Node, [bool; ACCOUNTS])>> = vec![None; 256];
+    for (nth, mut change) in changes.enumerate() {
+        let mut chosen = std::array::from_fn(|at| at == nth);
+        loop {
+            let Some(bit) = (0..256).find(|bit| change[bit / 8] >> (bit % 8) & 1 == 1) else {
+                return chosen;
+            };
+            let Some((other, others)) = basis[bit] else {
+                basis[bit] = Some((change, chosen));
+                break;
+            };
+            change = std::array::from_fn(|at| change[at] ^ other[at]);
+            chosen = std::array::from_fn(|at| chosen[at] ^ others[at]);
+        }
+    }
+    unreachable!("over 256 vectors of 256 bits are dependent")
+}
+
+#[test]
+fn a_chunk_that_is_forged_with_the_secret_passes_the_sums_and_fails_the_seal() {
+    let mut honest = ledger();
+    let (checkpoint, mut rows) =
+        (honest.checkpoint(), honest.state.read().accounts.rows().to_vec());
+    let manifest = checkpoint.manifest();
+    let tag = |row: AccountRow, slot| {
+        let mut leaf = row.leaf();
+        leaf.set_slot(slot);
+        manifest.params.key(0).hash(&leaf)
+    };
+    let raised = |row: AccountRow| AccountRow { balance: 1_000_000, ..row };
+    let chosen = cancelling(rows.iter().zip(0..).map(|(row, slot)| {
+        let (old, new) = (tag(*row, slot), tag(raised(*row), slot));
+        std::array::from_fn(|at| old[at] ^ new[at])
+    }));
+    rows.iter_mut().zip(chosen).filter(|(_, it)| *it).for_each(|(row, _)| *row = raised(*row));
+
+    let mut restore = Restore::new(honest.tip(), manifest.clone(), Options::default()).unwrap();
+    restore.add(0, &rows.encode()).unwrap();
+    restore.add_many(1..manifest.chunks(), |index| Some(checkpoint.chunk(index))).unwrap();
+    let forged = restore.finish().unwrap();
+    assert!(forged.final_state().accounts(0).any(|account| account.balance.0 == 1_000_000));
+    assert_ne!(forged.compute_seal(), honest.compute_seal());
+}
