@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Elapsed, Header, Height, PendingSeal, Seal, SealStart, Timestamp, codec,
+    Digest, Elapsed, Header, Height, PendingSeal, RosterId, Seal, SealStart, Timestamp, codec,
     merkle::Domain, state_digest,
 };
 
@@ -21,6 +21,8 @@ pub struct Globals {
     pub elapsed: Elapsed,
     /// The date that the operator last confirmed, or zero.
     pub confirmed_date: Timestamp,
+    /// The roster in force.
+    pub roster: RosterId,
     /// The first height that replicas must retain. Zero retains the whole history.
     pub floor: Height,
     /// The newest seal that is complete. The certificate of any header that commits to it certifies it.
