@@ -152,8 +152,16 @@ fn a_new_cluster_starts_from_the_final_state_alone() {
     assert_eq!((new.tip().cluster, new.tip().parent), (cluster, last.hash()));
     let mut block = executed[10].block.clone();
     block.id.height = Height(12);
-    let again = &new.execute(&[block])[0];
-    assert_eq!((again.header.cluster, again.header.state), (cluster, executed[10].header.state));
+    assert_eq!(new.execute(&[block])[0].header.cluster, cluster);
+    let mut unbroken = start(4, SMALL, 1).1;
+    unbroken.execute(&Vec::from_iter(executed[..11].iter().map(|it| it.block.clone())));
+    // The block's height differs, and with it only the blinds of its proofs and any seal that it begins.
+    let [again, expected] = [new, unbroken].map(|mut ledger| {
+        ledger.finalize(ledger.tip().height);
+        let mut proof = ledger.final_state().globals_proof();
+        (proof.globals.sealing.take().map(|pending| pending.due), proof.globals, proof.tables)
+    });
+    assert_eq!(again, expected);
 }
 
 /// As a replica does, but with no pause: one thread reads each checkpoint as deltas, and releases
