@@ -22,6 +22,7 @@
 
 mod access;
 mod backup;
+mod balance_proof;
 mod balances;
 mod continuity;
 mod cursor;
