@@ -11,6 +11,7 @@ use kestrel_types::{Executed, Incarnation, ReplicaId};
 use crate::{
     Mark,
     event_queue::{Moment, NEVER},
+    hardship::observers,
     machine::{Death, Loss, Machine},
     nemesis::Fault,
     process::{Process, Transfer, WorkerThread},
@@ -25,6 +26,9 @@ const DAY_US: u64 = 86_400_000_000;
 impl World {
     /// Starts a replica's process on whatever its disk holds.
     pub(crate) fn start(&mut self, replica: ReplicaId) -> Checked {
+        if self.observers.machine(replica).is_some() {
+            return self.start_observer(replica);
+        }
         let machine = &mut self.machines[replica.index()];
         if machine.process.is_some() || machine.abandoned {
             return Ok(());
@@ -163,6 +167,16 @@ impl World {
             return Ok(());
         }
         let (clock, mut out) = (self.clock(replica, started), Vec::new());
+        if let Some(process) =
+            self.observers.machine_mut(replica).and_then(|it| it.process.as_mut())
+        {
+            let again = process.run(thread, clock, &mut self.rng, &mut out);
+            let again = again.or_else(|fatal| observers::stopped(replica, &fatal))?;
+            self.check_sightings(replica)?;
+            out.into_iter().try_for_each(|work| self.route_from_observer(replica, work))?;
+            self.run_again(replica, thread, again);
+            return Ok(());
+        }
         let Machine { process, disk, failing_thread, .. } = &mut self.machines[replica.index()];
         let process = process.as_mut().expect("it is running");
         let (term, syncs_fail) = (process.term, *failing_thread == Some(thread));
@@ -190,13 +204,17 @@ impl World {
             self.tend_port(replica);
         }
         match again {
-            Ok(again) => self.wake_at(replica, thread, again.max(now + us(1))),
+            Ok(again) => self.run_again(replica, thread, again),
             Err(fatal) => return self.fail(replica, Some(thread), &fatal),
         }
+        Ok(())
+    }
+
+    fn run_again(&mut self, replica: ReplicaId, thread: WorkerThread, at: Moment) {
+        self.wake_at(replica, thread, at.max(self.now() + us(1)));
         if self.process(replica).queued(thread) > 0 {
             self.wake(replica, thread);
         }
-        Ok(())
     }
 
     fn route(&mut self, replica: ReplicaId, work: Work) -> Checked {
@@ -249,7 +267,7 @@ impl World {
     }
 
     fn wake_at(&mut self, replica: ReplicaId, thread: WorkerThread, moment: Moment) {
-        let life = self.machines[replica.index()].lives;
+        let life = self.machine(replica).lives;
         let pace = self.process(replica).pace(thread);
         if moment < pace.due.unwrap_or(NEVER) {
             pace.due = Some(moment);

@@ -10,7 +10,7 @@ use crate::{
     Marks,
     clients::{Clients, ErrandId, OPERATORS_CLIENT},
     event_queue::{EventQueue, Moment},
-    hardship::{Blow, Hardship, Rescue, Restore, SizeLimit},
+    hardship::{Blow, Hardship, Observers, Rescue, Restore, SizeLimit},
     keys::Keys,
     links::{LinkStep, Links},
     machine::{Death, Machine},
@@ -68,7 +68,11 @@ pub(crate) struct World {
     pub(crate) clients: Clients,
     pub(crate) real_clients: RealClients,
     pub(crate) nemesis: Nemesis,
+    /// What the run was asked for.
+    pub(crate) family: Option<Hardship>,
+    /// What its voters suffer.
     pub(crate) hardship: Option<Hardship>,
+    pub(crate) observers: Observers,
     pub(crate) long_pause: Option<Range<Moment>>,
     pub(crate) size_limit: Option<SizeLimit>,
     pub(crate) rescue: Option<Rescue>,
@@ -94,7 +98,9 @@ impl World {
         Self::with(None, seed, trace)
     }
 
-    pub(crate) fn with(hardship: Option<Hardship>, seed: u64, trace: Trace) -> Self {
+    pub(crate) fn with(family: Option<Hardship>, seed: u64, trace: Trace) -> Self {
+        let has_observers = family == Some(Hardship::Observers);
+        let hardship = if has_observers { Observers::companion(seed) } else { family };
         let mut rng = Rng::new(seed);
         let mut scenario = Scenario::draw(&mut rng);
         hardship.inspect(|it| it.shape(&mut scenario, seed));
@@ -131,7 +137,13 @@ impl World {
             clients,
             real_clients: RealClients::new(replicas),
             nemesis: Nemesis::default(),
+            family,
             hardship,
+            observers: if has_observers {
+                Observers::draw(replicas, &mut rng)
+            } else {
+                Observers::default()
+            },
             long_pause: None,
             size_limit: None,
             rescue: None,
@@ -216,6 +228,9 @@ impl World {
     }
 
     pub(crate) fn send(&mut self, mut envelope: Envelope) {
+        if self.observers.exchange(&envelope) {
+            return self.send_on_observer_link(envelope);
+        }
         self.garble(&mut envelope);
         self.overhear(&envelope);
         if self.is_too_large(&envelope) {
@@ -249,7 +264,7 @@ impl World {
 
     /// Gives an event to a replica, if it is running.
     pub(crate) fn tell(&mut self, replica: ReplicaId, event: Event) {
-        if self.machines[replica.index()].process.is_some() {
+        if self.machine(replica).process.is_some() {
             self.enqueue(replica, Work::Replica(event));
         }
     }
@@ -265,7 +280,7 @@ impl World {
 
     /// The clocks of a replica whose process began at `started`.
     pub(crate) fn clock(&self, replica: ReplicaId, started: Moment) -> Clock {
-        let (machine, now) = (&self.machines[replica.index()], self.now());
+        let (machine, now) = (self.machine(replica), self.now());
         let monotonic = machine.monotonic_start + (now - started);
         Clock { monotonic, raw: machine.raw.read(now), wall: machine.wall.read(self.true_time()) }
     }
@@ -281,11 +296,20 @@ impl World {
         pairs.filter(|(from, to)| from != to)
     }
 
+    /// That of a voter or an observer.
+    pub(crate) fn machine(&self, id: ReplicaId) -> &Machine {
+        self.observers.machine(id).unwrap_or_else(|| &self.machines[id.index()])
+    }
+
+    pub(crate) fn machine_mut(&mut self, id: ReplicaId) -> &mut Machine {
+        self.observers.machine_mut(id).unwrap_or_else(|| &mut self.machines[id.index()])
+    }
+
     pub(crate) fn process(&mut self, replica: ReplicaId) -> &mut Process {
-        self.machines[replica.index()].process.as_mut().expect("only a running replica acts")
+        self.machine_mut(replica).process.as_mut().expect("only a running replica acts")
     }
 
     fn is_life(&self, replica: ReplicaId, life: u32) -> bool {
-        self.machines[replica.index()].lives == life
+        self.machine(replica).lives == life
     }
 }

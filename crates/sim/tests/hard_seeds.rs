@@ -46,3 +46,8 @@ fn frames_in_members_requests_mislead_no_start() {
 fn a_machine_that_is_restored_with_its_memory_costs_no_right_answer() {
     assert_eq!(failures(Hardship::RestoredMemory), []);
 }
+
+#[test]
+fn observers_answer_as_voters_do_and_come_back_from_every_fault() {
+    assert_eq!(failures(Hardship::Observers), []);
+}

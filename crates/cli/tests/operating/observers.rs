@@ -106,7 +106,7 @@ async fn an_observer_joins_above_the_floor_takes_no_payments_and_can_be_removed(
     let mut cluster = Cluster::launch(spec(3).set("storage.snapshot_interval_blocks=8")).await?;
     let bank = client(&cluster)?;
     for seq in 1..=40 {
-        bank.submit(7, Seq(seq), one_cent()).await?;
+        assert_eq!(bank.submit(7, Seq(seq), one_cent()).await?.outcome, Outcome::Settled);
     }
     cluster.raise_floor(Height(20)).await?;
     let id = cluster.add_observer(0, None).await?;
@@ -173,5 +173,31 @@ async fn a_revoked_key_reads_for_at_most_ten_seconds_at_an_observer_that_is_cut_
     assert!(!read(None).await, "a linearizable read missed the revocation");
     tokio::time::sleep_until((revoked_at + Duration::from_secs(10)).into()).await;
     assert!(!read(Some(0)).await);
+    Ok(())
+}
+
+#[tokio::test]
+async fn after_a_recovery_an_observer_follows_unless_it_holds_what_was_given_up() -> Result<()> {
+    let mut cluster = launch(3).await?;
+    let (behind, ahead) =
+        (cluster.add_observer(0, None).await?, cluster.add_observer(1, None).await?);
+    let bank = client(&cluster)?;
+    assert_eq!(bank.submit(7, Seq(1), one_cent()).await?.outcome, Outcome::Settled);
+    assert_eq!(received(&cluster, behind).await?, 1);
+    cluster.pause(behind);
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 1);
+    cluster.kill(ReplicaId(0));
+    assert_eq!(bank.submit(7, Seq(2), one_cent()).await?.outcome, Outcome::Settled);
+    assert_eq!(received(&cluster, ahead).await?, 2);
+
+    lost_majority::lose_disks(&cluster, &[1, 2].map(ReplicaId)).await?;
+    cluster.resume(behind);
+    lost_majority::recover_as_advised(&cluster).await?;
+    assert_eq!(received(&cluster, behind).await?, 1);
+    assert!(!cluster.exited(ahead).await?.success());
+    assert!(cluster.log(ahead).contains("a recovery has given up"), "{}", cluster.log(ahead));
+    cluster.wipe(ahead)?;
+    cluster.start(ahead)?;
+    assert_eq!(received(&cluster, ahead).await?, 1);
     Ok(())
 }

@@ -120,11 +120,13 @@ impl Direct {
         self.channel.clone()
     }
 
-    pub(crate) fn ledger(&self) -> LedgerClient<Channel> {
+    /// The service for members.
+    pub fn ledger(&self) -> LedgerClient<Channel> {
         LedgerClient::new(self.channel.clone())
     }
 
-    pub(crate) fn sign<T>(&self, message: T) -> tonic::Request<T> {
+    /// Adds the member's key to a message.
+    pub fn sign<T>(&self, message: T) -> tonic::Request<T> {
         let mut request = tonic::Request::new(message);
         request.metadata_mut().insert("authorization", self.bearer.clone());
         request

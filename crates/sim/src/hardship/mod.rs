@@ -1,6 +1,7 @@
 //! Faults that ordinary seeds lack, or meet too seldom. A hard seed adds one [`Hardship`] to the
 //! ordinary seed of the same number, and is held to the same promises.
 
+pub(crate) mod observers;
 mod rescue;
 mod restored;
 
@@ -9,7 +10,7 @@ use std::time::Duration;
 use kestrel_replica::Envelope;
 use kestrel_types::{ReplicaId, codec, quorum};
 
-pub(crate) use self::{rescue::Rescue, restored::Restore};
+pub(crate) use self::{observers::Observers, rescue::Rescue, restored::Restore};
 use crate::{
     event_queue::NEVER,
     machine::Death,
@@ -37,6 +38,8 @@ pub enum Hardship {
     HostileBytes,
     /// A machine is restored from a snapshot, with its memory and its clocks.
     RestoredMemory,
+    /// Observers join, serve reads and fail. In half of the seeds the voters suffer another hardship too.
+    Observers,
 }
 
 /// An entry of the event queue.
@@ -48,6 +51,7 @@ pub(crate) enum Blow {
     FailSyncs,
     Blackout,
     Restore(restored::Step),
+    Observers(observers::Step),
 }
 
 /// What one site does to messages that are no signals.
@@ -87,13 +91,14 @@ impl Hardship {
                 scenario.plants_frames = true;
                 scenario.swarm.extend([Mischief::Blackout, Mischief::Strike(Fault::PowerLoss)]);
             }
-            Self::LongPause | Self::FailedSyncs => {}
+            Self::LongPause | Self::FailedSyncs | Self::Observers => {}
         }
     }
 }
 
 impl World {
     pub(crate) fn plan_hardship(&mut self) {
+        self.plan_observers();
         let blow = match self.hardship {
             Some(Hardship::LongPause) => Blow::HoldUp,
             Some(Hardship::LostMajority) => Blow::LoseMajority,
@@ -108,6 +113,7 @@ impl World {
     pub(crate) fn deal(&mut self, blow: Blow) {
         match blow {
             Blow::Rescue => self.rescue(),
+            Blow::Observers(step) => self.step_observers(step),
             _ if self.nemesis.is_retired() => {}
             Blow::HoldUp => self.hold_up_a_block(),
             Blow::Pause => self.pause_for_long(),

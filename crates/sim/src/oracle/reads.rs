@@ -78,7 +78,7 @@ impl World {
     /// excuses it, or where the cluster is swamped and was not made to fill its gaps.
     pub(crate) fn check_history(&mut self, replica: ReplicaId) -> Checked {
         let history = self.process(replica).node.history.clone();
-        let damaged = self.machines[replica.index()].taint.damaged;
+        let damaged = self.machine(replica).taint.damaged;
         let mut staying = history.gaps();
         staying.retain(|_| self.scenario.is_swamped());
         // A block that came from a peer may be proven there by later ones, which a swamped replica

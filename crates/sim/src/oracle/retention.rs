@@ -22,8 +22,7 @@ impl World {
 
     /// The same holds of what a start leaves on the disk, whether or not it got to its end.
     pub(crate) fn check_retention_at_start(&self, replica: ReplicaId) -> Checked {
-        let disk =
-            self.scenario.history_expires().then(|| self.machines[replica.index()].disk.copy());
+        let disk = self.scenario.history_expires().then(|| self.machine(replica).disk.copy());
         let history = disk.and_then(|disk| History::open(disk, HistoryOptions::default()).ok());
         history.map_or(Ok(()), |it| self.check_floor(replica, it.reader().extent().oldest))
     }
@@ -40,7 +39,7 @@ impl World {
 
     /// A replica may call a block too old only below a final floor that it knows of.
     pub(crate) fn too_old_below(&self, replica: ReplicaId) -> Height {
-        let process = self.machines[replica.index()].process.as_ref().expect("it is running");
+        let process = self.machine(replica).process.as_ref().expect("it is running");
         process.node.history.extent().oldest.min(self.chain.floor())
     }
 
@@ -60,7 +59,7 @@ impl World {
         why: &Unavailable,
     ) -> Checked {
         let (history, machine) =
-            (self.process(replica).node.history.clone(), &self.machines[replica.index()]);
+            (self.process(replica).node.history.clone(), self.machine(replica));
         let is_true = match why {
             Unavailable::Expired { oldest } => {
                 needed < *oldest && *oldest <= self.too_old_below(replica)
