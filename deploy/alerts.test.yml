@@ -34,6 +34,10 @@ tests:
       - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="b"}', values: 0x30 }
       - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="c"}', values: 0x9 stale }
       - { series: 'kestrel_replicas{job="kestrel", instance="a"}', values: 3x30 }
+      # An observer that serves all along hides neither.
+      - { series: 'kestrel_observer{job="kestrel", instance="o"}', values: 1x30 }
+      - { series: 'kestrel_serving{job="kestrel", instance="o"}', values: 1x30 }
+      - { series: 'kestrel_history_missing_blocks{job="kestrel", instance="o"}', values: 0x30 }
     promql_expr_test:
       - { eval_time: 9m, expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})' }
       - eval_time: 15m

@@ -206,7 +206,7 @@ impl Peers {
 
     /// Whether a peer's heartbeat is of its newest known generation.
     pub(crate) fn is_newest(&self, id: ReplicaId, heartbeat: &Heartbeat) -> bool {
-        heartbeat.generations[id] >= self.generations[id]
+        heartbeat.generations.of(id) >= self.generations.of(id)
     }
 
     /// A process that recovers has yet to take its generation. Any other must have the newest.

@@ -28,6 +28,11 @@ impl Generations {
         Self(std::array::from_fn(|index| self.0[index].max(other.0[index])))
     }
 
+    /// That of any replica. An observer never recovers, and so has the least.
+    pub fn of(&self, replica: ReplicaId) -> BlockId {
+        self.0.get(replica.index()).copied().unwrap_or_default()
+    }
+
     /// The latest of them all.
     pub fn latest(&self) -> BlockId {
         self.0.into_iter().max().unwrap_or_default()

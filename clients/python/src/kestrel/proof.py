@@ -298,7 +298,8 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
     for header in finality.descendants:
         _require(header.parent == _header_hash(last), "the headers do not form a chain")
         last = header
-    _require(last.epoch == 0, "the keys of the header's membership epoch are not known")
+    epochs = {header.epoch for header in (finality.header, *finality.descendants)}
+    _require(epochs == {0}, "the keys of the header's membership epoch are not known")
     vote = b"kestrel vote v1" + profile.cluster + _numbers(last.term, last.height)
     vote += _header_hash(last)
     signers = [signed.replica for signed in finality.votes]

@@ -50,7 +50,7 @@ pub(super) struct Stamp {
 
 impl Mark {
     pub(super) fn of(log: &Carried, replica: ReplicaId) -> Self {
-        Self { nonce: log.stamp.nonce, writes: log.writes, generation: log.generations[replica] }
+        Self { nonce: log.stamp.nonce, writes: log.writes, generation: log.generations.of(replica) }
     }
 
     /// What this mark proves of a log. One that another life wrote last may be older than the mark,
