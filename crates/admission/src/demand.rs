@@ -4,6 +4,7 @@ use kestrel_replica::{CallId, Interest, Submission};
 use kestrel_types::{Batch, Height, MemberId, Operation};
 
 const BATCH_BYTES: usize = 32;
+const SIGNATURE_BYTES: usize = 72;
 const REQUEST_BYTES: usize = 32;
 /// Besides the reference.
 const TRANSFER_BYTES: usize = 48;
@@ -22,7 +23,8 @@ pub struct Cost {
 impl Cost {
     /// It looks at every request, so a host should work it out before it takes a lock.
     pub fn of(batch: &Batch) -> Self {
-        let (mut count, mut bytes) = (0, BATCH_BYTES);
+        let (mut count, mut bytes) =
+            (0, BATCH_BYTES + batch.annex.signature.iter().len() * SIGNATURE_BYTES);
         for request in &batch.requests {
             let transfers = request.operation.transfers();
             let references = transfers.iter().filter_map(|transfer| transfer.reference.as_deref());

@@ -10,8 +10,10 @@ mod demand;
 mod member;
 mod refusal;
 mod session;
+mod signature;
 
 pub use control::AdmissionControl;
 pub use demand::{Cost, Offer, Quota};
 pub use refusal::{Refusal, in_another_timeline, retryable, turned_away};
 pub use session::{Session, Taken, retry_some};
+pub use signature::SignatureCheck;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_api::{Problem, ProblemCode};
 use kestrel_replica::Retry;
+use kestrel_types::Role;
 
 use crate::Quota;
 
@@ -28,6 +29,12 @@ pub enum Refusal {
     DisksFull,
     /// The member has as many of these open as it may.
     Quota(Quota),
+    /// The key is a signing key, and the batch has no signature.
+    Unsigned,
+    /// The signature is not that of the key, for this batch.
+    BadSignature,
+    /// A key of this role may not send the batch.
+    Role(Role),
 }
 
 impl Refusal {
@@ -39,6 +46,9 @@ impl Refusal {
             Self::History(..) => "over_history",
             Self::Load(_) => "overloaded",
             Self::DisksFull => "disks_full",
+            Self::Unsigned => "unsigned",
+            Self::BadSignature => "bad_signature",
+            Self::Role(_) => "wrong_role",
             Self::Quota(_) => "too_many_calls",
         }
     }
@@ -58,6 +68,20 @@ impl From<Refusal> for Problem {
                               settled: once the suspension is lifted, send the same again, under \
                               the same numbers";
                 return Self::new(ProblemCode::Suspended, detail);
+            }
+            Refusal::Unsigned => {
+                let detail = "this key must sign each batch: use a client of release 0.2.0 or later with the \
+                              key's file, or see docs/signing.md";
+                return Self::new(ProblemCode::Forbidden, detail);
+            }
+            Refusal::BadSignature => {
+                let detail =
+                    "the signature is not this key's, for this batch, cluster and timeline";
+                return Self::new(ProblemCode::Unauthenticated, detail);
+            }
+            Refusal::Role(role) => {
+                let detail = format!("a key with the role `{role}` may not send that");
+                return Self::new(ProblemCode::Forbidden, detail);
             }
             Refusal::DisksFull => {
                 let detail = "the replicas' disks are nearly full, until the operator makes room. An earlier \

@@ -1,6 +1,8 @@
 //! Answers and effects, to and from the wire.
 
-use kestrel_types::{Answer, ClientId, Effect, Height, MemberId, Outcome, Place, Refusal, Request};
+use kestrel_types::{
+    Answer, ClientId, Denial, Effect, Height, MemberId, Outcome, Place, Refusal, Request,
+};
 
 use crate::{
     Invalid,
@@ -38,6 +40,7 @@ impl From<Answer> for pb::Answer {
             Answer::OverBound => bare(Verdict::OverBound),
             Answer::KeyRevoked => bare(Verdict::KeyRevoked),
             Answer::Suspended => bare(Verdict::Suspended),
+            Answer::Denied(denial) => bare(denial.into()),
             Answer::Retired => bare(Verdict::Retired),
         };
         let iso20022 = match answer {
@@ -60,6 +63,9 @@ impl TryFrom<pb::Answer> for Answer {
             Verdict::OverBound => Self::OverBound,
             Verdict::KeyRevoked => Self::KeyRevoked,
             Verdict::Suspended => Self::Suspended,
+            Verdict::Forged => Self::Denied(Denial::Forged),
+            Verdict::SignatureExpired => Self::Denied(Denial::Expired),
+            Verdict::NotPermitted => Self::Denied(Denial::NotPermitted),
             Verdict::Retired => Self::Retired,
             verdict => {
                 let place = Place { height: Height(answer.height), index: answer.index };
@@ -77,6 +83,7 @@ impl From<(ClientId, &Request, Effect)> for pb::LogEntry {
             Effect::OverBound => (Verdict::OverBound, 0),
             Effect::KeyRevoked => (Verdict::KeyRevoked, 0),
             Effect::Suspended => (Verdict::Suspended, 0),
+            Effect::Denied(denial) => (denial.into(), 0),
             Effect::Retired => (Verdict::Retired, 0),
             Effect::OtherTimeline => (Verdict::OtherTimeline, 0),
         };
@@ -99,6 +106,9 @@ impl TryFrom<pb::LogEntry> for (ClientId, Request, Effect) {
             Verdict::OverBound => Effect::OverBound,
             Verdict::KeyRevoked => Effect::KeyRevoked,
             Verdict::Suspended => Effect::Suspended,
+            Verdict::Forged => Effect::Denied(Denial::Forged),
+            Verdict::SignatureExpired => Effect::Denied(Denial::Expired),
+            Verdict::NotPermitted => Effect::Denied(Denial::NotPermitted),
             Verdict::Retired => Effect::Retired,
             Verdict::OtherTimeline => Effect::OtherTimeline,
             verdict => Effect::Recorded(decode(verdict, entry.refusal)?),

@@ -129,6 +129,16 @@ impl From<&Admin> for pb::Admin {
             Admin::AddKey { member, key, hash } => {
                 Command::AddKey(pb::AddKey { member: member.0, key: key.0, hash: hash.0.into() })
             }
+            Admin::RegisterKey { member, key, credential } => {
+                Command::RegisterKey(pb::RegisterKey {
+                    member: member.0,
+                    key: key.0,
+                    hash: credential.hash.0.into(),
+                    role: crate::role_number(credential.role),
+                    public_key: crate::public_key_bytes(credential.public_key),
+                })
+            }
+            Admin::SetPolicy { policy } => Command::SetPolicy(policy.into()),
             Admin::RevokeKey { member, key } => {
                 Command::RevokeKey(pb::RevokeKey { member: member.0, key: key.0 })
             }
@@ -187,6 +197,12 @@ impl TryFrom<pb::Admin> for Admin {
             Command::AddKey(pb::AddKey { member, key, hash }) => {
                 Self::AddKey { member: MemberId(member), key: KeyId(key), hash: digest(&hash)? }
             }
+            Command::RegisterKey(it) => Self::RegisterKey {
+                member: MemberId(it.member),
+                key: KeyId(it.key),
+                credential: (&it).try_into()?,
+            },
+            Command::SetPolicy(policy) => Self::SetPolicy { policy: policy.try_into()? },
             Command::RevokeKey(pb::RevokeKey { member, key }) => {
                 Self::RevokeKey { member: MemberId(member), key: KeyId(key) }
             }
@@ -235,7 +251,7 @@ impl TryFrom<pb::Admin> for Admin {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::{Digest, LimitsChange};
+    use kestrel_types::{Digest, Identity, LimitsChange, MemberKey, Policy, Role};
 
     use super::*;
 
@@ -253,10 +269,13 @@ mod tests {
         let (member, key, account, amount) = (MemberId(1), KeyId(2), AccountId(3), Amount(4));
         let (id, currency) = (HoldId(5), Currency::EUR);
         let change = LimitsChange { holds_max: Some(0), weight: Some(2), ..Default::default() };
+        let signing = MemberKey::signing(Identity { member, key }, [1; 32]);
         let commands = [
             Admin::AddMember { member, name: "Bank".into() },
             Admin::AddKey { member, key, hash: Digest([7; 32]) },
             Admin::RevokeKey { member, key },
+            Admin::RegisterKey { member, key, credential: signing.credential(Role::Daily) },
+            Admin::SetPolicy { policy: Policy { requires_signatures: true, approvals: 2 } },
             Admin::OpenAccount { account, owner: member, currency },
             Admin::SetFrozen { account, frozen: true },
             Admin::CloseAccount { account },

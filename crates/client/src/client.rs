@@ -15,6 +15,7 @@ use crate::{
     driver::{Driver, Routes},
     link::Bearer,
     protocol::{Protocol, Shared},
+    signer::Signer,
     tls::Endpoint,
     waiters::Waiters,
 };
@@ -85,7 +86,8 @@ impl Client {
         endpoints: Vec<Endpoint>,
         options: Options,
     ) -> Self {
-        let shared = Shared::new(options.bounded(), Arc::default());
+        let mut shared = Shared::new(options.bounded(), Arc::default());
+        shared.signer = Signer::new(key, profile.cluster, options.signature_lifetime);
         let timeline = profile.timeline.clone().unwrap_or_default();
         for term in timeline.branch_points.iter().map(|it| it.term).chain([timeline.first_term]) {
             shared.token.enter(TimelineId::of(profile.cluster, term));
@@ -98,6 +100,7 @@ impl Client {
     pub fn pinned(&self, replica: ReplicaId) -> Self {
         let Inner { shared, bearer, keys, identity, endpoints, .. } = &*self.0;
         let mut own = Shared::new(shared.options, shared.token.clone());
+        own.signer = shared.signer.clone();
         own.coverage = shared.coverage.clone();
         Self::start(own, bearer.clone(), keys.clone(), *identity, endpoints.clone(), Some(replica))
     }

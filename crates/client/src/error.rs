@@ -47,7 +47,8 @@ pub enum Error {
     /// acknowledged **may be missing**: stop, and tell the operator.
     #[error("forked: {0}")]
     Forked(Arc<str>),
-    /// Only the operator may ask this.
+    /// The key may not do this, or not without approvals. This says nothing of earlier attempts under the
+    /// same number.
     #[error("not permitted: {0}")]
     Forbidden(Arc<str>),
     /// There is no such thing, or it is another member's.
@@ -136,6 +137,9 @@ pub enum Obstacle {
          if you have not replaced it"
     )]
     Recovered,
+    /// The ledger's date had passed that of the signature when the request got its place.
+    #[error("its signature expired: compare this machine's clock with the ledger's date")]
+    SignatureExpired,
     /// The replica turned the call away for now.
     #[error("replica {0} said: {1}")]
     TurnedAway(ReplicaId, Arc<str>),

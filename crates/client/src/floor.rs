@@ -60,11 +60,12 @@ impl Client {
         for _ in 0..ATTEMPTS_MAX {
             let request =
                 Request { seq: self.next_seq(client).await?, operation: operation.clone() };
+            let timeline = self.timeline();
             let batch = pb::SubmitBatchRequest {
                 client,
-                timeline: Some(self.timeline().0),
+                timeline: Some(timeline.0),
                 requests: vec![(&request).into()],
-                signature: None,
+                signature: self.0.shared.signer.sign(timeline, client, &[request]),
                 approval: None,
             };
             let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
@@ -75,6 +76,7 @@ impl Client {
                     return Ok(outcome);
                 }
                 Answer::KeyRevoked => return Err(Error::Unauthenticated("it is revoked".into())),
+                Answer::Denied(denial) => return Err(Error::Forbidden(denial.to_string().into())),
                 Answer::Retired => return Err(Error::Retired),
                 _ => {}
             }

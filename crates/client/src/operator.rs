@@ -2,8 +2,8 @@
 
 use kestrel_api::{Invalid, pb};
 use kestrel_types::{
-    AccountId, Balance, ClientId, DateStatus, Effect, Height, Request, RulesSet, RulesVersion,
-    Support, TimelineId, Timestamp,
+    AccountId, Balance, ClientId, DateStatus, Effect, Height, KeyId, Request, RulesSet,
+    RulesVersion, Support, TimelineId, Timestamp,
 };
 
 use crate::{Client, Error, Freshness, call::operator};
@@ -35,6 +35,28 @@ pub struct LogBlock {
     pub holds_from: Timestamp,
     /// Every request by its index, repeats too, with its sender and what execution did with it.
     pub entries: Vec<(ClientId, Request, Effect)>,
+    /// The keys that acted. Each batch covers the next so many entries.
+    pub batches: Vec<LogBatch>,
+}
+
+/// Who sent one batch of the log. Its signatures were valid if any of its requests was recorded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogBatch {
+    /// How many entries it has.
+    pub requests: usize,
+    /// The member's key that it names.
+    pub key: KeyId,
+    /// Whether it bears a signature.
+    pub is_signed: bool,
+    /// The operator's keys that approved it.
+    pub approvers: Vec<KeyId>,
+}
+
+impl From<pb::LogBatch> for LogBatch {
+    fn from(pb::LogBatch { requests, key, signed, approvers }: pb::LogBatch) -> Self {
+        let approvers = approvers.into_iter().map(KeyId).collect();
+        Self { requests: requests as usize, key: KeyId(key), is_signed: signed, approvers }
+    }
 }
 
 /// Some of the ledger's accounts at one final height.
@@ -72,7 +94,14 @@ impl Client {
             let entries = block.entries.into_iter().map(TryInto::try_into);
             let (height, time) = (Height(block.height), Timestamp(block.time_us));
             let holds_from = Timestamp(block.holds_from_us);
-            Ok(LogBlock { height, time, holds_from, entries: entries.collect::<Result<_, _>>()? })
+            let batches = block.batches.into_iter().map(Into::into).collect();
+            Ok(LogBlock {
+                batches,
+                height,
+                time,
+                holds_from,
+                entries: entries.collect::<Result<_, _>>()?,
+            })
         };
         Ok(LogPage {
             timeline: TimelineId(page.timeline()),

@@ -16,6 +16,9 @@ pub struct Options {
     pub in_flight_max: usize,
     /// The most requests that wait to be sent.
     pub queued_max: usize,
+    /// How long each signature holds, by this machine's clock against the ledger's date. A replica that holds
+    /// a batch back can have it recorded only for so long. Each retry is signed afresh.
+    pub signature_lifetime: Duration,
 }
 
 impl Options {
@@ -33,6 +36,7 @@ impl Default for Options {
             linger: Duration::from_micros(500),
             in_flight_max: 256 * 1024,
             queued_max: 1024 * 1024,
+            signature_lifetime: Duration::from_mins(5),
         }
     }
 }

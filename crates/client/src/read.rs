@@ -5,7 +5,8 @@ use std::ops::Deref;
 use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
     Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
-    MemberId, MemberLimits, Operation, Request, Seq, TimelineId, Timestamp,
+    MemberId, MemberLimits, Operation, Policy, PublicKey, Request, Role, Seq, TimelineId,
+    Timestamp,
 };
 use serde::{Serialize, Serializer};
 
@@ -44,6 +45,10 @@ pub struct Member {
     pub archiver_keys: Vec<KeyId>,
     /// Those that were revoked.
     pub revoked_archiver_keys: Vec<KeyId>,
+    /// The role and the public half of each key that is not a full bearer key, revoked or not.
+    pub key_details: Vec<KeyDetails>,
+    /// What the ledger demands of every member's batches.
+    pub policy: Policy,
     /// Where it stands with the other members.
     pub positions: Vec<Position>,
     /// What the operator allows it.
@@ -52,6 +57,17 @@ pub struct Member {
     pub ranges: u32,
     /// How many holds it has.
     pub holds: u32,
+}
+
+/// One of a member's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct KeyDetails {
+    /// Its id.
+    pub key: KeyId,
+    /// What it may send.
+    pub role: Role,
+    /// Its public half, if it is a signing key.
+    pub public_key: Option<PublicKey>,
 }
 
 /// Where a member stands with the other members in one currency.
@@ -127,6 +143,11 @@ impl Client {
                 cap: position.cap.map(Amount),
             })
         };
+        let details = |it: &pb::KeyDetails| {
+            let (role, public_key) =
+                (kestrel_api::role(it.role)?, kestrel_api::public_key(&it.public_key)?);
+            Ok::<_, Invalid>(KeyDetails { key: KeyId(it.key), role, public_key })
+        };
         let value = Member {
             id: MemberId(member.id),
             name: member.name,
@@ -134,6 +155,8 @@ impl Client {
             revoked_keys: member.revoked_keys.into_iter().map(KeyId).collect(),
             archiver_keys: member.archiver_keys.into_iter().map(KeyId).collect(),
             revoked_archiver_keys: member.revoked_archiver_keys.into_iter().map(KeyId).collect(),
+            key_details: member.key_details.iter().map(details).collect::<Result<_, _>>()?,
+            policy: member.policy.unwrap_or_default().try_into()?,
             positions: member.positions.into_iter().map(position).collect::<Result<_, _>>()?,
             limits: member.limits.ok_or(Invalid("the limits are missing"))?.into(),
             ranges: member.ranges,

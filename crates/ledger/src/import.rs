@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use kestrel_types::{
-    Account, AccountId, Amount, ClientId, Currency, Digest, Elapsed, Globals, Header, HoldId,
-    KeyId, MemberId, MemberLimits, Seq,
+    Account, AccountId, Amount, ClientId, Credential, Currency, Digest, Elapsed, Globals, Header,
+    HoldId, Identity, KeyId, MemberId, MemberLimits, Policy, Seq,
 };
 
 use crate::{
@@ -59,12 +59,14 @@ impl Import {
 
     /// Adds a member's key.
     pub fn key(&mut self, member: MemberId, id: KeyId, hash: Digest) -> Result<(), GenesisError> {
-        self.state.add_key(member, id, hash).map_err(|why| GenesisError::Member(member, why))
+        let added = self.state.add_key(Identity { member, key: id }, Credential::bearer(hash));
+        added.map_err(|why| GenesisError::Member(member, why))
     }
 
     /// Revokes a key. All of the operator's keys must have been added first.
     pub fn revoke_key(&mut self, member: MemberId, id: KeyId) -> Result<(), GenesisError> {
-        self.state.revoke_key(member, id).map_err(|why| GenesisError::Member(member, why))
+        let revoked = self.state.revoke_key(Identity { member, key: id }, Policy::default());
+        revoked.map_err(|why| GenesisError::Member(member, why))
     }
 
     /// Sets a member's position in one currency.

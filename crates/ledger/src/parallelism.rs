@@ -22,6 +22,15 @@ impl Pool {
         self.0.is_some()
     }
 
+    pub(crate) fn threads(&self) -> usize {
+        self.0.as_ref().map_or(1, ThreadPool::current_num_threads)
+    }
+
+    /// Whether the caller is one of its threads.
+    pub(crate) fn is_current(&self) -> bool {
+        self.0.as_ref().is_some_and(|pool| pool.current_thread_index().is_some())
+    }
+
     /// Has one of its threads do `work`, or does it at once if it has none.
     pub(crate) fn spawn(&self, work: impl FnOnce(Parallelism) + Send + 'static) {
         match &self.0 {

@@ -3,7 +3,8 @@
 use kestrel_types::{
     Account, AccountId,
     AccountStatus::{Closed, Frozen, Open},
-    Admin, Amount, Confirm, Currency, HoldId, LimitsChange, MemberId, MemberLimits, Operation,
+    Admin, Amount, Confirm, Credential, Currency, HoldId, LimitsChange, MemberId, MemberLimits,
+    Operation,
     Refusal::{self, *},
     RulesVersion, Timestamp, Transfer,
 };
@@ -13,7 +14,7 @@ use crate::{Hold, Model};
 type Verdict = Result<(), Refusal>;
 
 /// The first reason that applies.
-fn refuse_if<const N: usize>(reasons: [(bool, Refusal); N]) -> Verdict {
+pub(crate) fn refuse_if<const N: usize>(reasons: [(bool, Refusal); N]) -> Verdict {
     reasons.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, refusal)| Err(refusal))
 }
 
@@ -47,7 +48,7 @@ impl Model {
             Operation::Hold(hold) => self.reserve(sender, hold),
             Operation::Confirm(confirm) => self.confirm(sender, confirm),
             Operation::Release(id) => self.hold(sender, *id).map(|nth| self.end_hold(nth)),
-            Operation::Admin(_) if sender.0 != 0 => Err(NotOperator),
+            Operation::Admin(admin) if sender.0 != 0 => self.manage_own_keys(sender, admin),
             Operation::Admin(admin) => self.administer(admin),
         }
     }
@@ -151,22 +152,13 @@ impl Model {
                 self.admit_member(member, name);
             }
             Admin::AddKey { member, key, hash } => {
-                self.member(member)?;
-                let exists = self.keys.iter().any(|one| (one.0, one.1) == (member, key));
-                refuse_if([(exists, KeyExists)])?;
-                self.keys.push((member, key, hash, false));
+                self.add_key(member, key, Credential::bearer(hash))?
             }
-            Admin::RevokeKey { member, key } => {
-                self.member(member)?;
-                let in_force = self.keys.iter_mut().filter(|one| one.0 == member && !one.3);
-                let (named, others): (Vec<_>, Vec<_>) = in_force.partition(|one| one.1 == key);
-                let named = named.into_iter().next().ok_or(UnknownKey)?;
-                refuse_if([(
-                    member.0 == 0 && others.iter().all(|one| one.1.0 / 1000 == 4_000_000),
-                    LastOperatorKey,
-                )])?;
-                named.3 = true;
+            Admin::RegisterKey { member, key, credential } => {
+                self.add_key(member, key, credential)?
             }
+            Admin::RevokeKey { member, key } => self.revoke_key(member, key)?,
+            Admin::SetPolicy { policy } => self.set_policy(policy)?,
             Admin::OpenAccount { account, owner, currency } => {
                 refuse_if([(account.0 == 0 || self.account(account).is_some(), AccountExists)])?;
                 self.member(owner)?;

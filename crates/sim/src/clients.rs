@@ -361,7 +361,7 @@ impl World {
                 Answer::OverBound => {}
                 // The operator may never lift the one, and cannot undo the other.
                 Answer::Suspended | Answer::Retired => {}
-                Answer::KeyRevoked => continue,
+                Answer::KeyRevoked | Answer::Denied(_) => continue,
             }
             open.retain(|other| other != request);
         }

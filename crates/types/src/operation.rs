@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, KeyId, LimitsChange,
-    MemberId, ReplicaId, RulesVersion, Seq, TimelineId, Timestamp,
+    AccountId, Amount, Annex, ClientId, Credential, Currency, Digest, Height, HoldId, KeyId,
+    LimitsChange, MemberId, Policy, ReplicaId, RulesVersion, Seq, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -92,7 +92,7 @@ pub struct Confirm {
     pub transfer: Transfer,
 }
 
-/// What only the operator may do.
+/// What only the operator may do, save that a member may register and revoke its own keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Admin {
@@ -132,6 +132,10 @@ pub enum Admin {
     /// Says that the true date is within a day of this one. The ledger's date may then jump to it by
     /// more than a day, once a majority of the replicas' clocks agree. It sets no date by itself.
     ConfirmDate { date: Timestamp },
+    /// Gives a member a key that has a role, and may have a public half.
+    RegisterKey { member: MemberId, key: KeyId, credential: Credential },
+    /// Changes whether batches must be signed, and how many approvers an order needs.
+    SetPolicy { policy: Policy },
 }
 
 impl Batch {
@@ -201,6 +205,7 @@ impl Admin {
             | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
+            Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
         }
     }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Place;
+use crate::{Denial, Place};
 
 /// What execution did with a request. Execution never reads history, so of a repeat it knows only
 /// that it is one.
@@ -26,6 +26,8 @@ pub enum Effect {
     Retired,
     /// The batch names another timeline than that of its block. Nothing changed.
     OtherTimeline,
+    /// The batch lacks a valid signature, or the authority for what it asks. Nothing changed.
+    Denied(Denial),
 }
 
 /// The ledger's decision on a request. It uses up the request's number.
@@ -60,6 +62,8 @@ pub enum Answer {
     /// The client is retired, and the whole history shows that it never used the number. So no
     /// attempt has been applied, and none ever will be.
     Retired,
+    /// See [`Effect::Denied`]. It says nothing of other attempts, so it never means unpaid.
+    Denied(Denial),
 }
 
 macro_rules! refusals {
@@ -115,7 +119,7 @@ refusals! {
     MemberExists "member_exists" None, "The member already exists.";
     UnknownKey "unknown_key" None, "The member has no such key in force.";
     KeyExists "key_exists" None, "The member has, or has had, a key of that id.";
-    LastOperatorKey "last_operator_key" None, "The operator's last key cannot be revoked.";
+    LastOperatorKey "last_operator_key" None, "The operator's last key cannot be revoked, nor an approver that orders need.";
     UnknownAccount "unknown_account" Some("AC01"), "The account does not exist.";
     AccountExists "account_exists" None, "The account id is taken, or is zero.";
     AccountNotEmpty "account_not_empty" None, "The account has a balance or a hold.";
@@ -129,6 +133,9 @@ refusals! {
     AlreadyRetired "already_retired" None, "Those clients are retired, and all their ranges are freed.";
     FloorNotHigher "floor_not_higher" None, "The first retained height is already that high.";
     FloorTooHigh "floor_too_high" None, "That height is above the request's own block.";
+    InvalidKey "invalid_key" None, "The public key is weak or is already the operator's, or the role does not suit the key.";
+    TooManyKeys "too_many_keys" None, "The member has 32 keys in force, or the id is in another thousand than that of the key which signed.";
+    InvalidPolicy "invalid_policy" None, "The operator's keys could not meet that policy, or the batch is not signed.";
 }
 
 impl fmt::Display for Outcome {

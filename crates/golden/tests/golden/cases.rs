@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use kestrel_types::{
-    Admin, Admin::*, Effect, Effect::*, Executed, Operation, Outcome::*, Refusal, Refusal::*,
-    RulesVersion,
+    Admin, Admin::*, Denial, Effect, Effect::*, Executed, Operation, Outcome::*, Refusal,
+    Refusal::*, RulesVersion,
 };
 
 /// Defines a function that names a value's case, and the list of cases with their first rules.
@@ -40,13 +40,13 @@ cases! {
         CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
-    V2: [SetFloor { .. }, ConfirmDate { .. }]
+    V2: [SetFloor { .. }, ConfirmDate { .. }, RegisterKey { .. }, SetPolicy { .. }]
 }
 
 cases! {
     effect_case(Effect), EFFECTS;
     V1: [Recorded(Settled), Duplicate, OverBound, KeyRevoked, Suspended, Retired]
-    V2: [OtherTimeline];
+    V2: [OtherTimeline, Denied(Denial::Forged), Denied(Denial::Expired), Denied(Denial::NotPermitted)];
     Recorded(Refused(refusal)) => refusal_case(refusal)
 }
 
@@ -60,7 +60,7 @@ cases! {
         UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
-    V2: [FloorNotHigher, FloorTooHigh];
+    V2: [FloorNotHigher, FloorTooHigh, InvalidKey, TooManyKeys, InvalidPolicy];
     LedgerFull => "a table of 2^30 rows, which no golden file can hold"
 }
 

@@ -4,8 +4,8 @@ mod accounts;
 mod sheet;
 
 use kestrel_types::{
-    AccountId, Amount, ClusterId, Currency, Digest, Globals, Header, KeyId, MemberId, Refusal,
-    Timestamp, merkle::Node,
+    AccountId, Amount, ClusterId, Credential, Currency, Digest, Globals, Header, Identity, KeyId,
+    MemberId, Policy, Refusal, Timestamp, merkle::Node,
 };
 
 pub use self::sheet::SheetError;
@@ -31,6 +31,10 @@ pub struct Genesis {
     pub limits: Limits,
     /// Every member, the operator among them.
     pub members: Vec<GenesisMember>,
+    /// Further keys of those members, which may sign and have any role.
+    pub credentials: Vec<(Identity, Credential)>,
+    /// Which signatures and approvals a batch needs.
+    pub policy: Policy,
     /// Every account.
     pub accounts: Vec<GenesisAccount>,
 }
@@ -42,7 +46,7 @@ pub struct GenesisMember {
     pub id: MemberId,
     /// Its name.
     pub name: Box<str>,
-    /// The id and [hash](kestrel_types::MemberKey::hash) of each of its keys.
+    /// The id and [hash](kestrel_types::MemberKey::hash) of each of its full bearer keys.
     pub keys: Vec<(KeyId, Digest)>,
 }
 
@@ -82,7 +86,8 @@ pub enum GenesisError {
 impl Ledger {
     /// A ledger that is final at height 0.
     pub fn genesis(genesis: Genesis, options: Options) -> Result<Self, GenesisError> {
-        let Genesis { cluster, secret, time, limits, members, accounts } = genesis;
+        let Genesis { cluster, secret, time, limits, members, credentials, policy, accounts } =
+            genesis;
         if !limits.member.is_valid() {
             return Err(GenesisError::Limits);
         }
@@ -91,8 +96,16 @@ impl Ledger {
             let refused = |refusal| GenesisError::Member(id, refusal);
             state.add_member(id, &name, limits.member).map_err(refused)?;
             keys.into_iter()
-                .try_for_each(|(key, hash)| state.add_key(id, key, hash))
+                .try_for_each(|(key, hash)| {
+                    state.add_key(Identity { member: id, key }, Credential::bearer(hash))
+                })
                 .map_err(refused)?;
+        }
+        for (key, credential) in credentials {
+            state.add_key(key, credential).map_err(|why| GenesisError::Member(key.member, why))?;
+        }
+        if policy != Policy::default() && !state.can_meet(policy, None) {
+            return Err(GenesisError::Member(MemberId::OPERATOR, Refusal::InvalidPolicy));
         }
         state.accounts.unopened(accounts.len());
         for account in accounts {
@@ -102,7 +115,7 @@ impl Ledger {
         Self::from_rows(
             header,
             GenesisParams { secret, limits },
-            Globals::default(),
+            Globals { policy, ..Globals::default() },
             state,
             options,
         )

@@ -1,27 +1,37 @@
 //! What only the operator may do.
 
 use kestrel_types::{
-    AccountId, AccountStatus, Admin, Amount, Currency, Digest, Height, Identity, KeyId,
-    LimitsChange, MemberId, MemberLimits, Refusal, ReplicaId, RulesVersion, TEXT_BYTES_MAX,
+    AccountId, AccountStatus, Admin, Amount, Credential, Currency, Height, Identity, LimitsChange,
+    MemberId, MemberLimits, Refusal, ReplicaId, RulesVersion, TEXT_BYTES_MAX,
 };
 
 use super::{Rules, Verdict, payments::require_open, require, require_room};
 use crate::{
-    rows::{AccountRow, KeyRow, MemberRow, SupplyRow},
+    rows::{AccountRow, MemberRow, SupplyRow},
     state::State,
     storage::Slot,
 };
 
 impl Rules<'_> {
     pub(super) fn administer(&mut self, sender: MemberId, admin: &Admin) -> Verdict {
-        require(sender == MemberId::OPERATOR, Refusal::NotOperator)?;
+        if sender != MemberId::OPERATOR {
+            return self.manage_own_keys(sender, admin);
+        }
         let state = &mut *self.state;
         match *admin {
             Admin::AddMember { member, ref name } => {
                 state.add_member(member, name, self.limits.member)
             }
-            Admin::AddKey { member, key, hash } => state.add_key(member, key, hash),
-            Admin::RevokeKey { member, key } => state.revoke_key(member, key),
+            Admin::AddKey { member, key, hash } => {
+                state.add_key(Identity { member, key }, Credential::bearer(hash))
+            }
+            Admin::RegisterKey { member, key, credential } => {
+                state.add_key(Identity { member, key }, credential)
+            }
+            Admin::SetPolicy { policy } => self.set_policy(policy),
+            Admin::RevokeKey { member, key } => {
+                state.revoke_key(Identity { member, key }, self.globals.policy)
+            }
             Admin::OpenAccount { account, owner, currency } => state.open(account, owner, currency),
             Admin::SetFrozen { account, frozen } => state.set_frozen(account, frozen),
             Admin::CloseAccount { account } => state.close(account),
@@ -92,28 +102,6 @@ impl State {
         let limits = self.members[slot].limits.with(change);
         require(member != MemberId::OPERATOR && limits.is_valid(), Refusal::InvalidLimit)?;
         self.members.edit(slot).limits = limits;
-        Ok(())
-    }
-
-    pub(crate) fn add_key(&mut self, member: MemberId, id: KeyId, hash: Digest) -> Verdict {
-        self.member(member).ok_or(Refusal::UnknownMember)?;
-        require(!self.keys.slots().contains_key(&(member, id)), Refusal::KeyExists)?;
-        require_room(&self.keys)?;
-        self.keys.push(KeyRow { member, id, hash, revoked: false });
-        self.edit_member(member).keys_in_force +=
-            u32::from(!Identity { member, key: id }.is_archiver());
-        Ok(())
-    }
-
-    pub(crate) fn revoke_key(&mut self, member: MemberId, key: KeyId) -> Verdict {
-        let owner = self.member(member).ok_or(Refusal::UnknownMember)?;
-        let slot = self.key_in_force(Identity { member, key }).ok_or(Refusal::UnknownKey)?;
-        // Archiver keys are not counted, since the operator can do nothing else with them.
-        let counted = u32::from(!Identity { member, key }.is_archiver());
-        let has_another = self.members[owner].keys_in_force > counted;
-        require(member != MemberId::OPERATOR || has_another, Refusal::LastOperatorKey)?;
-        self.keys.edit(slot).revoked = true;
-        self.members.edit(owner).keys_in_force -= counted;
         Ok(())
     }
 

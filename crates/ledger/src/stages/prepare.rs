@@ -1,19 +1,37 @@
 //! The first stage: all that can be done to a block without the state.
 
+use std::sync::Arc;
+
 use kestrel_types::{AccountId, Block, Body, Height, RulesVersion};
 
 use super::Task;
-use crate::{parallelism::Pool, rules::Guess, storage::Directory};
+use crate::{
+    parallelism::Pool,
+    rules::Guess,
+    signatures::{PendingChecks, Signers},
+    storage::Directory,
+};
 
 /// A block that has been decoded, with a guess for each transfer that it names, in order.
 pub(crate) struct Prepared {
     pub(crate) body: Body,
     pub(crate) guesses: Vec<Guess>,
+    pub(crate) signatures: PendingChecks,
+}
+
+/// What any thread needs to prepare a block.
+#[derive(Clone)]
+pub(crate) struct Preparer {
+    pub(crate) directory: Directory,
+    pub(crate) signers: Signers,
+    pub(crate) pool: Arc<Pool>,
 }
 
 impl Prepared {
-    fn new(block: &Block, rules: RulesVersion, directory: &Directory) -> Self {
+    fn new(block: &Block, rules: RulesVersion, preparer: &Preparer) -> Self {
+        let Preparer { directory, signers, pool } = preparer;
         let body = block.open(rules);
+        let signatures = signers.begin(&body, pool);
         let mut ids: Vec<[AccountId; 2]> =
             Vec::with_capacity(body.batches.iter().map(|batch| batch.requests.len()).sum());
         body.requests().for_each(|(_, request)| {
@@ -21,7 +39,7 @@ impl Prepared {
         });
         let mut guesses = vec![Guess::default(); ids.len()];
         directory.guess(ids.as_flattened(), guesses.as_flattened_mut());
-        Self { body, guesses }
+        Self { body, guesses, signatures }
     }
 }
 
@@ -49,19 +67,19 @@ impl QueuedBlock {
     }
 
     /// Has another thread prepare it, unless that has been asked already.
-    pub(crate) fn prepare_ahead(&mut self, rules: RulesVersion, index: &Directory, pool: &Pool) {
+    pub(crate) fn prepare_ahead(&mut self, rules: RulesVersion, preparer: &Preparer) {
         self.ahead.get_or_insert_with(|| {
-            let (block, index) = (self.block.clone(), index.clone());
-            let task = Task::new(move || Prepared::new(&block, rules, &index));
-            task.offer(pool);
+            let (block, own) = (self.block.clone(), preparer.clone());
+            let task = Task::new(move || Prepared::new(&block, rules, &own));
+            task.offer(&preparer.pool);
             (rules, task)
         });
     }
 
-    pub(crate) fn prepare(self, rules: RulesVersion, index: &Directory) -> (Block, Prepared) {
+    pub(crate) fn prepare(self, rules: RulesVersion, preparer: &Preparer) -> (Block, Prepared) {
         let prepared = match self.ahead {
             Some((guessed, task)) if guessed == rules => task.finish(),
-            _ => Prepared::new(&self.block, rules, index),
+            _ => Prepared::new(&self.block, rules, preparer),
         };
         (self.block, prepared)
     }

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use kestrel_ledger::{FinalState, OpenHold};
 use kestrel_model::{Model, key};
 use kestrel_types::{
-    AccountId, ClientId, Effect, Height, HoldId, KeyId, MemberId, Outcome, Refusal, Seq, Timestamp,
+    AccountId, ClientId, Credential, Effect, Height, HoldId, KeyId, MemberId, Outcome, Refusal,
+    Seq, Timestamp,
 };
 use proptest::prelude::*;
 
@@ -131,7 +132,8 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
 
         for id in (0..3).map(KeyId) {
             let key = key(member, id);
-            let is_genuine = model.keys.contains(&(member, id, key.hash(), false));
+            let is_genuine =
+                model.keys.contains(&(member, id, Credential::bearer(key.hash()), false));
             assert_eq!(state.authenticate(&key), is_genuine.then_some(key.identity));
         }
         for id in (0..8).map(HoldId) {

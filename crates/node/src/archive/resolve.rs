@@ -156,6 +156,7 @@ impl Pending {
                 Effect::Recorded(outcome) => Answer::Final(outcome, place),
                 Effect::OverBound => Answer::OverBound,
                 Effect::KeyRevoked => Answer::KeyRevoked,
+                Effect::Denied(denial) => Answer::Denied(denial),
                 Effect::Suspended => Answer::Suspended,
                 Effect::Duplicate | Effect::Retired => return false,
                 Effect::OtherTimeline => {

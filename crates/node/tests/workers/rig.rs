@@ -53,6 +53,8 @@ pub(crate) fn genesis() -> Ledger {
         limits: Limits::default(),
         members: (0..2).map(member).collect(),
         accounts: (1..=8).map(account).collect(),
+        policy: Default::default(),
+        credentials: Vec::new(),
     };
     Ledger::genesis(genesis, kestrel_ledger::Options::default()).unwrap()
 }

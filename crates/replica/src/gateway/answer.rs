@@ -79,6 +79,7 @@ impl Gateway {
             Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
             Effect::OverBound => Some(Answer::OverBound),
             Effect::KeyRevoked => Some(Answer::KeyRevoked),
+            Effect::Denied(denial) => Some(Answer::Denied(denial)),
             Effect::Suspended => Some(Answer::Suspended),
             Effect::Duplicate | Effect::Retired => None,
             Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),

@@ -87,8 +87,9 @@ pub(crate) fn access_change(work: &Work) -> Option<Height> {
 /// The members whose limits these blocks may have set, or whose keys they may have revoked.
 fn changed_by(blocks: &[FinalBlock]) -> Vec<MemberId> {
     let batches = blocks.iter().flat_map(|block| &block.executed.body.batches);
-    let operators = batches.filter(|batch| batch.client.member == MemberId::OPERATOR);
-    let named = operators.flat_map(|batch| &batch.requests).filter_map(|request| {
+    let entitled =
+        batches.filter(|it| it.client.member == MemberId::OPERATOR || it.annex.signature.is_some());
+    let named = entitled.flat_map(|batch| &batch.requests).filter_map(|request| {
         let Operation::Admin(admin) = &request.operation else { return None };
         let (Admin::AddMember { member, .. }
         | Admin::SetLimits { member, .. }

@@ -16,6 +16,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
+use super::forgery::Forgeries;
 use crate::{
     Counters, Happening,
     net::{
@@ -35,6 +36,7 @@ pub(crate) struct Metrics {
     pub(crate) blocks_executed: Counter,
     pub(crate) connections: Gauge,
     pub(crate) usage: Usage,
+    pub(crate) forgeries: Forgeries,
     answers: Family<Label, Counter>,
     refusals: Family<Label, Counter>,
     retries: Family<Label, Counter>,
@@ -64,6 +66,7 @@ impl Metrics {
             blocks_executed: Counter::default(),
             connections: Gauge::default(),
             usage: Usage::default(),
+            forgeries: Forgeries::default(),
             answers: Family::default(),
             refusals: Family::default(),
             retries,
@@ -87,6 +90,8 @@ impl Metrics {
                 $(registry.register($name, $help, self.$field.clone());)*
             };
         }
+        let help = "Batches in final blocks that lack their key's signature";
+        registry.register("forged_batches", help, self.forgeries.batches.clone());
         register! {
             blocks_executed "blocks_executed" "Blocks executed, speculation included";
             connections "client_connections" "Open connections on the client port";
@@ -125,6 +130,7 @@ impl Metrics {
                 Answer::OverBound => "over_bound",
                 Answer::KeyRevoked => "key_revoked",
                 Answer::Suspended => "suspended",
+                Answer::Denied(denial) => denial.code(),
                 Answer::Retired => "retired",
             };
             self.answers.get_or_create(&[("answer", kind)]).inc();

@@ -87,6 +87,7 @@ impl Answers {
             Answer::HistoryMissing => (repeated, Some(Mark::HistoryMissing)),
             Answer::KeyRevoked => (fate.is_some_and(|it| it.turned_away), Some(Mark::KeyRevoked)),
             Answer::OverBound => (fate.is_some_and(|it| it.turned_away), Some(Mark::OverBound)),
+            Answer::Denied(_) => (fate.is_some_and(|it| it.turned_away), None),
             Answer::Suspended => (fate.is_some_and(|it| it.turned_away), Some(Mark::Suspended)),
             Answer::Retired => (chain.is_retired(client) && first.is_none(), Some(Mark::Retired)),
         };

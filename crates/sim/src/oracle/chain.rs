@@ -294,7 +294,7 @@ impl Chain {
                     fate.repeated = true;
                 }
                 Effect::OtherTimeline => {}
-                Effect::OverBound | Effect::KeyRevoked | Effect::Suspended => {
+                Effect::Denied(_) | Effect::OverBound | Effect::KeyRevoked | Effect::Suspended => {
                     fate.turned_away = true;
                 }
             }

@@ -28,7 +28,7 @@ impl Bench {
         Self {
             now: Instant::now(),
             inbox: Inbox::new(Options::default().deadline),
-            outbox: Outbox::new(Options { in_flight_max, ..Options::default() }),
+            outbox: Outbox::new(Options { in_flight_max, ..Options::default() }, Signer::default()),
             sink: Arc::new(move |completions| log.lock().extend_from_slice(completions)),
             done,
             tags: 0,

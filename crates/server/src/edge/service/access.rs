@@ -45,6 +45,11 @@ pub(crate) fn bearer(headers: &HeaderMap) -> Result<MemberKey, Problem> {
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .ok_or_else(|| problem("send the header `authorization: Bearer <member key>`".into()))?;
+    if key.trim().starts_with("kestrel-signing_") {
+        let detail = "that is a signing key, which no replica may see: replace it. Send the bearer key that \
+                      `kestrel key bearer` prints";
+        return Err(problem(detail.into()));
+    }
     key.trim().parse().map_err(|invalid| problem(format!("{invalid}")))
 }
 

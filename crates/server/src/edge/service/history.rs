@@ -311,6 +311,12 @@ fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogRespo
                 height: header.height.0,
                 time_us: header.time.0,
                 holds_from_us: header.time.0,
+                batches: body
+                    .batches
+                    .iter()
+                    .filter(|it| !it.requests.is_empty())
+                    .map(Into::into)
+                    .collect(),
                 entries: requests.map(|((by, it), effect)| (by, it, *effect).into()).collect(),
             });
         }

@@ -1,7 +1,7 @@
 //! Reads of the final state.
 
 use kestrel_api::{Problem, ProblemCode, pb};
-use kestrel_types::{Account, AccountId, ClientId, HoldId, Identity, MemberKey};
+use kestrel_types::{Account, AccountId, ClientId, Credential, HoldId, Identity, MemberKey};
 
 use super::{
     Service,
@@ -57,9 +57,13 @@ impl Service {
     ) -> Result<pb::GetMemberResponse, Problem> {
         let look = move |view: View<'_>| {
             let member = view.state.member(view.caller.subject(request.member)?);
-            Ok((member.ok_or_else(|| not_found("member"))?, view.height()))
+            Ok((
+                member.ok_or_else(|| not_found("member"))?,
+                view.state.globals().policy,
+                view.height(),
+            ))
         };
-        let (member, height) = self.view(key, request.token, look).await?;
+        let (member, policy, height) = self.view(key, request.token, look).await?;
         let keys = |revoked, is_archiver| {
             let ids = member.keys.iter().filter(|key| key.revoked == revoked).map(|key| key.id);
             let ids =
@@ -72,6 +76,13 @@ impl Service {
             held: position.held.0,
             cap: position.cap.map(|cap| cap.0),
         });
+        let unusual =
+            member.keys.iter().filter(|it| it.credential != Credential::bearer(it.credential.hash));
+        let key_details = unusual.map(|it| pb::KeyDetails {
+            key: it.id.0,
+            role: kestrel_api::role_number(it.credential.role),
+            public_key: kestrel_api::public_key_bytes(it.credential.public_key),
+        });
         let member = pb::Member {
             id: member.id.0,
             name: member.name.to_string(),
@@ -79,6 +90,8 @@ impl Service {
             revoked_keys: keys(true, false),
             archiver_keys: keys(false, true),
             revoked_archiver_keys: keys(true, true),
+            key_details: key_details.collect(),
+            policy: policy.requires_signatures.then(|| policy.into()),
             positions: positions.collect(),
             limits: Some(member.limits.into()),
             ranges: member.ranges,

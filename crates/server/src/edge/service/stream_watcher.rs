@@ -7,6 +7,7 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use kestrel_admission::SignatureCheck;
 use kestrel_api::Problem;
 use kestrel_ledger::FinalState;
 use kestrel_types::{Digest, Height, HelloToken, Identity, MemberKey, ReplicaId};
@@ -49,6 +50,7 @@ pub(super) struct KeysInUse(Arc<RwLock<HashMap<Identity, KeyInUse, foldhash::fas
 
 struct KeyInUse {
     hash: Digest,
+    signatures: SignatureCheck,
     revoked: watch::Sender<bool>,
 }
 
@@ -58,10 +60,20 @@ impl KeysInUse {
         keys.get(&key.identity).filter(|it| it.hash == hash).map(|it| it.revoked.subscribe())
     }
 
+    /// How to check the batches of a key. It stays in use while the caller holds its [`Revocation`].
+    pub(super) fn signature_check(&self, key: Identity) -> Option<SignatureCheck> {
+        Some(self.0.read().get(&key)?.signatures.clone())
+    }
+
     /// Adds `key` if it is good.
     pub(super) fn check(&self, state: &FinalState<'_>, key: &MemberKey) -> Option<Revocation> {
         let identity = state.authenticate(key)?;
-        let fresh = || KeyInUse { hash: key.hash(), revoked: watch::Sender::new(false) };
+        let credential = state.credential(identity)?;
+        let fresh = || KeyInUse {
+            hash: key.hash(),
+            signatures: SignatureCheck::new(state.header().cluster, credential),
+            revoked: watch::Sender::new(false),
+        };
         Some(self.0.write().entry(identity).or_insert_with(fresh).revoked.subscribe())
     }
 

@@ -51,7 +51,14 @@ impl Service {
         request: pb::SubmitTransferRequest,
     ) -> Result<pb::Answer, Problem> {
         let pb::SubmitTransferRequest {
-            client, seq, from, to, amount, reference, timeline, ..
+            client,
+            seq,
+            from,
+            to,
+            amount,
+            reference,
+            timeline,
+            signature,
         } = request;
         let transfer =
             pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
@@ -60,7 +67,7 @@ impl Service {
             client,
             requests: vec![request],
             timeline,
-            signature: None,
+            signature,
             approval: None,
         };
         match self.settle(key, batch).await?[0] {
@@ -87,6 +94,10 @@ impl Service {
             )),
             Answer::KeyRevoked => Err(bad_key()),
             Answer::Suspended => Err(Refusal::Suspended.into()),
+            Answer::Denied(denial) => Err(Problem::new(
+                ProblemCode::Forbidden,
+                format!("{denial}. Another attempt may have settled"),
+            )),
             Answer::Retired => Err(retired()),
         }
     }
@@ -103,7 +114,7 @@ impl Service {
             key,
             timeline,
             requests,
-            annex: Default::default(),
+            annex: kestrel_api::annex(request.signature, request.approval)?,
         })
     }
 
@@ -115,12 +126,12 @@ impl Service {
         // First, because an invalid batch can take thirty times the memory that it was charged.
         let batch = self.batch(key.identity, request);
         // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
-        if batch.is_ok() {
-            self.authenticate(key).await?;
-        } else {
-            self.screen(key).await?;
-        }
+        let _in_use = self.screen(key).await?;
         let batch = batch?;
+        let checked =
+            self.keys_in_use.signature_check(key.identity).ok_or_else(bad_key)?.check(&batch);
+        checked.map_err(|refusal| self.gateway.refuse(key.identity.member, refusal))?;
+        self.authenticate(key).await?;
         self.check_floors(key, &batch).await?;
         // The replica may have been closed while the key was checked.
         self.gateway.lockout().admit(key.identity)?;
@@ -142,6 +153,7 @@ impl Service {
         meter: Option<Arc<Meter>>,
     ) -> Result<SubmitStream<I>, Problem> {
         let pass = self.issue_pass(key).await?;
+        let check = self.keys_in_use.signature_check(key.identity).ok_or_else(bad_key)?;
         let (done, finished) = mpsc::unbounded_channel();
         let mut routing = self.stream_watcher.routing();
         if !self.stream_watcher.is_serving() {
@@ -149,7 +161,7 @@ impl Service {
         }
         Ok(SubmitStream {
             sender: key.identity,
-            session: Session::new(key.identity, self.timeline()),
+            session: Session::new(key.identity, self.timeline()).checking(check),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
             arrived_at: arrival::current(),

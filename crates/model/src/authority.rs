@@ -1,0 +1,141 @@
+//! Signatures, roles, approvals and keys. Each signature is checked alone, by the library's strict rule.
+
+use kestrel_types::{
+    Admin, Batch, Credential, Denial, Expiry, Identity, KeyId, MemberId, Operation, Order, Policy,
+    Refusal::{self, *},
+    Role,
+};
+
+use crate::{Model, rules::refuse_if};
+
+fn is_archiver(member: MemberId, key: KeyId) -> bool {
+    member.0 == 0 && key.0 / 1000 == 4_000_000
+}
+
+impl Model {
+    /// Why a batch lacks authority, unless it has that or its key is not in force.
+    pub(crate) fn denial(&self, batch: &Batch) -> Option<Denial> {
+        let (cluster, policy) = (self.header.cluster, self.globals.policy);
+        let known = self.keys.iter().find(|one| (one.0, one.1) == (batch.client.member, batch.key));
+        let Credential { hash, role, public_key } = match known {
+            None => return policy.requires_signatures.then_some(Denial::Forged),
+            Some((.., true)) => return None,
+            Some((.., credential, false)) => *credential,
+        };
+        let signature = batch.annex.signature.as_deref();
+        let is_genuine = signature.is_some() == public_key.is_some()
+            && signature.zip(public_key).is_none_or(|(it, key)| {
+                key.has_signed(&batch.signed_message(cluster, hash, it.expires), &it.signature)
+            });
+        if !is_genuine {
+            return Some(Denial::Forged);
+        } else if signature.is_some_and(|it| self.is_past(it.expires)) {
+            return Some(Denial::Expired);
+        }
+        let is_permitted = self.approvals(batch).is_some_and(|approvals| {
+            batch.requests.iter().all(|it| self.may(batch.sender(), role, approvals, &it.operation))
+        });
+        (!is_permitted || policy.requires_signatures && signature.is_none())
+            .then_some(Denial::NotPermitted)
+    }
+
+    fn is_past(&self, expires: Expiry) -> bool {
+        u128::from(self.header.time.0) >= (u128::from(expires.0) + 1) * 1_000_000
+    }
+
+    fn approvals(&self, batch: &Batch) -> Option<usize> {
+        let Some(approval) = &batch.annex.approval else { return Some(0) };
+        let message = Order::of(batch, self.header.cluster, approval.expires).message();
+        let approvers = self.keys.iter().filter(|one| !one.3 && one.2.role == Role::Approver);
+        let signed = approvers.filter(|(_, id, credential, _)| {
+            let key = credential.public_key.expect("an approver has one");
+            approval.signatures.iter().any(|it| it.0 == *id && key.has_signed(&message, &it.1))
+        });
+        let is_order = batch.client.member.0 == 0 && !self.is_past(approval.expires);
+        Some(signed.count()).filter(|it| is_order && *it == approval.signatures.len() && *it <= 16)
+    }
+
+    fn may(&self, sender: Identity, role: Role, approvals: usize, operation: &Operation) -> bool {
+        use Admin::*;
+        let admin = if let Operation::Admin(admin) = operation { Some(&**admin) } else { None };
+        let threshold = usize::from(self.globals.policy.approvals);
+        let is_approved = threshold > 0 && approvals >= threshold;
+        let resigns = admin == Some(&RevokeKey { member: sender.member, key: sender.key });
+        let is_routine = matches!(
+            admin,
+            Some(OpenAccount { .. } | SetFrozen { .. } | CloseAccount { .. } | SetLimits { .. })
+        );
+        match (role, sender.member.0) {
+            (Role::Read, _) => false,
+            _ if resigns => true,
+            (Role::Approver, _) => false,
+            (Role::Daily, 0) => is_routine || is_approved,
+            (Role::Daily, _) => admin.is_none(),
+            (Role::Full, 0) => approvals >= threshold || !admin.is_some_and(Admin::needs_approval),
+            (Role::Full, _) => true,
+        }
+    }
+
+    pub(crate) fn manage_own_keys(
+        &mut self,
+        sender: MemberId,
+        admin: &Admin,
+    ) -> Result<(), Refusal> {
+        match (admin, self.signed_by) {
+            (&Admin::RegisterKey { member, key, credential }, Some(signer)) if member == sender => {
+                let in_force = self.keys.iter().filter(|one| one.0 == member && !one.3).count();
+                refuse_if([(in_force >= 32 || key.0 / 1000 != signer.0 / 1000, TooManyKeys)])?;
+                self.add_key(member, key, credential)
+            }
+            (&Admin::RevokeKey { member, key }, Some(_)) if member == sender => {
+                self.revoke_key(member, key)
+            }
+            _ => Err(NotOperator),
+        }
+    }
+
+    pub(crate) fn add_key(
+        &mut self,
+        member: MemberId,
+        key: KeyId,
+        credential @ Credential { role, public_key, .. }: Credential,
+    ) -> Result<(), Refusal> {
+        let is_taken = self.keys.iter().any(|one| one.0.0 == 0 && one.2.public_key == public_key);
+        refuse_if([
+            (self.limits(member).is_none(), UnknownMember),
+            (self.keys.iter().any(|one| (one.0, one.1) == (member, key)), KeyExists),
+            (public_key.is_some_and(|it| it.checked().is_none()), InvalidKey),
+            (public_key.is_some() && member.0 == 0 && is_taken, InvalidKey),
+            (role == Role::Approver && (member.0 != 0 || public_key.is_none()), InvalidKey),
+            (role != Role::Full && is_archiver(member, key), InvalidKey),
+        ])?;
+        self.keys.push((member, key, credential, false));
+        Ok(())
+    }
+
+    pub(crate) fn revoke_key(&mut self, member: MemberId, key: KeyId) -> Result<(), Refusal> {
+        self.limits(member).ok_or(UnknownMember)?;
+        let mut keys = self.keys.clone();
+        let named = keys.iter_mut().find(|one| (one.0, one.1, one.3) == (member, key, false));
+        named.ok_or(UnknownKey)?.3 = true;
+        refuse_if([(member.0 == 0 && !suffice(&keys, self.globals.policy), LastOperatorKey)])?;
+        self.keys = keys;
+        Ok(())
+    }
+
+    pub(crate) fn set_policy(&mut self, policy: Policy) -> Result<(), Refusal> {
+        let is_unproven = policy.requires_signatures && self.signed_by.is_none();
+        refuse_if([(is_unproven || !suffice(&self.keys, policy), InvalidPolicy)])?;
+        self.globals.policy = policy;
+        Ok(())
+    }
+}
+
+/// Whether the operator could still send every command.
+fn suffice(keys: &[(MemberId, KeyId, Credential, bool)], policy: Policy) -> bool {
+    let usable = keys.iter().filter(|one| one.0.0 == 0 && !one.3 && !is_archiver(one.0, one.1));
+    let usable = usable.filter(|one| one.2.public_key.is_some() || !policy.requires_signatures);
+    let count = |role| usable.clone().filter(|one| one.2.role == role).count();
+    let most = if policy.requires_signatures { count(Role::Approver).min(16) } else { 0 };
+    count(Role::Full) > 0 && usize::from(policy.approvals) <= most
+}
