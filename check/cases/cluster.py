@@ -41,7 +41,7 @@ class Cluster:
         atexit.register(self.end)
         rows = "".join(f"{m}0{a},{m},100000000\n" for m in range(1, 10) for a in range(1, accounts + 1))
         (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
-        init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
+        init = ["init", "--bearer-only", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
         subprocess.run(
             [KESTREL, *init, "--base-port", str(port), "--replicas", str(replicas)], check=True, capture_output=True
         )

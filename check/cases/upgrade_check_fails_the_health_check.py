@@ -21,7 +21,7 @@ cluster = Cluster(replicas=1, sets=["storage.snapshot_interval_blocks=200"])
 shutil.rmtree(cluster.dir)
 genesis = cluster.home / "accounts.csv"
 subprocess.run([LAB, "bench", *SHAPE, "--write-genesis", genesis], check=True, capture_output=True)
-init = ["init", "--dir", cluster.dir, "--genesis", genesis, "--replicas", 1, "--base-port", cluster.port]
+init = ["init", "--bearer-only", "--dir", cluster.dir, "--genesis", genesis, "--replicas", 1, "--base-port", cluster.port]
 assert cluster.cli(*init, "--transfers-per-second", 1_000_000)[0] == 0
 cluster.found()
 load = ["--cluster", cluster.dir, "--rate", "300000", "--seconds", "50"]

@@ -424,6 +424,8 @@ pub(crate) mod tests {
             limits: Default::default(),
             members: vec![GenesisMember { id: MemberId::OPERATOR, name: "Operator".into(), keys }],
             accounts: Vec::new(),
+            policy: Default::default(),
+            credentials: Vec::new(),
         };
         Ledger::genesis(genesis, Default::default()).unwrap()
     }

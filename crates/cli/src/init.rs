@@ -15,14 +15,14 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_server::{Authority, CLUSTER_SIZES, write_secret};
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    ClusterId, Digest, Identity, KeyId, MemberId, MemberKey, MemberLimits, ReplicaId, SigningKey,
-    Timestamp,
+    ClusterId, Digest, KeyId, MemberId, MemberLimits, ReplicaId, SigningKey, Timestamp,
 };
 use serde_json::json;
 
 use crate::{
     bootstrap,
     certificate::{CERTIFICATE_DAYS, certify, certify_member, save_authority},
+    first_keys::KeyOptions,
     layout::{Layout, create_private_dir},
     limits::LimitOptions,
     output::show,
@@ -51,6 +51,8 @@ pub(crate) struct Args {
     sites: Sites,
     #[command(flatten, next_help_heading = "The limits that each member starts with")]
     limits: LimitOptions,
+    #[command(flatten)]
+    keys: KeyOptions,
 }
 
 /// Where a cluster's replicas will run.
@@ -95,7 +97,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         _ => (id, format!("Member {id}")),
     });
     let limits = MemberLimits::default().with(args.limits.into());
-    let profile = create(&layout, &sites, members.collect(), accounts, limits)?;
+    let profile = create(&layout, &sites, members.collect(), accounts, limits, &args.keys)?;
 
     let (cluster, dir) = (profile.cluster.0, layout.0.display());
     let summary = json!({
@@ -106,6 +108,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "accounts": account_count,
         "totals": totals.to_json(),
     });
+    let more_keys = args.keys.advice(&layout);
     let text = format!(
         "Created cluster {cluster:.12}: {} replicas, {member_count} members, \
          {account_count} accounts.\n\n{totals}  \
@@ -115,7 +118,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          {dir}/keys/member-*  give each member its own files, and then delete them\n  \
          {dir}/keys/operator* keep it safe: it is the only key that administers the ledger\n  \
          {dir}/keys/archiver* give it to `kestrel archive`: it reads and trims the history\n  \
-         {dir}/authority/     keep it safe, and on none of the replicas\n\n\
+         {more_keys}{dir}/authority/     keep it safe, and on none of the replicas\n\n\
          Once every replica has started, run `kestrel bootstrap --dir {dir}`.",
         sites.len(),
     );
@@ -134,24 +137,14 @@ pub(crate) fn create(
     members: Vec<(MemberId, String)>,
     accounts: Vec<GenesisAccount>,
     limits: MemberLimits,
+    key_options: &KeyOptions,
 ) -> Result<Profile> {
     ensure_empty(&layout.0)?;
-    let new_key = |member| MemberKey {
-        identity: Identity { member, key: FIRST_KEY },
-        secret: rand::random(),
-        signer: None,
-    };
-    let keys: Vec<_> = members.iter().map(|(id, _)| new_key(*id)).collect();
-    let archiver =
-        MemberKey { identity: Identity::FIRST_ARCHIVER, secret: rand::random(), signer: None };
-    let members = members.into_iter().zip(&keys).map(|((id, name), key)| GenesisMember {
+    let keys = key_options.draw(layout, members.iter().map(|(id, _)| *id))?;
+    let members = members.into_iter().map(|(id, name)| GenesisMember {
         id,
         name: name.into(),
-        keys: [key, &archiver]
-            .into_iter()
-            .filter(|key| key.identity.member == id)
-            .map(|key| (key.identity.key, key.hash()))
-            .collect(),
+        keys: Vec::new(),
     });
     let genesis = Genesis {
         cluster: ClusterId(Digest(rand::random())),
@@ -160,15 +153,13 @@ pub(crate) fn create(
         time: Timestamp(0),
         limits: Limits { member: limits, ..Limits::default() },
         members: members.collect(),
+        credentials: keys.credentials.clone(),
+        policy: keys.policy,
         accounts,
     };
     let threads = std::thread::available_parallelism()?.get().min(8);
     let mut ledger = Ledger::genesis(genesis, kestrel_ledger::Options { threads })?;
-    create_private_dir(&layout.keys())?;
-    write_secret(&layout.archiver_key(), &(archiver.reveal() + "\n"))?;
-    for key in keys {
-        write_secret(&layout.key(key.identity.member), &(key.reveal() + "\n"))?;
-    }
+    keys.write()?;
     found(layout, sites, &signing_keys(sites), &mut ledger)
 }
 

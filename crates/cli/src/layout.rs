@@ -4,6 +4,7 @@
 //! cluster.toml         the clients' profile; holds no secret
 //! bootstrap.key        what `kestrel bootstrap` needs, and uses up
 //! keys/                operator.key, to keep, and member-<m>.key, to hand over; each with its .pem if it has one
+//! approvers/           approver-<n>.key, to hand over, unless the approvers made their own
 //! authority/           ca.pem and ca.key, which certify replicas and members: keep them off the replicas
 //! authority/issued/    the last certificate of each member, with no secret
 //! replica-<i>/         all that one replica needs: copy it to that replica's machine

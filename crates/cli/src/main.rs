@@ -6,7 +6,9 @@ mod backup;
 mod bootstrap;
 mod certificate;
 mod dev;
+mod first_keys;
 mod init;
+mod key;
 mod layout;
 mod limits;
 mod logging;
@@ -51,6 +53,9 @@ enum Command {
     Member(member::Command),
     /// Found a cluster: its genesis, keys, certificates and one directory for each replica.
     Init(init::Args),
+    /// Make a signing key on this machine, or show a key's public half.
+    #[command(subcommand)]
+    Key(key::Command),
     /// Run one replica.
     Start(start::Args),
     /// Let a new cluster begin to serve. Run it once, after its replicas have first started.
@@ -85,6 +90,7 @@ fn main() -> ExitCode {
         Command::Dev(args) => block_on(dev::run(args, json)),
         Command::Member(command) => block_on(member::run(command, json)),
         Command::Init(args) => init::run(&args, json),
+        Command::Key(command) => key::run(&command, json),
         Command::Start(args) => start::run(&args, json),
         Command::Bootstrap(args) => block_on(bootstrap::run(args, json)),
         Command::Status(args) => status::run(&args, json),

@@ -49,6 +49,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (Overview { cluster, reports }, mut diagnosis) = examine(&args.ports()?)?;
     let archiver = args.archiver.as_ref().map(|it| crate::archive::diagnose(it, &mut diagnosis));
     let Diagnosis { health, summary, advice, replaceable, lost_blocks } = diagnosis;
+    let newest =
+        reports.iter().flatten().filter(|it| it.policy.is_some()).max_by_key(|it| it.final_height);
+    let policy = newest.and_then(|it| it.policy);
     let status = json!({
         "cluster": cluster,
         "health": health,
@@ -56,6 +59,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "advice": advice,
         "replaceable": replaceable,
         "lost_blocks": lost_blocks,
+        "policy": policy,
         "replicas": reports,
         "archiver": archiver,
     });
@@ -67,6 +71,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let mut paragraphs =
         vec![format!("Cluster {cluster:.12} is {word}. {summary}"), table(&reports)];
     paragraphs.push(rules(&reports));
+    paragraphs.extend(policy.map(crate::member::describe_policy));
     paragraphs.push(match replaceable.len() {
         0 => "Replace no disk now: too few replicas hold the whole history.".into(),
         all if all == reports.len() => "Any one disk may be replaced.".into(),

@@ -160,6 +160,11 @@ impl Client {
         self.0.identity
     }
 
+    /// Whether its key is a signing key, with which it signs every batch.
+    pub fn signs(&self) -> bool {
+        self.0.shared.signer.has_key()
+    }
+
     /// The highest block that this client has been told of. Another process that reads
     /// [at least](crate::Freshness::AtLeast) this far sees all that this one has seen.
     pub fn token(&self) -> Height {

@@ -14,6 +14,10 @@ impl Signer {
         Self(key.signer.is_some().then(|| (key.clone(), cluster, lifetime)))
     }
 
+    pub(crate) fn has_key(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// The expiry goes by this machine's clock. If it went by a gateway's word, that gateway could get a
     /// signature to keep for years.
     pub(crate) fn sign(

@@ -4,13 +4,15 @@ use std::num::NonZero;
 
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
-    AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
-    Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
-    MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq, Support,
-    Term, Ticket, TimelineId, Timestamp, Transfer, codec,
+    AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, ClusterId, Confirm,
+    Currency, Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId,
+    MemberKey, MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq,
+    Support, Term, Ticket, TimelineId, Timestamp, Transfer, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
+
+use crate::signed_traffic::SignedTraffic;
 
 /// Members at genesis, the operator among them. Account `n` belongs to member `n % MEMBERS`.
 const MEMBERS: u64 = 4;
@@ -57,6 +59,7 @@ pub struct Traffic {
     random: ChaCha8Rng,
     shape: Shape,
     now: u64,
+    signed: SignedTraffic,
     /// The highest number that each client has sent in order.
     seqs: [[u64; CLIENTS]; MEMBERS as usize + 2],
     /// Holds that were asked for lately, to be confirmed or released.
@@ -73,10 +76,16 @@ impl Traffic {
             random,
             shape,
             now: 0,
+            signed: SignedTraffic::new(seed),
             seqs: Default::default(),
             holds: Vec::new(),
             retirement: None,
         }
+    }
+
+    /// Signs for this cluster, in place of the default one.
+    pub fn set_cluster(&mut self, cluster: ClusterId) {
+        self.signed.cluster = cluster;
     }
 
     /// Few members, little money, and limits low enough to reach.
@@ -104,13 +113,16 @@ impl Traffic {
     /// later one activates the trial rules.
     pub fn block(&mut self, height: Height) -> Block {
         self.now += self.random.random_range(0..3) * 1000;
+        let signed = self.signed.run();
+        // Signatures expire by the second.
+        self.now += if signed.is_empty() { 0 } else { 1_000_000 };
         let time = match self.random.random_range(0..2000) {
             0 => u64::MAX - 1500,
             1..100 => self.now / 2,
             _ => self.now,
         };
         let batches = self.random.random_range(0..=self.shape.batches_max);
-        let batches: Vec<_> = (0..batches).map(|_| self.batch()).collect();
+        let batches: Vec<_> = (0..batches).map(|_| self.batch()).chain(signed).collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,
             draw => draw % 3 * 1000,

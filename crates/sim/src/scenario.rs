@@ -168,6 +168,8 @@ impl Scenario {
             limits: self.limits,
             members: (0..=MEMBERS).map(MemberId).map(member).collect(),
             accounts: (1..=GENESIS_ACCOUNTS).map(AccountId).map(account).collect(),
+            policy: Default::default(),
+            credentials: Vec::new(),
         };
         Ledger::genesis(genesis, self.options.ledger).expect("it is sound")
     }

@@ -23,7 +23,7 @@ use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt}
 use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, ClusterKeys, Effect,
     FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation,
-    Outcome, Parcel, ReplicaId, Request, RulesSet, Seq, SigningKey, Term, Ticket, TimelineId,
+    Outcome, Parcel, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term, Ticket, TimelineId,
     Timestamp, codec, quorum,
 };
 use rayon::prelude::*;
@@ -33,6 +33,7 @@ use super::{name_missing, warn_if_given_up};
 use crate::{
     archive::TimelineChoice,
     init::{FIRST_KEY, Sites, ensure_empty, found, signing_keys},
+    key::new_key,
     layout::{Layout, create_private_dir},
     member::session::Cluster,
     output::show,
@@ -86,8 +87,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         })?;
     list_restored_history(&first)?;
     create_private_dir(&layout.keys())?;
-    write_secret(&layout.key(MemberId::OPERATOR), &(operator.reveal() + "\n"))?;
-    write_secret(&layout.archiver_key(), &(archiver.reveal() + "\n"))?;
+    write_secret(&layout.key(MemberId::OPERATOR), &(operator.export() + "\n"))?;
+    write_secret(&layout.archiver_key(), &(archiver.export() + "\n"))?;
     (1..sites.len()).try_for_each(|id| copy_files(&first, &history_dir(id)))?;
     for id in (0..sites.len() as u8).map(ReplicaId) {
         mark_closed(&layout.replica(id), Some(operator.identity.key))?;
@@ -237,7 +238,7 @@ fn floor_of(ledger: &Ledger) -> Height {
 
 /// Executes a block that gives the operator a new key, and revokes its others. Since the backup, any of
 /// those may have been thrown away, or revoked because it had leaked. The archiver gets a new key too.
-/// The block also sets the floor to `first`, if that is given.
+/// The approvers stay, so whoever restores cannot issue money alone. The block also sets the floor to `first`, if that is given.
 ///
 /// Unless the backup is fresh, the block also confirms this machine's date. The new cluster can then jump to
 /// it at once, if its own clocks agree.
@@ -247,14 +248,12 @@ fn replace_operator_keys(
 ) -> Result<(FinalBlock, [MemberKey; 2])> {
     let member = MemberId::OPERATOR;
     let keys = ledger.final_state().member(member).context("the ledger has no operator")?.keys;
-    let old = Vec::from_iter(keys.iter().filter(|it| !it.revoked).map(|it| it.id));
+    let old = keys.iter().filter(|it| !it.revoked && it.credential.role != Role::Approver);
+    let signs = old.clone().any(|it| it.credential.public_key.is_some());
+    let old = Vec::from_iter(old.map(|it| it.id));
     let [new, archiver] = [FIRST_KEY, KeyId::ARCHIVER.start].map(|from| {
         let key = (from.0..).map(KeyId).find(|id| keys.iter().all(|it| it.id != *id));
-        MemberKey {
-            identity: Identity { member, key: key.expect("not every id is taken") },
-            secret: rand::random(),
-            signer: None,
-        }
+        new_key(Identity { member, key: key.expect("not every id is taken") }, signs)
     });
     ensure!(archiver.identity.is_archiver(), "every id for an archiver key is taken");
     let id = new.identity.key;

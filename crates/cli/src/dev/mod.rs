@@ -23,6 +23,7 @@ use self::{network::Network, supervisor::Supervisor};
 use crate::{
     admin::Port,
     bootstrap::bootstrap,
+    first_keys::KeyOptions,
     init,
     layout::{DEV_DIR, Layout},
     output::show,
@@ -38,6 +39,9 @@ pub(crate) struct Args {
     /// Where the cluster is kept from one run to the next. Delete it to start afresh.
     #[arg(long, default_value = DEV_DIR)]
     dir: PathBuf,
+    /// Have a new cluster require signatures and approvals, as `kestrel init` does.
+    #[arg(long)]
+    signed: bool,
     /// Put the replicas 20 to 80 ms apart, as on the reference network.
     #[arg(long)]
     wan: bool,
@@ -58,7 +62,14 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
     if !layout.profile().exists() {
         let (sites, limits) = (args.sites.resolve()?, Default::default());
-        init::create(&layout, &sites, demo::members(), demo::accounts(), limits)?;
+        init::create(
+            &layout,
+            &sites,
+            demo::members(),
+            demo::accounts(),
+            limits,
+            &KeyOptions::usual(!args.signed),
+        )?;
     }
     let _lock = DirectoryLock::take(&layout.0)?;
     let configs: Result<Vec<_>, _> =

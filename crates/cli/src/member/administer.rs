@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::ErrorKind,
-    io::Write,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -13,23 +12,29 @@ use clap::Subcommand;
 use kestrel_client::{Decision, Error, Freshness, Member, Position};
 use kestrel_server::sync_parent;
 use kestrel_types::{
-    AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, MemberKey, Operation, Outcome,
-    Seq,
+    AccountId, Admin, Amount, Credential, Currency, Identity, KeyId, MemberId, MemberKey,
+    Operation, Outcome, Role, Seq,
 };
 use serde_json::json;
-use tempfile::NamedTempFile;
 
 use super::{
     limits,
     number::{Numbering, Submitted},
+    order::Proposal,
     session::{Connection, Session, read_key},
 };
-use crate::{init::FIRST_KEY, layout::create_private_dir};
+use crate::{
+    init::FIRST_KEY,
+    key::{Registration, new_key, write_key},
+    layout::create_private_dir,
+};
 
 #[derive(clap::Args)]
 pub(crate) struct AccountArgs {
     #[command(subcommand)]
     command: AccountCommand,
+    #[command(flatten)]
+    proposal: Proposal,
     #[command(flatten)]
     numbering: Numbering,
     #[command(flatten)]
@@ -86,13 +91,15 @@ pub(super) async fn account(args: AccountArgs, json: bool) -> Result<ExitCode> {
         AccountCommand::Unfreeze { account } => Admin::SetFrozen { account, frozen: false },
         AccountCommand::Close { account } => Admin::CloseAccount { account },
     };
-    args.numbering.submit(&session, operation(admin)).await?.report(&session, &[])
+    args.proposal.or_submit(&session, &args.numbering, admin).await
 }
 
 #[derive(clap::Args)]
 pub(crate) struct MemberArgs {
     #[command(subcommand)]
     command: MemberCommand,
+    #[command(flatten)]
+    proposal: Proposal,
     #[command(flatten)]
     numbering: Numbering,
     #[command(flatten)]
@@ -134,7 +141,7 @@ enum MemberCommand {
 
 #[derive(Subcommand)]
 enum KeyCommand {
-    /// Make a further key. The ledger gets only its hash.
+    /// Make a further key. The ledger never gets its secret. A member may do this with its own signing key.
     Add {
         member: MemberId,
         /// Make a key for `kestrel archive`, which can do nothing else. The member must be 0.
@@ -153,15 +160,34 @@ struct KeyFile {
     /// file in keys/ beside the profile]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// What the key may send: full, read, daily or approver.
+    #[arg(long, default_value = "full")]
+    role: Role,
+    /// Make a signing key [default: if yours is one, unless the role is read]
+    #[arg(long)]
+    signing: bool,
+    /// Add the signing key that its holder has made with `kestrel key new`, and write no file.
+    #[arg(long, conflicts_with_all = ["out", "signing"])]
+    registration: Option<Registration>,
 }
 
 pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
-    let MemberArgs { command, numbering, connection } = args;
+    let MemberArgs { command, proposal, numbering, connection } = args;
     let session = connection.open(MemberId::OPERATOR, json)?;
     let admin = match command {
         MemberCommand::Add { member, name, out } => {
-            let admit = operation(Admin::AddMember { member, name });
-            let admitted = numbering.submit(&session, admit).await?;
+            let admit = Admin::AddMember { member, name };
+            let given = out.registered(member)?;
+            if proposal.is_wanted() {
+                let identity = Identity { member, key: FIRST_KEY };
+                let (add, file) = match given {
+                    Some(add) => (add, None),
+                    None => out.make_for_order(&session, &connection, identity)?,
+                };
+                return proposal.write(&session, vec![admit, add], file.as_slice()).await;
+            }
+            Proposal::ensure_needless(&session).await?;
+            let admitted = numbering.submit(&session, operation(admit)).await?;
             if !admitted.is_settled() {
                 return admitted.report(&session, &[]);
             }
@@ -174,6 +200,15 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
         }
         MemberCommand::Keys(KeyCommand::Add { member, archiver, out }) => {
             ensure!(!archiver || member == MemberId::OPERATOR, "only member 0 has archiver keys");
+            if let Some(add) = out.registered(member)? {
+                return proposal.or_submit(&session, &numbering, add).await;
+            } else if proposal.is_wanted() {
+                let highest = highest_key(&session, member, archiver).await?;
+                let identity = next_identity(member, highest, archiver)?;
+                let (add, file) = out.make_for_order(&session, &connection, identity)?;
+                return proposal.write(&session, vec![add], file.as_slice()).await;
+            }
+            Proposal::ensure_needless(&session).await?;
             return add_key(&session, &connection, &numbering, (member, archiver), out).await;
         }
         MemberCommand::Keys(KeyCommand::Revoke { member, key_id }) => {
@@ -184,7 +219,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
         }
         MemberCommand::Limits(command) => return limits::run(command, &session, &numbering).await,
     };
-    numbering.submit(&session, operation(admin)).await?.report(&session, &[])
+    proposal.or_submit(&session, &numbering, admin).await
 }
 
 /// Reports under the admission's number, which is the one that repeats the whole command.
@@ -208,10 +243,15 @@ async fn give_first_key(
         Ok(timeline) => mark_text(&timeline, (admitted.client, admitted.seq)),
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     };
-    let key = out.read_or_make(connection, Some(mark), identity);
-    let key = key.map_err(|error| admitted.unfinished(error))?;
-    let added = admitted.step(session, 1, key.addition()).await;
-    let file = key.keep_unless_turned_down(&added);
+    let (added, file) = if let Some(add) = out.registered(member)? {
+        (admitted.step(session, 1, operation(add)).await, None)
+    } else {
+        let key = out.read_or_make(session, connection, Some(mark), identity);
+        let key = key.map_err(|error| admitted.unfinished(error))?;
+        let added = admitted.step(session, 1, operation(key.addition(out.role))).await;
+        let file = key.keep_unless_turned_down(&added);
+        (added, file)
+    };
     match added {
         Ok(Decision { outcome: Outcome::Settled, .. }) => admitted.report(session, file.as_slice()),
         failed => admitted.report_failed_step(session, failed, file.as_slice()),
@@ -240,7 +280,7 @@ async fn add_key(
         Err(error) => return numbering.give_up(session, error),
     };
     if let Some(first @ Operation::Admin(admin)) = &first
-        && let Admin::AddKey { member: owner, key, hash } = **admin
+        && let Some((Identity { member: owner, key }, Credential { hash, .. })) = admin.added_key()
         && owner == member
     {
         // The file may have been handed over and deleted. A new secret would be a conflict.
@@ -257,19 +297,24 @@ async fn add_key(
                 .report(session, file.as_slice());
         }
     }
-    let first = if is_archiver { KeyId::ARCHIVER.start } else { FIRST_KEY };
-    let next = highest.map_or(Some(first), |id| id.0.checked_add(1).map(KeyId));
-    let identity = Identity { member, key: next.context("no key id is left")? };
-    ensure!(identity.is_archiver() == is_archiver, "no key id of that kind is left");
+    let identity = next_identity(member, highest, is_archiver)?;
     let mark = numbering.given().map(|number| mark_text(&timeline, number));
-    let key = out.read_or_make(connection, mark, identity)?;
-    let added = numbering.submit(session, key.addition()).await?;
+    let key = out.read_or_make(session, connection, mark, identity)?;
+    let added = numbering.submit(session, operation(key.addition(out.role))).await?;
     if out.out.is_none() && added.result.is_err() {
         // Without the mark, a repeat only has to name the file.
         _ = fs::write(pending_mark(&key.path), mark_text(&timeline, (added.client, added.seq)));
     }
     let file = key.keep_unless_turned_down(&added.result);
     added.report(session, file.as_slice())
+}
+
+fn next_identity(member: MemberId, highest: Option<KeyId>, is_archiver: bool) -> Result<Identity> {
+    let first = if is_archiver { KeyId::ARCHIVER.start } else { FIRST_KEY };
+    let next = highest.map_or(Some(first), |id| id.0.checked_add(1).map(KeyId));
+    let identity = Identity { member, key: next.context("no key id is left")? };
+    ensure!(identity.is_archiver() == is_archiver, "no key id of that kind is left");
+    Ok(identity)
 }
 
 async fn highest_key(
@@ -288,6 +333,25 @@ async fn highest_key(
 }
 
 impl KeyFile {
+    /// The command that adds a key which was made elsewhere, if one was given.
+    fn registered(&self, member: MemberId) -> Result<Option<Admin>> {
+        let Some(given) = self.registration else { return Ok(None) };
+        ensure!(given.identity.member == member, "the registration is another member's");
+        Ok(Some(Admin::adding(given.identity, given.credential(self.role))))
+    }
+
+    /// Makes a key, and returns the command that adds it with the field that names its file.
+    fn make_for_order(
+        &self,
+        session: &Session,
+        connection: &Connection,
+        identity: Identity,
+    ) -> Result<(Admin, Option<Field>)> {
+        let key = self.read_or_make(session, connection, None, identity)?;
+        _ = fs::remove_file(pending_mark(&key.path));
+        Ok((key.addition(self.role), Some(file_field(&key.path))))
+    }
+
     fn path(&self, connection: &Connection, Identity { member, key }: Identity) -> PathBuf {
         let (first, first_id) = if (Identity { member, key }).is_archiver() {
             (connection.layout().archiver_key(), KeyId::ARCHIVER.start)
@@ -303,6 +367,7 @@ impl KeyFile {
     /// lost. So it is used only to repeat a command that made it and got no answer, in the same timeline.
     fn read_or_make(
         &self,
+        session: &Session,
         connection: &Connection,
         text: Option<String>,
         identity: Identity,
@@ -321,7 +386,12 @@ impl KeyFile {
             let written = fs::write(&mark, text.unwrap_or_default());
             written.with_context(|| format!("cannot write {}", mark.display()))?;
         }
-        StoredKey::read_or_make(path, identity)
+        let signs = match self.role {
+            Role::Read => self.signing,
+            Role::Approver => true,
+            Role::Full | Role::Daily => self.signing || session.client.signs(),
+        };
+        StoredKey::read_or_make(path, identity, signs)
     }
 }
 
@@ -349,10 +419,10 @@ struct StoredKey {
 }
 
 impl StoredKey {
-    fn read_or_make(path: PathBuf, identity: Identity) -> Result<Self> {
+    fn read_or_make(path: PathBuf, identity: Identity, signs: bool) -> Result<Self> {
         let is_new = !path.exists();
         if is_new {
-            let key = MemberKey { identity, secret: rand::random(), signer: None };
+            let key = new_key(identity, signs);
             write_key(&path, &key).with_context(|| format!("cannot write {}", path.display()))?;
         } else if path.is_file() {
             // A run that was killed may have left it unsynced.
@@ -372,9 +442,8 @@ impl StoredKey {
         Ok(Self { key, path, is_new })
     }
 
-    fn addition(&self) -> Operation {
-        let Identity { member, key } = self.key.identity;
-        operation(Admin::AddKey { member, key, hash: self.key.hash() })
+    fn addition(&self, role: Role) -> Admin {
+        Admin::adding(self.key.identity, self.key.credential(role))
     }
 
     /// Deletes a new key that will never be in force, or else returns the field that names its file.
@@ -398,22 +467,19 @@ fn file_field(path: &Path) -> Field {
     ("key_file", path.display().to_string())
 }
 
-/// The file appears whole or not at all, and never replaces another command's.
-fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
-    path.parent().map_or(Ok(()), create_private_dir)?;
-    let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
-    writeln!(draft, "{}", key.reveal())?;
-    draft.as_file().sync_all()?;
-    draft.persist_noclobber(path)?;
-    Ok(sync_parent(path)?)
-}
-
 fn describe(member: &Member) -> String {
     let ids = |keys: &[KeyId]| keys.iter().map(|key| key.0).collect::<Vec<_>>();
     let mut lines = vec![
         format!("member {} {:?}", member.id, member.name),
         format!("keys in force {:?}, revoked {:?}", ids(&member.keys), ids(&member.revoked_keys)),
     ];
+    let in_force = member.key_details.iter().filter(|it| {
+        !member.revoked_keys.contains(&it.key) && !member.revoked_archiver_keys.contains(&it.key)
+    });
+    lines.extend(in_force.map(|it| {
+        let kind = it.public_key.map_or("bearer".into(), |key| format!("public key {key}"));
+        format!("key {}: {}, {kind}", it.key, it.role)
+    }));
     lines.extend(member.positions.iter().map(|position| {
         let cap = position.cap.map_or("no cap".into(), |cap| format!("cap {cap}"));
         let Position { currency, net_debit, held, .. } = position;

@@ -12,7 +12,11 @@ mod floor;
 mod history;
 mod limits;
 mod number;
+mod order;
+mod order_file;
 mod pay;
+mod plain_words;
+mod policy;
 mod proof;
 mod read;
 mod rules;
@@ -26,6 +30,7 @@ use clap::Subcommand;
 pub(crate) use self::{
     describe::{describe_request, time},
     history::{parse_time, place},
+    plain_words::policy as describe_policy,
     proof::write_proof,
 };
 
@@ -53,6 +58,10 @@ pub(crate) enum Command {
     Member(administer::MemberArgs),
     /// Show the version of the ledger's rules, or activate a newer one, as the operator.
     Rules(rules::Args),
+    /// Show or change whether the ledger requires signatures and approvals, as the operator.
+    Policy(policy::Args),
+    /// Show, approve or submit an order that a command has written with --propose.
+    Order(order::Args),
     /// Show the first height that the replicas retain, or raise it by hand, as the operator.
     Floor(floor::Args),
     /// Show the ledger's date, or confirm a jump of over a day, as the operator.
@@ -71,6 +80,8 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Verify(args) => proof::verify(&args, json).await,
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
+        Command::Policy(args) => policy::run(args, json).await,
+        Command::Order(args) => order::run(args, json).await,
         Command::Floor(args) => floor::run(args, json).await,
         Command::Rules(args) => rules::run(args, json).await,
         Command::Date(args) => date::run(args, json).await,

@@ -206,6 +206,14 @@ impl Submitted {
         ))
     }
 
+    /// Like [`Self::report`], for a request whose numbers are in an order's file.
+    pub(super) fn report_order(self, session: &Session) -> Result<ExitCode> {
+        let note =
+            ("note", "the order's file holds those options, so just submit it again".to_owned());
+        let note = matches!(self.result, Err(Error::Unknown(_))).then_some(note);
+        self.report(session, note.as_slice())
+    }
+
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
         let Self { client, seq, .. } = self;
@@ -215,7 +223,7 @@ impl Submitted {
             Ok(decision) => (if self.is_settled() { 0 } else { 3 }, describe(decision)),
             Err(error @ Error::Conflict) => (4, (undecided("conflict", &error), error.to_string())),
             Err(error @ Error::Retired) => (4, (undecided("retired", &error), error.to_string())),
-            Err(error @ Error::Invalid(_)) => {
+            Err(error @ (Error::Invalid(_) | Error::Forbidden(_))) => {
                 return Err(error).context(format!("--client {client} --seq {seq}"));
             }
             Err(error @ Error::TooOld) => {

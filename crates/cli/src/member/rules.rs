@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::{
     number::Numbering,
+    order::Proposal,
     session::{Connection, Session},
 };
 use crate::output::note;
@@ -19,6 +20,8 @@ use crate::output::note;
 pub(crate) struct Args {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    proposal: Proposal,
     #[command(flatten)]
     numbering: Numbering,
     #[command(flatten)]
@@ -43,6 +46,10 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(MemberId::OPERATOR, json)?;
     let Command::Activate { rules, without } = args.command else { return show(&session).await };
     let activate = Admin::ActivateRules { rules, without: without.into() };
+    if args.proposal.is_wanted() {
+        return args.proposal.write(&session, vec![activate], &[]).await;
+    }
+    Proposal::ensure_needless(&session).await?;
     let submitted = args.numbering.submit(&session, Operation::Admin(activate.into())).await?;
     let unsupported = Outcome::Refused(Refusal::RulesUnsupported);
     if submitted.result.as_ref().is_ok_and(|decision| decision.outcome == unsupported)

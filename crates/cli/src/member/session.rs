@@ -72,6 +72,9 @@ pub(crate) struct Connection {
     /// Give up after this long.
     #[arg(long, global = true, default_value_t = 10_000, value_name = "MS")]
     deadline_ms: u32,
+    /// How long a signature holds. Raise it if the ledger's date is ahead of this machine's clock.
+    #[arg(long, global = true, default_value_t = 300, value_name = "SECONDS")]
+    signature_lifetime_s: u32,
 }
 
 impl Connection {
@@ -83,6 +86,11 @@ impl Connection {
     /// Whether the command was told whose key to use.
     pub(super) fn names_a_key(&self) -> bool {
         self.acting_as.is_some() || self.key.is_some()
+    }
+
+    /// The key that --key names, for a command that makes no connection.
+    pub(super) fn named_key(&self) -> Result<MemberKey> {
+        read_key(self.key.as_ref().context("name your key's file with --key")?)
     }
 
     /// Connects with the key that was named, or else with that of `default`.
@@ -100,7 +108,8 @@ impl Connection {
         };
         let key = read_key(&path).context("no key: name one with --key or --as")?;
         let deadline = Duration::from_millis(self.deadline_ms.into());
-        let options = Options { deadline, ..Options::default() };
+        let signature_lifetime = Duration::from_secs(self.signature_lifetime_s.into());
+        let options = Options { deadline, signature_lifetime, ..Options::default() };
         let usual = [path.with_extension("pem"), self.layout().certificate(key.identity.member)];
         let client = match self.certificate.clone().or(usual.into_iter().find(|path| path.exists()))
         {

@@ -20,6 +20,7 @@ pub(crate) fn pin() -> Result<Files> {
     let mut fewest_missing: Option<Vec<_>> = None;
     for seed in 0..SEEDS_MAX {
         let mut traffic = Traffic::new(seed, SHAPE);
+        traffic.set_cluster(files::CLUSTER);
         let mut genesis = Genesis { cluster: files::CLUSTER, ..traffic.genesis() };
         genesis.limits.sweep_rows_max = SWEEP_ROWS_MAX.try_into()?;
         let new_ledger = || Ledger::genesis(genesis.clone(), Options::default());

@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use kestrel_client::{Client, Options, Profile};
 use kestrel_types::{
-    Admin, ClientId, Identity, KeyId, MemberId, MemberKey, Operation, Outcome, ReplicaId, Seq,
+    Admin, ClientId, Identity, KeyId, MemberId, MemberKey, Operation, Outcome, Policy, ReplicaId,
+    Role, Seq,
 };
 use kestrel_wan::Site;
 use tokio::time::timeout;
@@ -44,6 +45,7 @@ impl Venue {
             genesis,
             members: args.attack.as_ref().map_or(1, |_| args.load.members + Attack::MEMBERS),
             is_unlimited: args.trace.is_some() || !args.load.fits_default_limits(),
+            policy: Policy { requires_signatures: args.load.signed, approvals: 0 },
             settings: args.cluster.settings(),
             cores: args.cluster.cores,
             parent_dir: args.cluster.dir.clone().unwrap_or_else(std::env::temp_dir),
@@ -110,14 +112,13 @@ impl Venue {
             for (nth, &member) in (1..).zip(&strangers) {
                 let identity = Identity { member, key: KeyId(1) };
                 let key = self.admitted.entry(member);
-                let key = key.or_insert_with(|| MemberKey {
-                    identity,
-                    secret: rand::random(),
-                    signer: None,
+                let key = key.or_insert_with(|| match operator.signs() {
+                    true => MemberKey::signing(identity, rand::random()),
+                    false => MemberKey { identity, secret: rand::random(), signer: None },
                 });
                 let command = match step {
                     0 => Admin::AddMember { member, name: format!("member {member}").into() },
-                    _ => Admin::AddKey { member, key: identity.key, hash: key.hash() },
+                    _ => Admin::adding(identity, key.credential(Role::Full)),
                 };
                 let seq = Seq(step * strangers.len() as u64 + nth);
                 decisions.push(operator.submit(own.number, seq, Operation::Admin(command.into())));

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use kestrel_types::Policy;
 use kestrel_wan::{Conditions, Delays, Packets};
 
 use super::{Addresses, kestrel_binary};
@@ -35,6 +36,8 @@ pub struct Spec {
     pub members: u64,
     /// Whether members start with limits that no load reaches, rather than the defaults.
     pub is_unlimited: bool,
+    /// Which signatures and approvals it requires. The default has bearer keys alone.
+    pub policy: Policy,
     /// `KEY=VALUE` overrides of every replica's configuration.
     pub settings: Vec<String>,
     /// Confines all replicas together to this many cores.
@@ -68,6 +71,7 @@ impl Spec {
             genesis: Genesis::Written(Box::new(|file| Opening::write_all(openings, file))),
             members: 1,
             is_unlimited: false,
+            policy: Policy::default(),
             settings: vec!["execution.threads=2".into()],
             cores: None,
             parent_dir: std::env::temp_dir(),
@@ -87,12 +91,17 @@ pub(super) fn run_init(
     genesis: Genesis,
     members: u64,
     is_unlimited: bool,
+    policy: Policy,
     addresses: &[Addresses],
 ) -> Result<()> {
     let written = dir.with_file_name("genesis.csv");
     let (mut command, mut old_keys) = (Command::new(kestrel_binary()?), None);
     let (members, limits) = (members.to_string(), if is_unlimited { NO_LIMITS } else { &[] });
-    let init = [&["init", "--members", &members], limits, &["--genesis"]].concat();
+    let policy = match policy.requires_signatures {
+        true => format!("--approvals={}", policy.approvals),
+        false => "--bearer-only".into(),
+    };
+    let init = [&["init", &policy, "--members", &members], limits, &["--genesis"]].concat();
     match genesis {
         Genesis::File(path) => command.args(init).arg(path),
         Genesis::Written(write) => {

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use kestrel_ledger::{FinalState, OpenHold};
 use kestrel_model::{Model, key};
 use kestrel_types::{
-    AccountId, ClientId, Credential, Effect, Height, HoldId, KeyId, MemberId, Outcome, Refusal,
-    Seq, Timestamp,
+    AccountId, ClientId, Credential, Denial, Effect, Height, HoldId, KeyId, MemberId, Outcome,
+    Refusal, Seq, Timestamp,
 };
 use proptest::prelude::*;
 
@@ -104,6 +104,9 @@ fn the_traffic_meets_every_rule() {
         Effect::Suspended,
         Effect::Retired,
         Effect::OtherTimeline,
+        Effect::Denied(Denial::Forged),
+        Effect::Denied(Denial::Expired),
+        Effect::Denied(Denial::NotPermitted),
     ];
     for effect in outcomes.map(Effect::Recorded).chain(unrecorded) {
         assert!(seen.contains(&effect), "{effect:?} never happened");

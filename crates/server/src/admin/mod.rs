@@ -192,6 +192,8 @@ impl Admin {
             timeline: status.timeline.first_term,
             awaits_bootstrap: dispatcher.awaits_bootstrap(),
             is_closed: dispatcher.lockout.is_closed(),
+            policy: *dispatcher.metrics.policy.lock(),
+            forgers: dispatcher.metrics.forgeries.gateways(),
             only_key: dispatcher.lockout.only_key(),
             lacks_boot_marker: !self.keeps_boot_marker,
             requires_member_certificates: self.requires_member_certificates,

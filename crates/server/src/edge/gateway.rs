@@ -11,7 +11,7 @@ use kestrel_ledger::FinalState;
 use kestrel_node::ExecutionWork;
 use kestrel_replica::{CallId, Event, Freshness, Listener, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
-use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId};
+use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId, Policy};
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
 
@@ -191,6 +191,11 @@ impl Gateway {
     /// Where charges and refusals are recorded, for the operator to see.
     pub fn usage(&self) -> &Usage {
         &self.dispatcher.metrics.usage
+    }
+
+    /// Keeps the ledger's policy for the replica's report.
+    pub(crate) fn note_policy(&self, policy: Policy) {
+        *self.dispatcher.metrics.policy.lock() = Some(policy);
     }
 
     pub(crate) fn lag(&self) -> &Lag {

@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kestrel_replica::{Notice, Retry, TrustedBy};
-use kestrel_types::{Answer, MemberId, Outcome, Timestamp};
+use kestrel_types::{Answer, MemberId, Outcome, Policy, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -37,6 +37,8 @@ pub(crate) struct Metrics {
     pub(crate) connections: Gauge,
     pub(crate) usage: Usage,
     pub(crate) forgeries: Forgeries,
+    /// That of a recent final state.
+    pub(crate) policy: Mutex<Option<Policy>>,
     answers: Family<Label, Counter>,
     refusals: Family<Label, Counter>,
     retries: Family<Label, Counter>,
@@ -67,6 +69,7 @@ impl Metrics {
             connections: Gauge::default(),
             usage: Usage::default(),
             forgeries: Forgeries::default(),
+            policy: Mutex::default(),
             answers: Family::default(),
             refusals: Family::default(),
             retries,

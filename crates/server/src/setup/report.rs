@@ -9,8 +9,8 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 use kestrel_replica::{Room, Standing, Status};
 use kestrel_store::history::CopyProgress;
 use kestrel_types::{
-    DateStatus, DiskState, Height, KeyId, MemberId, ReplicaId, RulesSet, RulesVersion, Term,
-    Timestamp,
+    DateStatus, DiskState, Height, KeyId, MemberId, Policy, ReplicaId, RulesSet, RulesVersion,
+    Term, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,12 @@ pub struct Report {
     /// The first block for which an earlier start computed another header.
     #[serde(default)]
     pub disputed: Option<Height>,
+    /// Which signatures and approvals the ledger requires.
+    #[serde(default)]
+    pub policy: Option<Policy>,
+    /// The gateways of the forged batches that it has seen since it started, each with its first block.
+    #[serde(default)]
+    pub forgers: Vec<(ReplicaId, Height)>,
     /// What it knows of the date.
     #[serde(default)]
     pub date: Option<DateStatus>,

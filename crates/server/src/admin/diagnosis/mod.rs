@@ -3,7 +3,10 @@
 mod date;
 mod storage;
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use kestrel_replica::Standing;
 use kestrel_types::{DiskState, ReplicaId, Term, Timestamp, quorum};
@@ -91,6 +94,7 @@ impl Diagnosis {
         let mut diagnosis =
             Self { health, summary, advice, replaceable: Vec::new(), lost_blocks: 0 };
         diagnosis.note_closed(&cluster);
+        diagnosis.note_forgers(&cluster);
         diagnosis.note_room(&cluster);
         diagnosis.note_history(&Copies(reports));
         diagnosis.note_date(&cluster, leaders.last().copied());
@@ -108,6 +112,21 @@ impl Diagnosis {
             self.summary += " It refuses payments, because the date is in doubt.";
         } else if self.health == Health::Healthy {
             self.health = Health::Degraded;
+        }
+    }
+
+    fn note_forgers(&mut self, cluster: &Cluster<'_>) {
+        let forgers =
+            BTreeMap::from_iter(cluster.reached().flat_map(|it| it.forgers.iter().copied()));
+        for (gateway, height) in forgers {
+            self.advice.insert(0, format!(
+                "Replica {gateway} is the gateway of a forged batch in block {height}, which recorded \
+                 nothing. That replica, or the leader that cut the block, has been taken over or is \
+                 faulty. Follow \"A batch is forged\" in docs/runbooks.md."
+            ));
+            if self.health == Health::Healthy {
+                self.health = Health::Degraded;
+            }
         }
     }
 

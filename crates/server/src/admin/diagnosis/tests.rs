@@ -23,6 +23,8 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             timeline: Term(u64::from(letter == 'T')),
             awaits_bootstrap: letter == 'N',
             is_closed: false,
+            policy: None,
+            forgers: Vec::new(),
             only_key: None,
             lacks_boot_marker: false,
             requires_member_certificates: false,

@@ -174,9 +174,12 @@ impl StreamWatcher {
         loop {
             let height = *archived.borrow_and_update();
             let keys = self.keys.clone();
-            if gateway.inspect(move |state, _| keys.sweep(state)).await.is_err() {
-                return;
-            }
+            let look = gateway.inspect(move |state, _| {
+                keys.sweep(state);
+                state.globals().policy
+            });
+            let Ok(policy) = look.await else { return };
+            gateway.note_policy(policy);
             cleared.send_replace(height);
             tokio::time::sleep(TICK).await;
             if archived.changed().await.is_err() {

@@ -1,0 +1,128 @@
+//! `kestrel key`: makes and shows a member's key on the machine that holds it, with no connection.
+
+use std::{
+    fmt,
+    io::Write,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    str::FromStr,
+};
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use kestrel_server::sync_parent;
+use kestrel_types::{Credential, Digest, Identity, KeyId, MemberId, MemberKey, PublicKey, Role};
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use crate::{layout::create_private_dir, member::session::read_key, output::show};
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Make a signing key, and print the registration by which the ledger can be given it.
+    New {
+        /// Whose key it is. The operator and its approvers are member 0.
+        member: MemberId,
+        /// An id that none of the member's keys has had.
+        #[arg(long)]
+        id: KeyId,
+        /// The file to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Print a key's id, its public half and its registration.
+    Show { file: PathBuf },
+    /// Print the bearer key that goes with a signing key. With that, `curl` can read and cannot pay.
+    Bearer { file: PathBuf },
+}
+
+/// All that the ledger needs of a signing key, written `kestrel-registration_<member>_<id>_<hash>_<public key>`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Registration {
+    pub(crate) identity: Identity,
+    hash: Digest,
+    public_key: PublicKey,
+}
+
+pub(crate) fn run(command: &Command, json: bool) -> Result<ExitCode> {
+    let key = match command {
+        &Command::New { member, id, ref out } => {
+            let key = new_key(Identity { member, key: id }, true);
+            write_key(out, &key).with_context(|| format!("cannot write {}", out.display()))?;
+            key
+        }
+        Command::Show { file } => read_key(file)?,
+        Command::Bearer { file } => {
+            let bearer = read_key(file)?.reveal();
+            return show(json, &json!({ "bearer": bearer }), bearer);
+        }
+    };
+    let Identity { member, key: id } = key.identity;
+    let mut summary = json!({ "member": member, "key": id });
+    let Some(registration) = Registration::of(&key) else {
+        return show(json, &summary, format_args!("bearer key {id} of member {member}"));
+    };
+    let public_key = registration.public_key;
+    summary["public_key"] = json!(public_key.to_string());
+    summary["registration"] = json!(registration.to_string());
+    let text = format!(
+        "signing key {id} of member {member}\n  public key    {public_key}\n  \
+         registration  {registration}\nShow the public key to anybody, and the registration only to the operator."
+    );
+    show(json, &summary, text)
+}
+
+/// A random signing key, or else a random bearer key.
+pub(crate) fn new_key(identity: Identity, signs: bool) -> MemberKey {
+    match signs {
+        true => MemberKey::signing(identity, rand::random()),
+        false => MemberKey { identity, secret: rand::random(), signer: None },
+    }
+}
+
+/// The file appears whole or not at all, and never replaces another command's.
+pub(crate) fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
+    path.parent().map_or(Ok(()), create_private_dir)?;
+    let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
+    writeln!(draft, "{}", key.export())?;
+    draft.as_file().sync_all()?;
+    draft.persist_noclobber(path)?;
+    Ok(sync_parent(path)?)
+}
+
+impl Registration {
+    fn of(key: &MemberKey) -> Option<Self> {
+        Some(Self { identity: key.identity, hash: key.hash(), public_key: key.public_key()? })
+    }
+
+    pub(crate) fn credential(self, role: Role) -> Credential {
+        Credential { hash: self.hash, role, public_key: Some(self.public_key) }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let parts = Vec::from_iter(text.trim().split('_'));
+        let ["kestrel-registration", member, key, hash, public_key] = parts[..] else {
+            return None;
+        };
+        Some(Self {
+            identity: Identity { member: member.parse().ok()?, key: key.parse().ok()? },
+            hash: Digest(hex::FromHex::from_hex(hash).ok()?),
+            public_key: public_key.parse().ok().filter(|it: &PublicKey| it.checked().is_some())?,
+        })
+    }
+}
+
+impl fmt::Display for Registration {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { identity: Identity { member, key }, hash, public_key } = self;
+        write!(f, "kestrel-registration_{member}_{key}_{hash}_{public_key}")
+    }
+}
+
+impl FromStr for Registration {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::parse(text).ok_or("that is not a registration, as `kestrel key show` prints it")
+    }
+}

@@ -1,0 +1,218 @@
+//! `kestrel order` and `--propose`: commands that take effect only once enough approvers have signed them.
+
+use std::{
+    io::{self, IsTerminal},
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use kestrel_client::{Freshness, Member};
+use kestrel_types::{
+    Admin, Approval, Expiry, MemberId, MemberKey, Operation, Outcome, Request, Role, Seq,
+};
+use serde_json::json;
+
+use super::{
+    number::{Numbering, STEP_CLIENTS, Submitted},
+    order_file::OrderFile,
+    session::{Connection, Session},
+};
+use crate::output::{note, show};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Say in plain words what an order does. This needs no connection.
+    Show { file: PathBuf },
+    /// Show an order, and add the signature of the approver's --key to its file. This needs no connection.
+    Approve { file: PathBuf },
+    /// Send an order that has its approvals. It is safe to run this again.
+    Submit {
+        /// The order, or several copies of it that different approvers have signed.
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+/// The options of a command that may need approvals.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Approval")]
+pub(crate) struct Proposal {
+    /// Send nothing, but write an order to this new file, for `kestrel order approve`.
+    #[arg(long, global = true, value_name = "FILE", conflicts_with = "seq")]
+    propose: Option<PathBuf>,
+    /// For how many hours the order can be submitted.
+    #[arg(long, global = true, default_value_t = 72, value_name = "HOURS")]
+    valid_hours: u16,
+}
+
+pub(super) async fn run(Args { command, connection }: Args, json: bool) -> Result<ExitCode> {
+    match command {
+        Command::Show { file } => {
+            let order = OrderFile::read(&file)?;
+            show(json, &order.to_json(), order.in_words())
+        }
+        Command::Approve { file } => approve(&file, &connection.named_key()?, json),
+        Command::Submit { files } => {
+            submit(&files, &connection.open(MemberId::OPERATOR, json)?).await
+        }
+    }
+}
+
+fn approve(path: &Path, key: &MemberKey, json: bool) -> Result<ExitCode> {
+    let mut file = OrderFile::read(path)?;
+    let signed = key.approve(file.order()).filter(|_| key.identity.member == MemberId::OPERATOR);
+    let (id, signature) = signed.context("that is not an approver's key")?;
+    note(format_args!("{}\n", file.in_words()));
+    if io::stdin().is_terminal() && io::stderr().is_terminal() {
+        note("Type yes to approve it.");
+        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        ensure!(answer.trim() == "yes", "nothing was signed");
+    }
+    file.approval.signatures.retain(|(earlier, _)| *earlier != id);
+    file.approval.signatures.push((id, signature));
+    file.write(path)?;
+    let text = format!("Key {id} has signed {}.", path.display());
+    show(json, &file.to_json(), text)
+}
+
+async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
+    let mut file = OrderFile::read(&paths[0])?;
+    let message = file.order().message();
+    for path in &paths[1..] {
+        let copy = OrderFile::read(path)?;
+        ensure!(copy.order().message() == message, "{} holds another order", path.display());
+        file.approval.signatures.extend(copy.approval.signatures);
+    }
+    ensure!(file.cluster == session.client.cluster(), "the order is for another cluster");
+
+    // The ledger takes no order that has a signature which does not count.
+    let operator = operator(session).await?;
+    let OrderFile { timeline, client, requests, mut approval, .. } = file;
+    approval.signatures.retain(|(id, signature)| {
+        let key = operator.key_details.iter().find(|it| (it.key, it.role) == (*id, Role::Approver));
+        let key = key.filter(|_| operator.keys.contains(id)).and_then(|it| it.public_key);
+        let counts = key.is_some_and(|key| key.has_signed(&message, signature));
+        if !counts {
+            note(format_args!(
+                "key {id} is no approver in force, or has not signed this very order"
+            ));
+        }
+        counts
+    });
+    approval.signatures.sort_by_key(|(id, _)| *id);
+    approval.signatures.dedup_by_key(|(id, _)| *id);
+
+    // An order that was decided may since have expired, or have revoked one of its own approvers.
+    let mut decisions = Vec::new();
+    for Request { seq, operation } in &requests {
+        let first = session.client.status(client, *seq, Freshness::Linearizable);
+        let first = session.wait("the order", first).await?.filter(|it| it.operation == *operation);
+        decisions.extend(first.map(|it| it.decision));
+    }
+    let mut result = Ok(decisions);
+    if result.as_ref().is_ok_and(|known| known.len() < requests.len()) {
+        let (has, needs) = (approval.signatures.len(), operator.policy.approvals);
+        ensure!(has >= needs.into(), "nothing was sent: the order has {has} of {needs} approvals");
+        ensure!(approval.expires >= expiry(0), "nothing was sent: the order has expired");
+        session.catch_signals().context("nothing was sent")?;
+        let sent = session.client.submit_order(timeline, client, &requests, &approval);
+        result = session.wait("the answer to the order", sent).await;
+    }
+    let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
+    let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
+    let result = result.map(|all| all[nth]);
+    Submitted { client, seq: requests[nth].seq, timeline, result }.report_order(session)
+}
+
+async fn operator(session: &Session) -> Result<Member> {
+    let operator = session.client.member(MemberId::OPERATOR, Freshness::Linearizable);
+    Ok(session.wait("the policy", operator).await?.value)
+}
+
+/// This many hours from now.
+pub(crate) fn expiry(hours: u16) -> Expiry {
+    Expiry(
+        (UNIX_EPOCH.elapsed().unwrap_or_default() + Duration::from_hours(hours.into())).as_secs(),
+    )
+}
+
+impl Proposal {
+    pub(super) fn is_wanted(&self) -> bool {
+        self.propose.is_some()
+    }
+
+    /// Sends one command and reports its end, or else writes it as an order.
+    pub(super) async fn or_submit(
+        &self,
+        session: &Session,
+        numbering: &Numbering,
+        admin: Admin,
+    ) -> Result<ExitCode> {
+        if self.is_wanted() {
+            return self.write(session, vec![admin], &[]).await;
+        } else if admin.needs_approval() {
+            Self::ensure_needless(session).await?;
+        }
+        numbering.submit(session, Operation::Admin(admin.into())).await?.report(session, &[])
+    }
+
+    /// Fails if the operator is about to send alone what the ledger is known to take only as an order.
+    pub(super) async fn ensure_needless(session: &Session) -> Result<()> {
+        if session.client.signs() && session.client.identity().member == MemberId::OPERATOR {
+            let needed = operator(session).await.map_or(0, |it| it.policy.approvals);
+            ensure!(
+                needed == 0,
+                "nothing was sent: this takes {needed} approvals. Run it with --propose FILE, have each \
+                 approver run `kestrel order approve FILE --key KEY`, and then run `kestrel order submit FILE`"
+            );
+        }
+        Ok(())
+    }
+
+    /// Writes the commands as an order, and reports that with `more` fields.
+    pub(super) async fn write(
+        &self,
+        session: &Session,
+        commands: Vec<Admin>,
+        more: &[(&str, String)],
+    ) -> Result<ExitCode> {
+        let path = self.propose.as_ref().expect("a proposal is wanted");
+        ensure!(!path.exists(), "{} exists: name a new file", path.display());
+        let needed = operator(session).await?.policy.approvals;
+        let request = |(seq, it): (u64, Admin)| Request {
+            seq: Seq(seq),
+            operation: Operation::Admin(it.into()),
+        };
+        let file = OrderFile {
+            cluster: session.client.cluster(),
+            timeline: session.client.timeline(),
+            client: rand::random_range(STEP_CLIENTS..2 * STEP_CLIENTS),
+            requests: (1..).zip(commands).map(request).collect(),
+            approval: Approval { expires: expiry(self.valid_hours), signatures: Vec::new() },
+        };
+        file.write(path)?;
+        let mut summary = json!({ "outcome": "proposed", "order_file": path, "approvals": needed });
+        let mut text = format!(
+            "{}\n\nNothing was sent. Have {needed} of the approvers run `kestrel order approve {path} --key KEY`, \
+             and then run `kestrel order submit {path}`.",
+            file.in_words(),
+            path = path.display(),
+        );
+        for (name, value) in more {
+            summary[name] = json!(value);
+            text += &format!("\n  {}: {value}", name.replace('_', " "));
+        }
+        session.show(&summary, text)
+    }
+}

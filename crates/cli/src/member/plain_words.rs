@@ -1,0 +1,89 @@
+//! The operator's commands in plain words, for those who approve them. Every field is shown.
+
+use kestrel_api::pb;
+use kestrel_types::{Admin, Amount, Credential, Identity, MemberId, Policy, Role};
+
+/// One sentence on what a command does.
+pub(super) fn command(admin: &Admin) -> String {
+    if let Some((identity, credential)) = admin.added_key() {
+        return added_key(identity, credential);
+    }
+    match *admin {
+        Admin::Issue { account, amount } => {
+            format!("CREATE MONEY: {} in account {account}.", minor_units(amount))
+        }
+        Admin::SetOverdraft { account, limit } => {
+            format!("Let account {account} go {} below zero.", minor_units(limit))
+        }
+        Admin::AddMember { member, ref name } => format!("Admit member {member}, named {name:?}."),
+        Admin::RevokeKey { member, key } => {
+            format!("Revoke key {key} of {} for ever.", party(member))
+        }
+        Admin::SetPolicy { policy: new } => format!("Change the policy to this. {}", policy(new)),
+        Admin::ActivateRules { rules, ref without } => {
+            let left_out =
+                without.iter().map(|id| format!(" Replica {id} need not be able to run it."));
+            format!("Put rules version {rules} in force for good.{}", String::from_iter(left_out))
+        }
+        // JSON leaves some characters as they are that a terminal would act on.
+        _ => {
+            let fields = kestrel_api::json::encode(&pb::Admin::from(admin)).to_string();
+            format!("Send this command: {}", kestrel_api::escape_controls(&fields))
+        }
+    }
+}
+
+/// What a policy demands.
+pub(crate) fn policy(Policy { requires_signatures, approvals }: Policy) -> String {
+    match (requires_signatures, approvals) {
+        (false, _) => {
+            "Signatures are not required, so one stolen replica can make the requests of any \
+                       bearer key."
+                .into()
+        }
+        (true, 0) => "Signatures are required. A full key of the operator's acts alone.".into(),
+        (true, _) => {
+            format!("Signatures are required, and an order needs {approvals} of the approvers.")
+        }
+    }
+}
+
+fn added_key(Identity { member, key }: Identity, credential: Credential) -> String {
+    let Credential { hash, role, public_key } = credential;
+    let power = match (role, member == MemberId::OPERATOR) {
+        (Role::Read, _) => "only read",
+        (Role::Approver, _) => "APPROVE ORDERS",
+        (Role::Full, true) => "ADMINISTER THE LEDGER",
+        (Role::Daily, true) => "open, freeze and close accounts, and change limits",
+        (Role::Full, false) => "SPEND THAT MEMBER'S MONEY, and replace its keys",
+        (Role::Daily, false) => "SPEND THAT MEMBER'S MONEY",
+    };
+    let kind =
+        public_key.map_or("It is a bearer key".into(), |it| format!("Its public key is {it}"));
+    format!("Give {} key {key}, which can {power}. {kind}, and its hash is {hash}.", party(member))
+}
+
+fn party(member: MemberId) -> String {
+    if member == MemberId::OPERATOR { "the operator".into() } else { format!("member {member}") }
+}
+
+/// With the digits in threes, so that one zero too many shows.
+fn minor_units(Amount(amount): Amount) -> String {
+    let mut digits = amount.to_string();
+    for at in (1..digits.len().saturating_sub(2)).rev().step_by(3) {
+        digits.insert(at, ',');
+    }
+    digits + " minor units"
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn amounts_are_grouped_in_threes() {
+        let shown = [0, 999, 1000, 123_456, 1_234_567].map(|it| minor_units(Amount(it)));
+        let expected = ["0", "999", "1,000", "123,456", "1,234,567"];
+        assert_eq!(shown, expected.map(|it| format!("{it} minor units")));
+    }
+}

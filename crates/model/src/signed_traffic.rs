@@ -1,0 +1,146 @@
+//! Runs of batches that are signed, forged, expired, approved, or beyond their key's role.
+
+use kestrel_types::{
+    AccountId, Admin, Amount, Annex, Approval, Batch, ClientId, ClusterId, Credential, Digest,
+    Expiry, Identity, KeyId, MemberId, MemberKey, Operation, Order, Policy, PublicKey, Request,
+    Role, Seq, TimelineId, Transfer, codec,
+};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+const OPERATOR: MemberId = MemberId::OPERATOR;
+const BEARER: u32 = 0;
+const FULL: u32 = 10;
+const APPROVERS: [u32; 2] = [11, 12];
+/// The keys that come and go. The last is in another thousand.
+const PASSING: [u32; 6] = [13, 14, 15, 16, 17, 1013];
+const NEVER: Expiry = Expiry(u64::MAX);
+
+/// A member's signing key.
+pub fn signing_key(member: MemberId, id: u32) -> MemberKey {
+    let seed = blake3::hash(&codec::encode(&(member, id))).into();
+    MemberKey::signing(Identity { member, key: KeyId(id) }, seed)
+}
+
+fn register(member: MemberId, id: u32, role: Role) -> Admin {
+    let key = signing_key(member, id);
+    Admin::adding(key.identity, key.credential(role))
+}
+
+pub(crate) struct SignedTraffic {
+    random: ChaCha8Rng,
+    pub(crate) cluster: ClusterId,
+    /// The last number of each member, far above those of the other traffic.
+    seqs: [u64; 2],
+}
+
+impl SignedTraffic {
+    pub(crate) fn new(seed: u64) -> Self {
+        let random = ChaCha8Rng::seed_from_u64(!seed);
+        Self { random, cluster: ClusterId::default(), seqs: [1 << 40; 2] }
+    }
+
+    /// Mostly nothing. A run may require signatures, and ends by allowing bearer keys again.
+    pub(crate) fn run(&mut self) -> Vec<Batch> {
+        if !self.random.random_bool(0.04) {
+            return Vec::new();
+        }
+        let lasting =
+            [register(OPERATOR, FULL, Role::Full), register(MemberId(1), FULL, Role::Full)];
+        let lasting =
+            lasting.into_iter().chain(APPROVERS.map(|id| register(OPERATOR, id, Role::Approver)));
+        let mut batches = vec![self.batch(OPERATOR, BEARER, lasting.map(command).collect())];
+        let (requires_signatures, approvals) =
+            (self.random.random_bool(0.8), self.pick(&[0, 1, 2, 9]));
+        batches.push(self.set_policy(Policy { requires_signatures, approvals }));
+        batches.extend((0..10).map(|_| self.any_batch()));
+        batches.push(self.set_policy(Policy::default()));
+        batches
+    }
+
+    fn set_policy(&mut self, policy: Policy) -> Batch {
+        let mut batch = self.batch(OPERATOR, FULL, vec![command(Admin::SetPolicy { policy })]);
+        self.approve(&mut batch, &APPROVERS, NEVER);
+        signing_key(OPERATOR, FULL).signed(batch, self.cluster, NEVER)
+    }
+
+    fn any_batch(&mut self) -> Batch {
+        let (member, passing) = (MemberId(self.pick(&[0, 1])), self.pick(&PASSING));
+        let id = self.pick(&[FULL, FULL, FULL, FULL, passing, passing, BEARER, APPROVERS[0]]);
+        let operations =
+            (0..self.pick(&[1, 1, 2])).map(|_| self.operation(member, passing)).collect();
+        let mut batch = self.batch(member, id, operations);
+        if self.random.random_bool(if member == OPERATOR { 0.6 } else { 0.05 }) {
+            let [one, other] = APPROVERS;
+            let second = self.pick(&[other, other, other, one, FULL, passing]);
+            let (count, expires) = (self.pick(&[1, 2, 2]), self.expiry());
+            self.approve(&mut batch, &[one, second][..count], expires);
+        }
+        let mut key = signing_key(member, id);
+        match self.random.random_range(0..20) {
+            0 => return batch,
+            1 => key.signer = signing_key(member, id + 1).signer,
+            _ if id == BEARER => return batch,
+            _ => {}
+        }
+        let mut batch = key.signed(batch, self.cluster, self.expiry());
+        batch.client.number += u64::from(self.random.random_bool(0.05));
+        batch
+    }
+
+    fn operation(&mut self, sender: MemberId, id: u32) -> Operation {
+        let (member, key) =
+            (self.pick(&[sender, sender, sender, OPERATOR, MemberId(1)]), KeyId(id));
+        command(match self.random.random_range(0..10) {
+            0..3 => register(member, id, self.pick(&Role::ALL)),
+            3 => {
+                let taken = signing_key(OPERATOR, APPROVERS[0]).public_key();
+                let public_key = self.pick(&[None, taken, Some(PublicKey(Digest::default()))]);
+                let credential =
+                    Credential { public_key, role: self.pick(&Role::ALL), ..Credential::default() };
+                Admin::RegisterKey { member, key, credential }
+            }
+            4 => Admin::RevokeKey { member, key },
+            5 => Admin::Issue { account: AccountId(1), amount: Amount(5) },
+            6 => Admin::SetFrozen { account: AccountId(1), frozen: false },
+            _ => {
+                let from = AccountId(4 + sender.0);
+                return Operation::Transfer(Transfer::new(from, AccountId(2), Amount(1)));
+            }
+        })
+    }
+
+    fn batch(&mut self, member: MemberId, id: u32, operations: Vec<Operation>) -> Batch {
+        let seq = &mut self.seqs[member.0 as usize];
+        let request = |operation| {
+            *seq += 1;
+            Request { seq: Seq(*seq), operation }
+        };
+        Batch {
+            client: ClientId { member, number: 0 },
+            key: KeyId(id),
+            timeline: TimelineId::FIRST,
+            requests: operations.into_iter().map(request).collect(),
+            annex: Annex::default(),
+        }
+    }
+
+    fn approve(&self, batch: &mut Batch, ids: &[u32], expires: Expiry) {
+        let order = Order::of(batch, self.cluster, expires);
+        let signatures =
+            ids.iter().filter_map(|id| signing_key(OPERATOR, *id).approve(order)).collect();
+        batch.annex.approval = Some(Box::new(Approval { expires, signatures }));
+    }
+
+    fn expiry(&mut self) -> Expiry {
+        if self.random.random_bool(0.1) { Expiry(self.pick(&[0, 1, 2])) } else { NEVER }
+    }
+
+    fn pick<T: Copy>(&mut self, among: &[T]) -> T {
+        *among.choose(&mut self.random).expect("not empty")
+    }
+}
+
+fn command(admin: Admin) -> Operation {
+    Operation::Admin(admin.into())
+}
