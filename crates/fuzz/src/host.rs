@@ -45,6 +45,8 @@ pub(crate) fn genesis() -> Ledger {
         limits: Limits::default(),
         members: (0..3).map(member).collect(),
         accounts: (1..=4).map(account).collect(),
+        policy: Default::default(),
+        credentials: Vec::new(),
     };
     Ledger::genesis(genesis, kestrel_ledger::Options::default()).expect("the genesis is valid")
 }

@@ -85,5 +85,7 @@ fn report(id: u8) -> Report {
         counters: Counters::default(),
         happenings: [Happening { at, kind: "leader".into(), text: "Replica 0 leads.".into() }]
             .into(),
+        policy: Default::default(),
+        forgers: Vec::new(),
     }
 }

@@ -202,6 +202,8 @@ fn write_wrong_genesis(cluster: &Cluster, id: ReplicaId) -> Result<()> {
         limits: Default::default(),
         members: vec![GenesisMember { id: owner, name: "Operator".into(), keys }],
         accounts: vec![GenesisAccount { id: PAYEE, owner, currency, balance: Amount(1 << 30) }],
+        policy: Default::default(),
+        credentials: Vec::new(),
     };
     let checkpoint = Ledger::genesis(genesis, kestrel_ledger::Options { threads: 1 })?.checkpoint();
     let home = RealDisk::new(cluster.replica_dir(id))?;
