@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, Annex, ClientId, Credential, Currency, Digest, Height, HoldId, KeyId,
-    LimitsChange, MemberId, Policy, ReplicaId, RulesVersion, Seq, TimelineId, Timestamp,
+    LimitsChange, MemberId, Policy, ReplicaId, Roster, RulesVersion, Seq, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -132,6 +132,8 @@ pub enum Admin {
     /// Says that the true date is within a day of this one. The ledger's date may then jump to it by
     /// more than a day, once a majority of the replicas' clocks agree. It sets no date by itself.
     ConfirmDate { date: Timestamp },
+    /// Replaces the roster, and so adds or removes observers.
+    SetRoster { roster: Roster },
     /// Gives a member a key that has a role, and may have a public half.
     RegisterKey { member: MemberId, key: KeyId, credential: Credential },
     /// Changes whether batches must be signed, and how many approvers an order needs.
@@ -205,6 +207,7 @@ impl Admin {
             | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
+            Self::SetRoster { .. } => RulesVersion::V2,
             Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
         }

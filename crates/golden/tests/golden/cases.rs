@@ -40,7 +40,7 @@ cases! {
         CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
-    V2: [SetFloor { .. }, ConfirmDate { .. }, RegisterKey { .. }, SetPolicy { .. }]
+    V2: [SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }, RegisterKey { .. }, SetPolicy { .. }]
 }
 
 cases! {
@@ -60,7 +60,13 @@ cases! {
         UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
+<<<<<<< ours
     V2: [FloorNotHigher, FloorTooHigh, InvalidKey, TooManyKeys, InvalidPolicy];
+||||||| base
+    V2: [FloorNotHigher, FloorTooHigh];
+=======
+    V2: [FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster];
+>>>>>>> theirs
     LedgerFull => "a table of 2^30 rows, which no golden file can hold"
 }
 
