@@ -156,8 +156,14 @@ impl Need {
     #[inline]
     fn of(operation: &Operation, sender: Identity) -> Self {
         let is_operator = sender.member == MemberId::OPERATOR;
-        let Operation::Admin(admin) = operation else {
-            return if is_operator { Self::Full } else { Self::Daily };
+        // No wildcard, so that an operation which wraps a command cannot slip past its approvers.
+        let admin = match operation {
+            Operation::Admin(admin) => admin,
+            Operation::Transfer(_)
+            | Operation::Linked(_)
+            | Operation::Hold(_)
+            | Operation::Confirm(_)
+            | Operation::Release(_) => return if is_operator { Self::Full } else { Self::Daily },
         };
         match **admin {
             Admin::RevokeKey { member, key } if sender == (Identity { member, key }) => {

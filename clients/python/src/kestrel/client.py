@@ -1,7 +1,6 @@
 """The handle that applications hold."""
 
 import math
-import re
 import threading
 import weakref
 from collections.abc import Iterator, Sequence
@@ -29,6 +28,7 @@ from .model import (
 from .outbox import SECOND_LEDGER, End
 from .profile import Profile
 from .proof import BalanceProof, Receipt
+from .signing import MemberKey
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
 
 Freshness = Literal["session", "linearizable"] | int
@@ -52,6 +52,11 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
     operation_pb2.VERDICT_TOO_OLD: (errors.TooOld, "may have settled, but is past retention"),
     operation_pb2.VERDICT_KEY_REVOKED: (errors.Unauthenticated, "was sent with a revoked key"),
     operation_pb2.VERDICT_SUSPENDED: (errors.Suspended, "was sent while the member is suspended"),
+    operation_pb2.VERDICT_FORGED: (errors.Forbidden, "was altered by a replica: tell the operator"),
+    operation_pb2.VERDICT_NOT_PERMITTED: (
+        errors.Forbidden,
+        "needs a signing key, another role, or approvals",
+    ),
     operation_pb2.VERDICT_RETIRED: (errors.Retired, "was never used, and its client is retired"),
 }
 
@@ -62,6 +67,9 @@ class Client:
     Calls go to the replica through which a transfer takes least time. When that fails they move to
     a spare and are repeated there under the same numbers, until they have an answer or `deadline_s`
     has passed, which may be `math.inf`. It runs threads of its own, so make it after any `fork`.
+
+    `key` is the text of the member's key file. A signing key signs each attempt to send a batch,
+    and that signature holds for `signature_lifetime_s` by this machine's clock.
 
     If the cluster requires client certificates, `certificate` is the PEM text that the operator
     issued: the certificate, and its private key.
@@ -74,16 +82,15 @@ class Client:
         deadline_s: float = 30.0,
         *,
         certificate: str | None = None,
+        signature_lifetime_s: float = 300.0,
     ) -> None:
-        parts = re.fullmatch(r"kestrel_(\d+)_\d+_[0-9a-fA-F]{64}", key.strip())
-        if not parts:
-            raise ValueError("a member key looks like kestrel_<member>_<key id>_<64 hex digits>")
+        own = MemberKey(key, profile.cluster, signature_lifetime_s)
         if math.isnan(deadline_s):
             raise ValueError("a deadline is a number of seconds")
-        self.member = int(parts[1])
+        self.member = own.member
         self._profile, self._deadline_s = profile, deadline_s
         self._continuity = Continuity()
-        self._driver = Driver(profile, parts[0], certificate, self._continuity)
+        self._driver = Driver(profile, own.bearer, certificate, self._continuity, own.sign)
         self._close = weakref.finalize(self, self._driver.close)
         self._token, self._token_lock = 0, threading.Lock()
         # How many things the application was told that have no height, and how many of them the

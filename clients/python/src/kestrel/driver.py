@@ -18,7 +18,7 @@ from . import errors
 from .continuity import Continuity
 from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
-from .outbox import End, Outbox
+from .outbox import End, Outbox, Sign
 from .profile import Profile
 from .route import HANG_UP_MIN_S, Action, Replica, Route, Stream
 from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
@@ -99,6 +99,7 @@ class Driver:
         key: str,
         certificate: str | None,
         continuity: Continuity | None = None,
+        sign: Sign | None = None,
     ) -> None:
         self._continuity = continuity or Continuity()
         for timeline in profile.timeline_ids():
@@ -107,7 +108,7 @@ class Driver:
         self._tls = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
         self._profile, self._key = profile, key
         self._route = Route(time.monotonic(), len(profile.replicas), random.SystemRandom().random())
-        self._outbox, self._links = Outbox(self._continuity.ended), dict[int, Link]()
+        self._outbox, self._links = Outbox(self._continuity.ended, sign), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
         self._is_closed = False

@@ -37,7 +37,7 @@ class Retired(KestrelError):
 
 
 class Forbidden(KestrelError):
-    """Only the operator may ask this."""
+    """The key may not do this, or not alone. This says nothing of earlier attempts."""
 
 
 class NotFound(KestrelError):

@@ -14,6 +14,9 @@ CHANGED_NOTHING = (
     operation_pb2.VERDICT_SUSPENDED,
     operation_pb2.VERDICT_RETIRED,
     operation_pb2.VERDICT_OTHER_TIMELINE,
+    operation_pb2.VERDICT_FORGED,
+    operation_pb2.VERDICT_SIGNATURE_EXPIRED,
+    operation_pb2.VERDICT_NOT_PERMITTED,
 )
 
 

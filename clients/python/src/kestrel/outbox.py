@@ -5,18 +5,19 @@ These are the rules for sending and retrying, from the comment on `Submit` in le
 
 import itertools
 import math
+import struct
 import threading
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from . import errors
 from .route import Replica
 from .v1 import ledger_pb2, problem_pb2
-from .v1.operation_pb2 import Answer, Request, Verdict
+from .v1.operation_pb2 import Answer, BatchSignature, Request, Verdict
 
 MESSAGE_BYTES_MAX = 2 << 20
-# More than a batch's id, its client number, its timeline and its framing take.
-BATCH_OVERHEAD_BYTES = 48
+# More than a batch's id, its client number, its timeline, its signature and its framing take.
+BATCH_OVERHEAD_BYTES = 128
 OVERTAKEN = (
     "not yet known: the cluster has been recovered, and may have forgotten a refusal. "
     "Send the request again only if you have not replaced it"
@@ -24,6 +25,8 @@ OVERTAKEN = (
 SECOND_LEDGER = "the replica serves a timeline from before the last recovery"
 
 End = Answer | errors.KestrelError
+# Signs a timeline, a client number and requests.
+Sign = Callable[[int, int, Iterable[Request]], BatchSignature | None]
 
 
 @dataclass(eq=False)
@@ -55,7 +58,8 @@ class Batch:
 class Outbox:
     """The batches that have no answer yet."""
 
-    def __init__(self, ended_timelines: Container[int] = ()) -> None:
+    def __init__(self, ended_timelines: Container[int] = (), sign: Sign | None = None) -> None:
+        self._sign = sign
         self._ended_timelines = ended_timelines
         self.batches: dict[int, Batch] = {}
         self._ids, self._sent_at = itertools.count(), -math.inf
@@ -128,6 +132,11 @@ class Outbox:
                 unanswered += batch.transfers
                 batch.sent_in = timeline if batch.timeline is None else batch.timeline
                 batch.obstacle = f"replica {gateway.id} has not answered"
+            try:
+                signature = self._signature(batch)
+            except (errors.KestrelError, struct.error) as error:
+                self.fail(batch, errors.Invalid(f"the batch cannot be signed: {error}"))
+                continue
             held, room = held + batch.transfers, room - batch.size_bytes
             batch.held_by, batch.retry_at, self._sent_at = gateway, now, now
             message.batches.add(
@@ -136,8 +145,14 @@ class Outbox:
                 requests=batch.requests.values(),
                 timeline=batch.sent_in,
                 after_height=batch.after_height,
+                signature=signature,
             )
         return message if message.batches else None
+
+    def _signature(self, batch: Batch) -> BatchSignature | None:
+        if self._sign is None or batch.sent_in is None:
+            return None
+        return self._sign(batch.sent_in, batch.client, batch.requests.values())
 
     def on_reply(
         self, now: float, replica: Replica, reply: ledger_pb2.BatchReply, timeline: int = 0

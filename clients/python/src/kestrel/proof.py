@@ -161,11 +161,20 @@ def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
     _require(isinstance(operation, Linked) or not wire.legs, "only a link has legs")
     leaf = _seal(wire) + bytes([1, wire.refusal - 1] if wire.refusal else [0, 0])
     leaf += _numbers(wire.member)
+    shown = operation.transfers if isinstance(operation, Linked) else ()
+    leaf += operation_bytes(wire.request, _legs(wire, shown))
+    leaf += _stated_currency(wire)
+    return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
+
+
+def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
+    """A request as it is signed, and as its leaf holds it. A link has the hashes of its `legs`."""
+    operation, leaf = model.operation(request), b""
     match operation:
         case Transfer():
             leaf += b"\0" + _transfer(operation)
-        case Linked(shown):
-            leaf += b"\1" + _numbers(len(wire.legs)) + _legs(wire, shown)
+        case Linked():
+            leaf += b"\1" + _numbers(len(legs)) + b"".join(legs)
         case Hold(id, transfer, lifetime_ms):
             leaf += b"\2" + _numbers(id, lifetime_ms) + _transfer(transfer)
         case Confirm(id, transfer):
@@ -174,11 +183,10 @@ def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
             leaf += b"\4" + _numbers(id)
         case _:
             leaf += _admin(operation)
-    leaf += _stated_currency(wire)
-    return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
+    return leaf
 
 
-def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> bytes:
+def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> list[bytes]:
     blinded = sum(leg.HasField("blind") for leg in wire.legs)
     _require(blinded == len(shown), "the legs and the transfers disagree")
     transfers = iter(shown)
@@ -190,7 +198,7 @@ def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> bytes:
         _require(not leg.HasField("currency"), "a hidden leg shows no currency")
         return _sized(leg.hash, DIGEST_BYTES)
 
-    return b"".join(map(leg_hash, wire.legs))
+    return list(map(leg_hash, wire.legs))
 
 
 def _admin(admin: operation_pb2.Admin) -> bytes:
@@ -201,6 +209,11 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return b"\x10" + _numbers(it.member) + _text(it.name)
         case "add_key":
             return b"\x11" + _numbers(it.member, it.key) + _sized(it.hash, DIGEST_BYTES)
+        case "register_key" if 1 <= it.role <= 4 and len(it.public_key) in (0, 32):
+            key = _numbers(it.member, it.key) + _sized(it.hash, DIGEST_BYTES)
+            return b"\x46" + key + bytes([it.role - 1, bool(it.public_key), *it.public_key])
+        case "set_policy" if it.approvals <= 16:
+            return bytes([0x47, it.requires_signatures, it.approvals])
         case "revoke_key":
             return b"\x12" + _numbers(it.member, it.key)
         case "open_account":

@@ -60,13 +60,7 @@ cases! {
         UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
-<<<<<<< ours
-    V2: [FloorNotHigher, FloorTooHigh, InvalidKey, TooManyKeys, InvalidPolicy];
-||||||| base
-    V2: [FloorNotHigher, FloorTooHigh];
-=======
-    V2: [FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster];
->>>>>>> theirs
+    V2: [FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy];
     LedgerFull => "a table of 2^30 rows, which no golden file can hold"
 }
 
