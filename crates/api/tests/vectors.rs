@@ -52,9 +52,13 @@ fn vectors() -> Value {
         requests: vec![Request { seq: Seq(seq), operation: operation.clone() }],
         annex: Default::default(),
     });
+    let ask = |id| Batch::querying(MemberId(2), TimelineId::FIRST, Query::Balance(AccountId(id)));
+    let batches = batches.chain([1, 3, 4, 6, 7, 2].map(ask));
     let time = Timestamp(1_800_000_000_000_000);
-    let blocks =
-        [block(Height(1), time, &batches.collect::<Vec<_>>()), block(Height(2), time, &[])];
+    let blocks = [
+        block(Height(1), time, &batches.collect::<Vec<_>>()),
+        block(Height(2), BlockTime { time, elapsed_us: 60_000_000 }, &[]),
+    ];
     let executed = ledger.execute(&blocks);
     ledger.finalize(Height(1));
 
@@ -65,16 +69,22 @@ fn vectors() -> Value {
         json::encode(&pb::Receipt::from(&receipt))
     };
     let own = || certify(*header, None, CLUSTER);
-    let balance = ledger.final_state().prove_balance(AccountId(2), &own()).unwrap();
+    let balance = ledger.final_state().proven_balance(AccountId(2)).unwrap().with(own());
     let balance = json::encode(&pb::BalanceProof::from(&balance));
     let (link, payee) = (3, Some(AccountId(3)));
     let inherited = receipt(0, certify(*header, Some(executed[1].header), CLUSTER), None);
 
+    let expiry = |index| {
+        let receipt =
+            Receipt::build(&executed[1], index, certify(executed[1].header, None, CLUSTER));
+        json::encode(&pb::Receipt::from(&receipt.unwrap()))
+    };
     let each = requests.iter().zip(0..).map(|((name, ..), at)| (*name, receipt(at, own(), None)));
     let valid = each.chain([
         ("a link as one payee sees it", receipt(link, own(), payee)),
         ("a transfer as its payee sees it", receipt(0, own(), payee)),
         ("final through a descendant", inherited.clone()),
+        ("an expired hold", expiry(0)),
         ("a balance", balance.clone()),
     ]);
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));

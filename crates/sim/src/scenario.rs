@@ -8,7 +8,7 @@ use kestrel_node::{Options, Schedule, SnapshotOptions};
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::{HistoryOptions, LogOptions};
 use kestrel_types::{
-    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Timestamp,
+    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Role, Timestamp,
 };
 
 use crate::{
@@ -24,7 +24,11 @@ pub(crate) const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 
 fn tight_limits() -> Limits {
     let member = MemberLimits { ranges_max: 4, holds_max: 2, ..MemberLimits::default() };
-    Limits { member, sweep_rows_max: NonZero::<u32>::MIN }
+    Limits {
+        member,
+        sweep_rows_max: NonZero::<u32>::MIN,
+        seal_interval_ms: NonZero::new(500).expect("not 0"),
+    }
 }
 
 #[derive(Debug)]
@@ -161,6 +165,7 @@ impl Scenario {
             currency: Currency::EUR,
             balance: Amount(GENESIS_BALANCE),
         };
+        let signing_keys = (0..=MEMBERS).map(MemberId).map(crate::signed::signing_key);
         let genesis = Genesis {
             cluster: CLUSTER,
             secret: [9; 32],
@@ -169,7 +174,9 @@ impl Scenario {
             members: (0..=MEMBERS).map(MemberId).map(member).collect(),
             accounts: (1..=GENESIS_ACCOUNTS).map(AccountId).map(account).collect(),
             policy: Default::default(),
-            credentials: Vec::new(),
+            credentials: signing_keys
+                .map(|key| (key.identity, key.credential(Role::Full)))
+                .collect(),
         };
         Ledger::genesis(genesis, self.options.ledger).expect("it is sound")
     }

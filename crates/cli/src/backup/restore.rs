@@ -266,7 +266,7 @@ fn replace_operator_keys(
     let first_seq = rand::random_range(1 << 47..1 << 48);
     let parent = *ledger.final_header();
     let timeline = TimelineId::of(parent.cluster, parent.term);
-    let add = |it: &MemberKey| Admin::AddKey { member, key: it.identity.key, hash: it.hash() };
+    let add = |it: &MemberKey| Admin::adding(it.identity, it.credential(Role::Full));
     let add = [(*signer.context("the operator has no key")?, add(&new)), (id, add(&archiver))];
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
     let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);

@@ -24,7 +24,7 @@ use crate::{
     runtime::admission::Permit,
 };
 
-/// The least time between ticks: how late a feed's page or a stream's revocation can be.
+/// The least time between ticks: how late a feed's entry or a stream's revocation can be.
 const TICK: Duration = Duration::from_millis(100);
 /// How late a new key's token can become known, or a revoked one's be forgotten.
 const TOKENS_INTERVAL: Duration = Duration::from_secs(1);
@@ -169,17 +169,23 @@ impl StreamWatcher {
         *self.archived.borrow()
     }
 
+    /// Marks the streams whose keys any archived block has revoked. `None` if the replica is stopping.
+    pub(super) async fn sweep(&self, gateway: &Gateway) -> Option<()> {
+        let keys = self.keys.clone();
+        let look = gateway.inspect(move |state, _| {
+            keys.sweep(state);
+            state.globals().policy
+        });
+        look.await.ok().map(|policy| gateway.note_policy(policy))
+    }
+
     async fn tick(self: Arc<Self>, gateway: Gateway, cleared: watch::Sender<Height>) {
         let mut archived = gateway.archived();
         loop {
             let height = *archived.borrow_and_update();
-            let keys = self.keys.clone();
-            let look = gateway.inspect(move |state, _| {
-                keys.sweep(state);
-                state.globals().policy
-            });
-            let Ok(policy) = look.await else { return };
-            gateway.note_policy(policy);
+            if self.sweep(&gateway).await.is_none() {
+                return;
+            }
             cleared.send_replace(height);
             tokio::time::sleep(TICK).await;
             if archived.changed().await.is_err() {
