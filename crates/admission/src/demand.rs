@@ -8,6 +8,8 @@ const REQUEST_BYTES: usize = 32;
 /// Besides the reference.
 const TRANSFER_BYTES: usize = 48;
 const COMMAND_BYTES: usize = 96;
+/// A payment id, its creation time, and the index of the id and the reference.
+const PAYMENT_ID_BYTES: usize = 64;
 /// What a batch costs in bookkeeping, so that tiny ones are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 128;
 
@@ -29,7 +31,8 @@ impl Cost {
             count += u64::from(request.operation.cost());
             bytes += REQUEST_BYTES + transfers.len() * TRANSFER_BYTES;
             bytes += references.map(str::len).sum::<usize>();
-            if matches!(request.operation, Operation::Admin(_)) {
+            bytes += request.operation.identified().map_or(0, |_| PAYMENT_ID_BYTES);
+            if matches!(request.operation.inner(), Operation::Admin(_)) {
                 bytes += COMMAND_BYTES;
             }
         }
@@ -74,6 +77,13 @@ impl Offer {
 
     pub(crate) fn after(self, height: Height) -> Self {
         Self { submission: self.submission.after(height), ..self }
+    }
+
+    /// Sets [`Submission::since`].
+    #[must_use]
+    pub fn since(mut self, height: Option<u64>) -> Self {
+        self.submission.since = height.map(Height);
+        self
     }
 
     pub(crate) fn bytes(&self) -> usize {

@@ -39,6 +39,7 @@ impl From<Answer> for pb::Answer {
             Answer::KeyRevoked => bare(Verdict::KeyRevoked),
             Answer::Suspended => bare(Verdict::Suspended),
             Answer::Retired => bare(Verdict::Retired),
+            Answer::Mistimed => bare(Verdict::Mistimed),
         };
         let iso20022 = match answer {
             Answer::Final(Outcome::Refused(refusal), _) => refusal.iso20022().unwrap_or("").into(),
@@ -61,6 +62,7 @@ impl TryFrom<pb::Answer> for Answer {
             Verdict::KeyRevoked => Self::KeyRevoked,
             Verdict::Suspended => Self::Suspended,
             Verdict::Retired => Self::Retired,
+            Verdict::Mistimed => Self::Mistimed,
             verdict => {
                 let place = Place { height: Height(answer.height), index: answer.index };
                 Self::Final(decode(verdict, answer.refusal)?, place)
@@ -79,6 +81,7 @@ impl From<(ClientId, &Request, Effect)> for pb::LogEntry {
             Effect::Suspended => (Verdict::Suspended, 0),
             Effect::Retired => (Verdict::Retired, 0),
             Effect::OtherTimeline => (Verdict::OtherTimeline, 0),
+            Effect::Mistimed => (Verdict::Mistimed, 0),
         };
         Self {
             member: client.member.0,
@@ -101,6 +104,7 @@ impl TryFrom<pb::LogEntry> for (ClientId, Request, Effect) {
             Verdict::Suspended => Effect::Suspended,
             Verdict::Retired => Effect::Retired,
             Verdict::OtherTimeline => Effect::OtherTimeline,
+            Verdict::Mistimed => Effect::Mistimed,
             verdict => Effect::Recorded(decode(verdict, entry.refusal)?),
         };
         let request = entry.request.ok_or(Invalid("a log entry needs a request"))?.try_into()?;

@@ -4,9 +4,9 @@
 //! the ledger refuses it, and the refusal has a place in the log.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId, KeyId,
-    LINKED_TRANSFERS_MAX, MemberId, Operation, REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq,
-    TEXT_BYTES_MAX, Timestamp, Transfer,
+    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId,
+    Identified, InvalidPaymentId, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation, PaymentId,
+    REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq, TEXT_BYTES_MAX, Timestamp, Transfer,
 };
 
 use crate::{
@@ -70,7 +70,7 @@ impl TryFrom<pb::Transfer> for Transfer {
 
 impl From<&Request> for pb::Request {
     fn from(request: &Request) -> Self {
-        let operation = match &request.operation {
+        let operation = match request.operation.inner() {
             Operation::Transfer(transfer) => Wire::Transfer(transfer.into()),
             Operation::Linked(transfers) => {
                 Wire::Linked(pb::Linked { transfers: transfers.iter().map(Into::into).collect() })
@@ -86,8 +86,16 @@ impl From<&Request> for pb::Request {
             })),
             Operation::Release(id) => Wire::Release(pb::Release { id: id.0 }),
             Operation::Admin(admin) => Wire::Admin(Box::new(admin.as_ref().into())),
+            // An id inside an id has no form on the wire, and a request with no operation is invalid.
+            Operation::Identified(_) => return Self::default(),
         };
-        Self { seq: request.seq.0, operation: Some(operation) }
+        let identified = request.operation.identified();
+        Self {
+            seq: request.seq.0,
+            payment_id: identified.map(|it| it.id.to_string()),
+            created_s: identified.map(|it| it.created_s).filter(|created_s| *created_s != 0),
+            operation: Some(operation),
+        }
     }
 }
 
@@ -116,7 +124,31 @@ impl TryFrom<pb::Request> for Request {
             Wire::Release(release) => Operation::Release(HoldId(release.id)),
             Wire::Admin(admin) => Operation::Admin(Box::new((*admin).try_into()?)),
         };
-        Ok(Self { seq: Seq(request.seq), operation })
+        let id = request.payment_id.as_deref().map(payment_id).transpose()?;
+        Ok(Self { seq: Seq(request.seq), operation: identify(operation, id, request.created_s)? })
+    }
+}
+
+/// Checks a payment id.
+pub fn payment_id(text: &str) -> Result<PaymentId, Invalid> {
+    text.parse().map_err(|_| Invalid(InvalidPaymentId::TEXT))
+}
+
+#[inline]
+fn identify(
+    operation: Operation,
+    id: Option<PaymentId>,
+    created_s: Option<u32>,
+) -> Result<Operation, Invalid> {
+    match (id, created_s.unwrap_or(0)) {
+        (None, 0) => Ok(operation),
+        (None, _) => Err(Invalid("`created_s` needs a `payment_id`")),
+        (Some(_), _) if !operation.takes_id() => {
+            Err(Invalid("this operation takes no `payment_id`"))
+        }
+        (Some(id), created_s) => {
+            Ok(Operation::Identified(Box::new(Identified { id, created_s, operation })))
+        }
     }
 }
 

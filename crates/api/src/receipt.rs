@@ -4,8 +4,8 @@
 //! in a message that verifies is true.
 
 use kestrel_types::{
-    Account, AccountId, AccountStatus, Amount, Balance, BalanceProof, Content, Currency, Leg,
-    MemberId, Numbers, Operation, Receipt, Request, Seq, Transfer,
+    Account, AccountId, AccountStatus, Amount, Balance, BalanceProof, Content, Currency,
+    Identified, Leg, MemberId, Numbers, Operation, Receipt, Request, Seq, Transfer,
     merkle::{Blind, Path},
 };
 
@@ -125,6 +125,12 @@ impl From<&Receipt> for pb::Receipt {
                 (Operation::Linked(shown.collect()), None, &legs[..])
             }
         };
+        let operation = match receipt.payment_id {
+            Some((id, created_s)) => {
+                Operation::Identified(Box::new(Identified { id, created_s, operation }))
+            }
+            None => operation,
+        };
         let (verdict, refusal) = answer::encode(receipt.outcome);
         Self {
             member: receipt.member.0,
@@ -153,13 +159,14 @@ impl TryFrom<pb::Receipt> for Receipt {
             (Some(receipt::Numbers::Seal(seal)), _) => Numbers::Sealed(digest(seal)?),
             _ => return Err(Invalid("a receipt needs a client number and a blind, or a seal")),
         };
-        let content = match operation {
+        let content = match operation.inner().clone() {
             Operation::Linked(shown) => Content::Link(legs(&stated.legs, shown)?),
             operation => Content::Whole(operation, optional_currency(&stated.currency)?),
         };
         let receipt = Self {
             member: MemberId(stated.member),
             numbers,
+            payment_id: operation.identified().map(|it| (it.id, it.created_s)),
             content,
             outcome: answer::decode(stated.verdict(), stated.refusal)?,
             path: part(stated.path.clone())?,

@@ -46,7 +46,7 @@ impl Client {
             for sent in page.entries.into_iter().take_while(is_before_end).filter_map(|it| it.sent)
             {
                 let (_, request, effect): (ClientId, Request, Effect) = sent.try_into()?;
-                if let Operation::Hold(hold) = request.operation
+                if let Operation::Hold(hold) = request.operation.inner().clone()
                     && hold.id == id
                     && effect == Effect::Recorded(Outcome::Settled)
                 {

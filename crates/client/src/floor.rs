@@ -66,6 +66,7 @@ impl Client {
                 requests: vec![(&request).into()],
                 signature: None,
                 approval: None,
+                since: None,
             };
             let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
             let answer = sent.await?.answers.pop().ok_or(Error::Malformed("it has no answer"))?;

@@ -65,7 +65,12 @@ impl OldLedger {
         executed.header.requests_root = executed.request_tree().root();
         // Elapsed time starts at the last date. So each hold keeps its expiry as a number, and has
         // as long left as it had at the last block.
-        let globals = Globals { elapsed: Elapsed(parent.time.0), confirmed_date, floor };
+        let globals = Globals {
+            payment_ids: Default::default(),
+            elapsed: Elapsed(parent.time.0),
+            confirmed_date,
+            floor,
+        };
         let ledger = self.into_import()?.finish(executed.header, globals, options)?;
         executed.header = *ledger.final_header();
         Ok((ledger, FinalBlock { executed: executed.into(), certificate: None }))

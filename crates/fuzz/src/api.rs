@@ -139,6 +139,7 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
             requests: requests.map(Into::into).collect(),
             signature: None,
             approval: None,
+            since: None,
         };
         seeds.push(seed(member, "POST /v1/batches", json::encode(&batch).to_string().as_bytes()));
         seeds.push(grpc(member, "Ledger/SubmitBatch", &batch.encode_to_vec()));

@@ -49,6 +49,7 @@ impl Model {
             Operation::Release(id) => self.hold(sender, *id).map(|nth| self.end_hold(nth)),
             Operation::Admin(_) if sender.0 != 0 => Err(NotOperator),
             Operation::Admin(admin) => self.administer(admin),
+            Operation::Identified(it) => self.apply(sender, &it.operation),
         }
     }
 

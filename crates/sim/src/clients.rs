@@ -361,6 +361,8 @@ impl World {
                 Answer::OverBound => {}
                 // The operator may never lift the one, and cannot undo the other.
                 Answer::Suspended | Answer::Retired => {}
+                // These clients never date a payment anew.
+                Answer::Mistimed => {}
                 Answer::KeyRevoked => continue,
             }
             open.retain(|other| other != request);

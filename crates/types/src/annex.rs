@@ -24,6 +24,7 @@ const COUNT_BITS: u32 = 16;
 const HAS_SIGNATURE: u32 = 1;
 const HAS_ABSENT_THROUGH: u32 = 2;
 const HAS_APPROVAL: u32 = 4;
+const HAS_REPEATS: u32 = 8;
 
 /// What a batch may carry besides its requests.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,6 +35,8 @@ pub struct Annex {
     pub absent_through: Height,
     /// The approvers' signatures, if the batch is an order of the operator's.
     pub approval: Option<Box<Approval>>,
+    /// The positions of the requests that `absent_through` does not cover, since their ids may have been used.
+    pub repeats: Box<[u16]>,
 }
 
 /// The last second of the ledger's date in which a signature holds, counted from the Unix epoch.
@@ -78,6 +81,7 @@ impl Annex {
         flag(self.signature.is_some(), HAS_SIGNATURE)
             | flag(self.absent_through != Height(0), HAS_ABSENT_THROUGH)
             | flag(self.approval.is_some(), HAS_APPROVAL)
+            | flag(!self.repeats.is_empty(), HAS_REPEATS)
     }
 }
 
@@ -96,6 +100,9 @@ impl Serialize for Batch {
             parts.serialize_element(&annex.absent_through)?;
         }
         annex.approval.iter().try_for_each(|it| parts.serialize_element(it))?;
+        if !annex.repeats.is_empty() {
+            parts.serialize_element(&annex.repeats)?;
+        }
         parts.end()
     }
 }
@@ -129,6 +136,7 @@ impl<'de> de::Visitor<'de> for BatchVisitor {
             signature: has(HAS_SIGNATURE).then(|| next(&mut parts)).transpose()?,
             absent_through: if has(HAS_ABSENT_THROUGH) { next(&mut parts)? } else { Height(0) },
             approval: has(HAS_APPROVAL).then(|| next(&mut parts)).transpose()?,
+            repeats: if has(HAS_REPEATS) { next(&mut parts)? } else { Box::default() },
         };
         if annex.flags() != flags {
             return Err(de::Error::custom("the annex has an unknown part"));
@@ -164,16 +172,17 @@ mod tests {
     #[test]
     fn every_set_of_parts_survives_and_an_unknown_part_is_malformed() {
         let (expires, signature) = (Expiry(1_800_000_000), Signature::from_bytes(&[9; 64]));
-        for flags in 0..8 {
+        for flags in 0..16 {
             let signatures = vec![(KeyId(2), signature)];
             let sent = batch(Annex {
                 signature: (flags & 1 != 0).then(|| BatchSignature { expires, signature }.into()),
                 absent_through: Height(flags & 2),
                 approval: (flags & 4 != 0).then(|| Approval { expires, signatures }.into()),
+                repeats: vec![0; flags as usize / 8 % 2].into(),
             });
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
         }
-        let unknown = codec::encode(&(CLIENT, 5u32, 8u32 << COUNT_BITS));
+        let unknown = codec::encode(&(CLIENT, 5u32, 1u32 << 15 << COUNT_BITS));
         assert!(codec::decode::<Batch>(&unknown).is_err());
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Elapsed, Height, Timestamp, codec, merkle::Domain};
+use crate::{Digest, Elapsed, Height, IdWindow, Timestamp, codec, merkle::Domain};
 
 const GLOBALS: Domain = Domain::named("kestrel globals v2");
 const REST: Domain = Domain::named("kestrel rest v2");
@@ -20,6 +20,8 @@ pub struct Globals {
     pub confirmed_date: Timestamp,
     /// The first height that replicas must retain. Zero retains the whole history.
     pub floor: Height,
+    /// Which payment ids the ledger remembers.
+    pub payment_ids: IdWindow,
 }
 
 impl Globals {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, KeyId, LimitsChange,
-    MemberId, ReplicaId, RulesVersion, Seq, TimelineId, Timestamp,
+    AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, Identified, KeyId,
+    LimitsChange, MemberId, ReplicaId, RulesVersion, Seq, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -36,7 +36,7 @@ pub struct Batch {
 /// An operation under the number that makes it safe to send again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// The client's number for it.
+    /// The client's number for it, if it [has one](Self::number).
     pub seq: Seq,
     /// What to do.
     pub operation: Operation,
@@ -70,6 +70,8 @@ pub enum Operation {
     Release(HoldId),
     /// Administers the ledger.
     Admin(Box<Admin>),
+    /// Another operation, under a payment id. Match on [`Operation::inner`] to see through it.
+    Identified(Box<Identified>),
 }
 
 /// A reservation of money.
@@ -156,7 +158,7 @@ impl Batch {
     /// only if they move no money, since that would stand in a statement under a wrong date.
     #[inline]
     pub fn needs_date(&self) -> bool {
-        let moves_money = |request: &Request| match &request.operation {
+        let moves_money = |request: &Request| match request.operation.inner() {
             Operation::Admin(admin) => matches!(**admin, Admin::Issue { .. }),
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
         };
@@ -217,6 +219,7 @@ impl Operation {
             | Self::Confirm(_)
             | Self::Release(_) => RulesVersion::V1,
             Self::Admin(admin) => admin.since(),
+            Self::Identified(_) => RulesVersion::V2,
         }
     }
 
@@ -230,18 +233,18 @@ impl Operation {
     /// The transfers that move money between accounts if this operation settles.
     #[inline]
     pub fn payments(&self) -> &[Transfer] {
-        match self {
+        match self.inner() {
             Self::Transfer(transfer) => std::slice::from_ref(transfer),
             Self::Linked(transfers) => transfers,
             Self::Confirm(confirm) => std::slice::from_ref(&confirm.transfer),
-            Self::Hold(_) | Self::Release(_) | Self::Admin(_) => &[],
+            Self::Hold(_) | Self::Release(_) | Self::Admin(_) | Self::Identified(_) => &[],
         }
     }
 
     /// For each amount that this operation names with no currency, the account whose currency it is.
     #[inline]
     pub fn denominating_accounts(&self) -> impl Iterator<Item = AccountId> {
-        let administered = match self {
+        let administered = match self.inner() {
             Self::Admin(admin) => match **admin {
                 Admin::Issue { account, .. } | Admin::SetOverdraft { account, .. } => Some(account),
                 _ => None,
@@ -261,7 +264,7 @@ impl Operation {
     /// The transfers that this operation names: its payments, or the one that it reserves for.
     #[inline]
     pub fn transfers(&self) -> &[Transfer] {
-        match self {
+        match self.inner() {
             Self::Hold(hold) => std::slice::from_ref(&hold.transfer),
             _ => self.payments(),
         }

@@ -12,10 +12,10 @@ use crate::Place;
 pub enum Effect {
     /// The request used up its number.
     Recorded(Outcome),
-    /// The number was already used. Nothing changed.
+    /// The number or the payment id was already used. Nothing changed.
     Duplicate,
     /// The number would pass the member's limit on clients and gaps, or the member has more expired
-    /// holds than a block releases. Nothing changed.
+    /// holds than a block releases, or the gateway's search for the payment id is out of date. Nothing changed.
     OverBound,
     /// The batch's key is not in force, or not for such a batch. Nothing changed.
     KeyRevoked,
@@ -26,6 +26,8 @@ pub enum Effect {
     Retired,
     /// The batch names another timeline than that of its block. Nothing changed.
     OtherTimeline,
+    /// The payment's creation time is too far from the block's date. Nothing changed.
+    Mistimed,
 }
 
 /// The ledger's decision on a request. It uses up the request's number.
@@ -60,6 +62,8 @@ pub enum Answer {
     /// The client is retired, and the whole history shows that it never used the number. So no
     /// attempt has been applied, and none ever will be.
     Retired,
+    /// See [`Effect::Mistimed`]. Retryable under the same id, with the present time.
+    Mistimed,
 }
 
 macro_rules! refusals {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admin, Currency, Digest, Effect, Executed, Fact, Finality, MemberId, Operation, Outcome,
-    Payment, Place, Seq, Transfer, Unproven, Verifier,
+    Payment, PaymentId, Place, Seq, Transfer, Unproven, Verifier,
     leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
 };
@@ -29,6 +29,8 @@ pub struct Receipt {
     pub member: MemberId,
     /// Under which numbers.
     pub numbers: Numbers,
+    /// Its payment id and [creation time](crate::Identified::created_s), if it had an id.
+    pub payment_id: Option<(PaymentId, u32)>,
     /// What it asked.
     pub content: Content,
     /// Whether it took effect, which for a hold is not to say that anything was paid.
@@ -79,7 +81,7 @@ impl Receipt {
         let shown = |(leg, transfer): (_, &Transfer)| {
             Leg::Shown(transfer.clone(), currency(leg), leg_blind(salt, nth, leg))
         };
-        let content = match &request.operation {
+        let content = match request.operation.inner() {
             Operation::Linked(link) => Content::Link(link.iter().enumerate().map(shown).collect()),
             operation => Content::Whole(operation.clone(), currency(0)),
         };
@@ -87,7 +89,8 @@ impl Receipt {
         blinds_from(salt, nth).fill(&mut blind);
         let numbers = Numbers::Shown(client.number, request.seq, blind);
         let path = Path::of(index, tree.leaves());
-        Some(Self { member: client.member, numbers, content, outcome, path, finality })
+        let payment_id = request.operation.identified().map(|it| (it.id, it.created_s));
+        Some(Self { member: client.member, numbers, payment_id, content, outcome, path, finality })
     }
 
     /// The receipt for somebody other than the sender. It hides the sender's numbers, and of a link
@@ -121,8 +124,9 @@ impl Receipt {
     fn leaf(&self) -> Option<Node> {
         let mut message = Message::default();
         message.head(&self.numbers.seal(), Effect::Recorded(self.outcome), self.member);
+        message.payment_id(self.payment_id);
         match &self.content {
-            Content::Whole(Operation::Linked(_), _) => return None,
+            Content::Whole(Operation::Linked(_) | Operation::Identified(_), _) => return None,
             Content::Whole(operation, currency) => message.operation(operation).currency(*currency),
             Content::Link(legs) => message.link(legs.iter().map(Leg::hash)),
         };
@@ -185,7 +189,7 @@ impl Fact {
                 },
                 Operation::Release(id) => Self::Released(*id),
                 Operation::Admin(admin) => Self::Administered(Admin::clone(admin), *currency),
-                Operation::Linked(_) => return None,
+                Operation::Linked(_) | Operation::Identified(_) => return None,
             },
         })
     }

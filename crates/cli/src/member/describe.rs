@@ -62,9 +62,15 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
 
     json["member"] = json!(receipt.member);
     let mut sender = format!("sent by member {}", receipt.member);
-    if let Numbers::Shown(client, seq, _) = receipt.numbers {
+    if let Numbers::Shown(client, seq, _) = receipt.numbers
+        && (receipt.payment_id.is_none() || seq.0 != 0)
+    {
         (json["client"], json["seq"]) = (json!(client), json!(seq));
         sender += &format!(", client {client}, seq {seq}");
+    }
+    if let Some((id, _)) = receipt.payment_id {
+        json["payment_id"] = json!(id.to_string());
+        sender += &format!(", payment id {id}");
     }
     lines.push(sender);
     (json, lines.join("\n  "))
@@ -126,6 +132,9 @@ fn describe_operation(operation: &Operation) -> String {
         Operation::Hold(hold) => format!("hold {}: {}", hold.id, describe_transfer(&hold.transfer)),
         Operation::Confirm(it) => {
             format!("confirm hold {}: {}", it.id, describe_transfer(&it.transfer))
+        }
+        Operation::Identified(it) => {
+            format!("{} with id {}", describe_operation(&it.operation), it.id)
         }
         Operation::Release(id) => format!("release hold {id}"),
         Operation::Admin(admin) => {

@@ -166,6 +166,7 @@ async fn every_documented_call_but_ping_needs_a_genuine_key() {
             requests,
             signature: None,
             approval: None,
+            since: None,
         });
         let status = stranger.ledger().submit_batch(request).await.unwrap_err();
         assert_eq!(code(&status), ProblemCode::Unauthenticated);

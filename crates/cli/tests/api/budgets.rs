@@ -23,7 +23,12 @@ async fn height(cluster: &Cluster) -> u64 {
 async fn send_long_links(member: &Caller) {
     let transfer = pb::Transfer { from: 10, to: 20, amount: 0, reference: "r".repeat(64) };
     let link = pb::request::Operation::Linked(pb::Linked { transfers: vec![transfer; 16] });
-    let requests = (1..=1024).map(|seq| pb::Request { seq, operation: Some(link.clone()) });
+    let requests = (1..=1024).map(|seq| pb::Request {
+        seq,
+        operation: Some(link.clone()),
+        created_s: None,
+        payment_id: None,
+    });
     let batches = vec![pb::Batch {
         id: 1,
         client: 1,
@@ -32,6 +37,7 @@ async fn send_long_links(member: &Caller) {
         after_height: 0,
         signature: None,
         approval: None,
+        since: None,
     }];
     let (sender, mut responses) = member.submit().await.unwrap();
     sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();

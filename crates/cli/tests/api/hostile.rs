@@ -98,6 +98,7 @@ async fn an_oversized_message_ends_only_its_own_call() {
             requests: plenty(count),
             signature: None,
             approval: None,
+            since: None,
         });
         assert_eq!(member.ledger().submit_batch(request).await.unwrap_err().code(), expected);
     }

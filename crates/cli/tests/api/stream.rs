@@ -64,6 +64,7 @@ async fn streams_that_each_keep_to_their_credit_wait_and_are_not_refused() {
                     after_height: 0,
                     signature: None,
                     approval: None,
+                    since: None,
                 }];
                 sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();
             }

@@ -139,6 +139,7 @@ async fn a_closed_replica_ends_a_members_stream() -> Result<()> {
         after_height: 0,
         signature: None,
         approval: None,
+        since: None,
     }];
     _ = sender.send(pb::SubmitRequest { batches, ping: 0 }).await;
     // A replica that holds a batch sends twenty of these a second.
@@ -324,6 +325,7 @@ async fn a_restore_changes_the_name_of_the_timeline() -> Result<()> {
                 after_height: 0,
                 signature: None,
                 approval: None,
+                since: None,
             }];
             sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;
             while responses.message().await?.expect("it goes on").replies.is_empty() {}

@@ -93,6 +93,7 @@ async fn the_console_shows_data_to_the_operator_alone_and_changes_nothing() -> R
         requests: vec![(&Request { seq: Seq(1), operation: Operation::Release(HoldId(0)) }).into()],
         signature: None,
         approval: None,
+        since: None,
     };
     let body = [&[0, 0, 0, 0, batch.encoded_len() as u8], &batch.encode_to_vec()[..]].concat();
     let get = ureq::get(url("/kestrel.v1.Ledger/SubmitBatch")).force_send_body();

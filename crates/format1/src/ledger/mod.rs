@@ -139,6 +139,7 @@ impl OldLedger {
 
     fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
         match operation {
+            Operation::Identified(_) => unreachable!("rules 1 read no batch that has a payment id"),
             Operation::Transfer(_) | Operation::Linked(_) => {
                 self.link(sender, operation.payments())
             }

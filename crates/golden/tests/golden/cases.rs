@@ -29,7 +29,8 @@ cases! {
     V1: [
         Operation::Transfer(_), Operation::Linked(_), Operation::Hold(_), Operation::Confirm(_),
         Operation::Release(_),
-    ];
+    ]
+    V2: [Operation::Identified(_)];
     Operation::Admin(admin) => command_case(admin)
 }
 
@@ -46,7 +47,7 @@ cases! {
 cases! {
     effect_case(Effect), EFFECTS;
     V1: [Recorded(Settled), Duplicate, OverBound, KeyRevoked, Suspended, Retired]
-    V2: [OtherTimeline];
+    V2: [OtherTimeline, Mistimed];
     Recorded(Refused(refusal)) => refusal_case(refusal)
 }
 

@@ -109,6 +109,10 @@ fn bounds(height: Height) -> Block {
         admin(retire),
         admin(Admin::ConfirmDate { date: Timestamp(4000) }),
     ]);
+    operations.extend([0, u32::MAX].map(|created_s| {
+        let (id, operation) = (PaymentId::from_name(&created_s.to_string()), pay(payer, payee));
+        Operation::Identified(Box::new(Identified { id, created_s, operation }))
+    }));
     for length in [TEXT_BYTES_MAX + 1, TEXT_BYTES_MAX] {
         let name = "n".repeat(length).into();
         operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));

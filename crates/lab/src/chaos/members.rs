@@ -262,8 +262,11 @@ impl Member {
             Some(Answer::Conflict) => Reply::Conflict,
             Some(Answer::HistoryMissing | Answer::OverBound) | None => Reply::Unknown,
             Some(
-                answer
-                @ (Answer::TooOld | Answer::KeyRevoked | Answer::Suspended | Answer::Retired),
+                answer @ (Answer::TooOld
+                | Answer::KeyRevoked
+                | Answer::Suspended
+                | Answer::Retired
+                | Answer::Mistimed),
             ) => {
                 self.recorder.add(begun_us, replica, Exchange::Failed(format!("{answer:?}")));
                 Reply::Unknown

@@ -52,6 +52,7 @@ impl Direct {
             requests: requests.iter().map(Into::into).collect(),
             signature: None,
             approval: None,
+            since: None,
         };
         let answers = self.ledger().submit_batch(self.sign(batch)).await?.into_inner().answers;
         if answers.len() != requests.len() {

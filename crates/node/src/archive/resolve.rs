@@ -134,7 +134,7 @@ impl Pending {
             return;
         }
         let request = &self.batch.requests[self.answers.len()];
-        let found = finder.find(self.batch.client, request.seq);
+        let found = request.number().map_or(Ok(None), |seq| finder.find(self.batch.client, seq));
         let effect = self.unresolved.effects[self.answers.len()];
         self.answers.push(match found {
             Ok(Some(first)) if first.operation == request.operation => {
@@ -157,6 +157,7 @@ impl Pending {
                 Effect::OverBound => Answer::OverBound,
                 Effect::KeyRevoked => Answer::KeyRevoked,
                 Effect::Suspended => Answer::Suspended,
+                Effect::Mistimed => Answer::Mistimed,
                 Effect::Duplicate | Effect::Retired => return false,
                 Effect::OtherTimeline => {
                     unreachable!("a batch of another timeline holds no repeat")

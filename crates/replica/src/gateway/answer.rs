@@ -80,6 +80,7 @@ impl Gateway {
             Effect::OverBound => Some(Answer::OverBound),
             Effect::KeyRevoked => Some(Answer::KeyRevoked),
             Effect::Suspended => Some(Answer::Suspended),
+            Effect::Mistimed => Some(Answer::Mistimed),
             Effect::Duplicate | Effect::Retired => None,
             Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),
         });

@@ -125,6 +125,7 @@ impl Metrics {
                 Answer::OverBound => "over_bound",
                 Answer::KeyRevoked => "key_revoked",
                 Answer::Suspended => "suspended",
+                Answer::Mistimed => "mistimed",
                 Answer::Retired => "retired",
             };
             self.answers.get_or_create(&[("answer", kind)]).inc();

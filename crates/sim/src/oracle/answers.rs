@@ -88,6 +88,7 @@ impl Answers {
             Answer::KeyRevoked => (fate.is_some_and(|it| it.turned_away), Some(Mark::KeyRevoked)),
             Answer::OverBound => (fate.is_some_and(|it| it.turned_away), Some(Mark::OverBound)),
             Answer::Suspended => (fate.is_some_and(|it| it.turned_away), Some(Mark::Suspended)),
+            Answer::Mistimed => (fate.is_some_and(|it| it.turned_away), None),
             Answer::Retired => (chain.is_retired(client) && first.is_none(), Some(Mark::Retired)),
         };
         ensure!(

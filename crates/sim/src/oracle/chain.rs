@@ -294,7 +294,7 @@ impl Chain {
                     fate.repeated = true;
                 }
                 Effect::OtherTimeline => {}
-                Effect::OverBound | Effect::KeyRevoked | Effect::Suspended => {
+                Effect::OverBound | Effect::KeyRevoked | Effect::Suspended | Effect::Mistimed => {
                     fate.turned_away = true;
                 }
             }
@@ -305,7 +305,7 @@ impl Chain {
                 credit(payment.from, -(payment.amount.0 as i64));
                 credit(payment.to, payment.amount.0 as i64);
             }
-            let Operation::Admin(admin) = operation else { continue };
+            let Operation::Admin(admin) = operation.inner() else { continue };
             match **admin {
                 Admin::Issue { account, amount } => credit(account, amount.0 as i64),
                 Admin::RetireClients { member, first, last } => {

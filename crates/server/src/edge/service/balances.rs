@@ -106,7 +106,7 @@ impl Rewind {
 
     fn add(&mut self, block: &Executed) {
         for ((_, request), effect) in block.body.requests().zip(&block.effects) {
-            if let Operation::Admin(admin) = &request.operation
+            if let Operation::Admin(admin) = request.operation.inner()
                 && let Admin::OpenAccount { account, .. } = **admin
                 && *effect == Effect::Recorded(Outcome::Settled)
             {

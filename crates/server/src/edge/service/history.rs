@@ -226,7 +226,7 @@ impl Service {
 
 /// The accounts whose owners are parties to an operation.
 fn accounts_named(operation: &Operation) -> Vec<AccountId> {
-    if let Operation::Admin(admin) = operation {
+    if let Operation::Admin(admin) = operation.inner() {
         return Vec::from_iter(admin.account());
     }
     operation.transfers().iter().flat_map(|transfer| [transfer.from, transfer.to]).collect()

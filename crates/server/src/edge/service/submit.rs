@@ -51,14 +51,25 @@ impl Service {
         request: pb::SubmitTransferRequest,
     ) -> Result<pb::Answer, Problem> {
         let pb::SubmitTransferRequest {
-            client, seq, from, to, amount, reference, timeline, ..
+            payment_id,
+            created_s,
+            since,
+            client,
+            seq,
+            from,
+            to,
+            amount,
+            reference,
+            timeline,
+            ..
         } = request;
         let transfer =
             pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
-        let request = pb::Request { seq, operation: Some(transfer) };
+        let request = pb::Request { seq, payment_id, created_s, operation: Some(transfer) };
         let batch = pb::SubmitBatchRequest {
             client,
             requests: vec![request],
+            since,
             timeline,
             signature: None,
             approval: None,
@@ -67,11 +78,11 @@ impl Service {
             answer @ Answer::Final(..) => Ok(answer.into()),
             Answer::Conflict => Err(Problem::new(
                 ProblemCode::Conflict,
-                "the sequence number was already used for a different operation",
+                "the sequence number or the payment id was already used for a different operation",
             )),
             Answer::TooOld => Err(Problem::new(
                 ProblemCode::TooOld,
-                "the history that would hold this number is past retention: it may have settled",
+                "the history that would hold this request is past retention: it may have settled",
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
@@ -88,6 +99,7 @@ impl Service {
             Answer::KeyRevoked => Err(bad_key()),
             Answer::Suspended => Err(Refusal::Suspended.into()),
             Answer::Retired => Err(retired()),
+            Answer::Mistimed => Err(Problem::new(ProblemCode::Invalid, kestrel_api::MISTIMED)),
         }
     }
 

@@ -86,7 +86,11 @@ impl Index {
                 let own;
                 (own, effects) = effects.split_at(batch.requests.len());
                 let used = batch.requests.iter().zip(own).filter(|one| is_recorded(one.1));
-                self.runs.add(batch.client, used.map(|(request, _)| request.seq), place);
+                self.runs.add(
+                    batch.client,
+                    used.filter_map(|(request, _)| request.number()),
+                    place,
+                );
             }
         });
     }

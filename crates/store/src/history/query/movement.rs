@@ -27,7 +27,7 @@ impl<'a> Movement<&'a str> {
             amount: transfer.amount,
             reference: transfer.reference.as_deref(),
         });
-        let issue = if let Operation::Admin(admin) = operation
+        let issue = if let Operation::Admin(admin) = operation.inner()
             && let Admin::Issue { account, amount } = **admin
         {
             Some(Self { leg: 0, from: None, to: account, amount, reference: None })

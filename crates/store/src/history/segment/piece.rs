@@ -122,11 +122,13 @@ impl Piece {
             attempts.reserve(batch.requests.len());
             for request in batch.requests {
                 let effect = unusual.next_if(|one| one.0 == requests).map_or(USUAL, |one| one.1);
-                if let Effect::Recorded(outcome) = effect {
+                if let Effect::Recorded(outcome) = effect
+                    && let Some(seq) = request.number()
+                {
                     let index = self.index.checked_add(requests)?;
                     let (place, time) = (Place { height: self.height, index }, self.time);
                     let attempt = Attempt { place, time, outcome, operation: request.operation };
-                    attempts.push(((batch.client, request.seq), attempt));
+                    attempts.push(((batch.client, seq), attempt));
                 }
                 requests += 1;
             }

@@ -1,0 +1,74 @@
+//! At most once, by payment id.
+//!
+//! The table has the ids of the newest blocks, and the batch's gateway has searched the history for
+//! the others. An id counts as new only if the two together cover every height.
+//!
+//! A dated payment does not depend on its gateway. It is recorded only if it is dated later than any
+//! payment that the table can have forgotten.
+
+use kestrel_types::{Batch, Body, Effect, Identified, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request};
+
+use super::Rules;
+use crate::{
+    id_table::{ID_ROWS_MAX, IdQueue},
+    storage::Slot,
+};
+
+impl Rules<'_> {
+    /// Uses up the id of the request `at` this position, and its number if it has one, or says why not.
+    /// `barred` is what stops a request that is no repeat. `highest` is as for
+    /// [`use_number`](Self::use_number).
+    pub(crate) fn use_id(
+        &mut self,
+        batch: &Batch,
+        at: usize,
+        barred: Option<Effect>,
+        highest: &mut Option<Slot>,
+    ) -> Result<(), Effect> {
+        let request @ Request { operation, .. } = &batch.requests[at];
+        let payment = operation.identified().expect("the request has an id");
+        let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
+        if self.state.payment_ids.holds(key)
+            || batch.annex.repeats.contains(&(at as u16))
+            || request.number().is_some_and(|seq| self.is_used(batch.client, seq))
+        {
+            return Err(Effect::Duplicate);
+        } else if let Some(effect) = barred {
+            return Err(effect);
+        } else if !self.is_timely(batch, payment) {
+            return Err(Effect::Mistimed);
+        } else if batch.annex.absent_through < self.globals.payment_ids.forgotten_through {
+            return Err(Effect::OverBound);
+        }
+        if let Some(seq) = request.number() {
+            self.use_number(batch.client, seq, &batch.requests[at + 1..], highest)?;
+        }
+        let (table, window) = (&mut self.state.payment_ids, &mut self.globals.payment_ids);
+        IdQueue { table, window, rows_max: ID_ROWS_MAX }.remember(key, self.height, self.now);
+        Ok(())
+    }
+
+    /// A signed payment must be dated, or a gateway could replay it once the table had forgotten it.
+    fn is_timely(&self, batch: &Batch, payment: &Identified) -> bool {
+        if payment.created_s == 0 {
+            return batch.annex.signature.is_none();
+        }
+        let (age, lead) = (PAYMENT_AGE_MAX.as_micros() as u64, PAYMENT_LEAD_MAX.as_micros() as u64);
+        let (created, now) = (u64::from(payment.created_s) * 1_000_000, self.now.0);
+        (now.saturating_sub(age)..=now.saturating_add(lead)).contains(&created)
+            && created > self.globals.payment_ids.forgotten_date.0.saturating_add(lead)
+    }
+
+    /// Starts to fetch the index entries that a block's ids will need, so that those trips to memory overlap.
+    pub(crate) fn prefetch_ids(&self, body: &Body) {
+        let (table, mut count) = (&self.state.payment_ids, 0);
+        for batch in body.batches.iter().filter(|batch| batch.annex.absent_through.0 > 0) {
+            let Some(payer) = self.state.member(batch.client.member) else { continue };
+            for id in batch.requests.iter().filter_map(|request| request.operation.payment_id()) {
+                table.slots().prefetch((payer, id));
+                count += 1;
+            }
+        }
+        table.prefetch_oldest(&self.globals.payment_ids, count);
+    }
+}

@@ -1,0 +1,79 @@
+//! The payment ids that the ledger remembers, as a plain queue.
+
+use kestrel_types::{Batch, Effect, Height, Identified, MemberId, PaymentId, Timestamp};
+
+use crate::Model;
+
+const SECOND: u64 = 1_000_000;
+
+/// One entry of the queue.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Remembered {
+    /// The ids that follow are of this block.
+    Block(Height, Timestamp),
+    Id(MemberId, PaymentId),
+}
+
+impl Model {
+    pub(crate) fn remembers(&self, payer: MemberId, id: PaymentId) -> bool {
+        self.payment_ids.iter().any(|(_, entry)| *entry == Remembered::Id(payer, id))
+    }
+
+    /// Why a payment that is no known repeat cannot be recorded, if that is so.
+    pub(crate) fn doubt(&self, batch: &Batch, payment: &Identified) -> Option<Effect> {
+        let (window, created) = (self.globals.payment_ids, u64::from(payment.created_s) * SECOND);
+        let is_mistimed = match payment.created_s {
+            0 => batch.annex.signature.is_some(),
+            _ => {
+                created + 45 * SECOND < self.header.time.0
+                    || created > self.header.time.0.saturating_add(15 * SECOND)
+                    || created <= window.forgotten_date.0.saturating_add(15 * SECOND)
+            }
+        };
+        let is_stale = batch.annex.absent_through < window.forgotten_through;
+        is_mistimed.then_some(Effect::Mistimed).or(is_stale.then_some(Effect::OverBound))
+    }
+
+    pub(crate) fn remember(&mut self, payer: MemberId, id: PaymentId) {
+        let height = self.header.height.next();
+        if self.globals.payment_ids.newest_height != height {
+            self.globals.payment_ids.newest_height = height;
+            self.enqueue(Remembered::Block(height, self.header.time));
+        }
+        self.enqueue(Remembered::Id(payer, id));
+    }
+
+    /// Takes the slot of the oldest entry if that may go, and otherwise a new one.
+    fn enqueue(&mut self, entry: Remembered) {
+        let (queue, window) = (&mut self.payment_ids, &mut self.globals.payment_ids);
+        let is_full = queue.len() >= 1 << 25;
+        let gone = queue.pop_front_if(|(_, oldest)| match oldest {
+            Remembered::Block(_, date) => self.header.time.0 - date.0 > 60 * SECOND || is_full,
+            Remembered::Id(..) => true,
+        });
+        if let Some((_, Remembered::Block(height, date))) = gone {
+            (window.forgotten_through, window.forgotten_date) = (height, date);
+        }
+        window.newest_slot = gone.map_or(queue.len() as u32, |(slot, _)| slot);
+        queue.push_back((window.newest_slot, entry));
+    }
+
+    /// The numbers and the bytes of each row, by slot.
+    pub(crate) fn payment_id_rows(&self) -> Vec<([u64; 2], Vec<u8>)> {
+        let queue = &self.payment_ids;
+        let mut rows = vec![([0; 2], Vec::new()); queue.len()];
+        for ((slot, entry), (next, _)) in queue.iter().zip(queue.iter().cycle().skip(1)) {
+            let (payer, bytes) = match *entry {
+                Remembered::Block(height, date) => {
+                    (u32::MAX.into(), [height.0, date.0].map(u64::to_le_bytes).concat())
+                }
+                Remembered::Id(payer, id) => (
+                    self.members.iter().take_while(|one| one.0 != payer).count() as u64,
+                    id.0.into(),
+                ),
+            };
+            rows[*slot as usize] = ([payer, (*next).into()], bytes);
+        }
+        rows
+    }
+}
