@@ -61,15 +61,16 @@ impl OldLedger {
             effects: Vec::new(),
             currencies: Currencies::default(),
             openings: Vec::new(),
+            events: Vec::new(),
         };
         executed.header.requests_root = executed.request_tree().root();
         // Elapsed time starts at the last date. So each hold keeps its expiry as a number, and has
         // as long left as it had at the last block.
         let globals = Globals {
-            payment_ids: Default::default(),
             elapsed: Elapsed(parent.time.0),
             confirmed_date,
             floor,
+            ..Globals::default()
         };
         let ledger = self.into_import()?.finish(executed.header, globals, options)?;
         executed.header = *ledger.final_header();

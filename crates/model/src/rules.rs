@@ -3,7 +3,8 @@
 use kestrel_types::{
     Account, AccountId,
     AccountStatus::{Closed, Frozen, Open},
-    Admin, Amount, Confirm, Currency, HoldId, LimitsChange, MemberId, MemberLimits, Operation,
+    Admin, Amount, Confirm, Currency, EventKind, HoldId, LedgerEvent, LimitsChange, MemberId,
+    MemberLimits, Operation, Reference,
     Refusal::{self, *},
     RulesVersion, Timestamp, Transfer,
 };
@@ -53,16 +54,31 @@ impl Model {
         }
     }
 
-    pub(crate) fn expire_holds(&mut self) {
+    pub(crate) fn expire_holds(&mut self) -> Vec<LedgerEvent> {
         let mut holds = self.holds.clone();
         holds.retain(|hold| hold.expires <= self.globals.elapsed.0);
         holds.sort_by_key(|hold| (hold.expires, hold.member, hold.id));
+        // No ledger here has so many members that the bound on a whole block applies.
+        let mut events = Vec::new();
         for (nth, hold) in holds.iter().enumerate() {
             let before = holds[..nth].iter().filter(|other| other.member == hold.member).count();
             if before < self.sweep_rows_max() {
                 self.end_hold(self.hold(hold.member, hold.id).expect("it is open"));
+                let Hold { member, id, from, to, amount, reference, .. } = *hold;
+                events.push(LedgerEvent {
+                    index: 0,
+                    kind: EventKind::HoldExpired(id),
+                    payer: member,
+                    payee: member,
+                    from,
+                    to,
+                    amount,
+                    currency: self.edit(from).currency,
+                    reference,
+                });
             }
         }
+        events
     }
 
     /// What the sender's own accounts have against a transfer, whatever their balances.
@@ -123,7 +139,8 @@ impl Model {
         let Transfer { from, to, amount, .. } = *transfer;
         let expires = self.globals.elapsed.0.saturating_add(lifetime_ms * 1000);
         let is_external = self.own(member, to).is_none();
-        self.holds.push(Hold { member, id, from, to, is_external, amount, expires });
+        let reference = Reference::new(transfer.reference.as_deref());
+        self.holds.push(Hold { member, id, from, to, is_external, amount, expires, reference });
         self.edit(from).held.0 += amount.0;
         self.revise(from);
         Ok(())
@@ -202,6 +219,18 @@ impl Model {
             Admin::SetDebitCap { member, currency, cap } => {
                 self.member(member)?;
                 self.position(member, currency).cap = cap;
+            }
+            Admin::SetRoster { ref roster } => {
+                let in_force = self.roster.as_ref().map(|it| it.hash()).unwrap_or_default();
+                let is_voter =
+                    |(id, entry): (kestrel_types::ReplicaId, &kestrel_types::RosterEntry)| {
+                        id.0 < 7 || entry.role == kestrel_types::ReplicaRole::Voter
+                    };
+                refuse_if([
+                    (roster.previous != in_force, RosterOutdated),
+                    (roster.epoch.0 != 0 || roster.replicas.iter().any(is_voter), InvalidRoster),
+                ])?;
+                (self.globals.roster.hash, self.roster) = (roster.hash(), Some(roster.clone()));
             }
             Admin::SetFloor { height, .. } => {
                 refuse_if([

@@ -22,6 +22,19 @@ impl View<'_> {
 }
 
 impl Service {
+    pub(crate) async fn get_roster(
+        &self,
+        key: &MemberKey,
+        _: pb::GetRosterRequest,
+    ) -> Result<pb::GetRosterResponse, Problem> {
+        let look = |view: View<'_>| {
+            view.caller.must_be_operator()?;
+            Ok((view.state.roster(), view.state.globals().roster.hash))
+        };
+        let (roster, hash) = self.view(key, None, look).await?;
+        Ok(pb::GetRosterResponse { roster: Some((&*roster).into()), hash: hash.0.into() })
+    }
+
     pub(crate) async fn get_account(
         &self,
         key: &MemberKey,
@@ -101,6 +114,8 @@ impl Service {
                 to: hold.to.0,
                 amount: hold.amount.0,
                 expires_us: hold.expires.0,
+                reference: hold.reference.unwrap_or_default().text().unwrap_or_default().into(),
+                reference_unknown: hold.reference.is_none().then_some(true),
                 height: view.height().0,
             })
         })
