@@ -167,14 +167,17 @@ impl TryFrom<pb::Receipt> for Receipt {
             (Some(receipt::Numbers::Seal(seal)), _) => Numbers::Sealed(digest(seal)?),
             _ => return Err(Invalid("a receipt needs a client number and a blind, or a seal")),
         };
-let identified = request.as_ref().and_then(|it| it.operation.identified());
-let payment_id = identified.map(|it| (it.id, it.created_s));
-        let content = match (request.map(|request| request.operation.inner().clone()), &stated.event) {
-            (Some(Operation::Linked(shown)), _) => Content::Link(legs(&stated.legs, shown)?),
-            (Some(operation), _) => Content::Whole(operation, optional_currency(&stated.currency)?),
-            (None, Some(event)) => Content::Event(event.checked(path.index)?),
-            (None, None) => return Err(Invalid("a receipt needs a request or an event")),
-        };
+        let identified = request.as_ref().and_then(|it| it.operation.identified());
+        let payment_id = identified.map(|it| (it.id, it.created_s));
+        let content =
+            match (request.map(|request| request.operation.inner().clone()), &stated.event) {
+                (Some(Operation::Linked(shown)), _) => Content::Link(legs(&stated.legs, shown)?),
+                (Some(operation), _) => {
+                    Content::Whole(operation, optional_currency(&stated.currency)?)
+                }
+                (None, Some(event)) => Content::Event(event.checked(path.index)?),
+                (None, None) => return Err(Invalid("a receipt needs a request or an event")),
+            };
         let receipt = Self {
             member: MemberId(stated.member),
             numbers,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{IdWindow, Digest, Elapsed, Height, RosterId, Timestamp, codec, merkle::Domain};
+use crate::{Digest, Elapsed, Height, IdWindow, RosterId, Timestamp, codec, merkle::Domain};
 
 const GLOBALS: Domain = Domain::named("kestrel globals v2");
 const REST: Domain = Domain::named("kestrel rest v2");

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-Identified,     AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, KeyId, LimitsChange,
-    MemberId, ReplicaId, Roster, RulesVersion, Seq, TimelineId, Timestamp,
+    AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, Identified, KeyId,
+    LimitsChange, MemberId, ReplicaId, Roster, RulesVersion, Seq, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-PaymentId,     Admin, Currency, Digest, Effect, Executed, Fact, Finality, LedgerEvent, MemberId, Operation,
-    Outcome, Payment, Place, Seq, Transfer, Unproven, Verifier,
+    Admin, Currency, Digest, Effect, Executed, Fact, Finality, LedgerEvent, MemberId, Operation,
+    Outcome, Payment, PaymentId, Place, Seq, Transfer, Unproven, Verifier,
     leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
 };
@@ -87,6 +87,7 @@ impl Receipt {
                 outcome: Outcome::Settled,
                 path: Path::of(index, tree.leaves()),
                 finality,
+                payment_id: None,
             });
         };
         let Effect::Recorded(outcome) = *block.effects.get(nth)? else { return None };
