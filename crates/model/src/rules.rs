@@ -142,7 +142,6 @@ impl Model {
         let reference = Reference::new(transfer.reference.as_deref());
         self.holds.push(Hold { member, id, from, to, is_external, amount, expires, reference });
         self.edit(from).held.0 += amount.0;
-        self.revise(from);
         Ok(())
     }
 
@@ -340,7 +339,6 @@ impl Model {
     fn end_hold(&mut self, nth: usize) {
         let hold = self.holds.swap_remove(nth);
         self.edit(hold.from).held.0 -= hold.amount.0;
-        self.revise(hold.from);
     }
 
     fn edit(&mut self, id: AccountId) -> &mut Account {

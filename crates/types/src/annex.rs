@@ -18,13 +18,14 @@ use serde::{
     ser::{self, SerializeTuple},
 };
 
-use crate::{Batch, Height, KeyId, Signature, TimelineId, Timestamp};
+use crate::{Batch, Height, KeyId, Query, Signature, TimelineId, Timestamp};
 
 const COUNT_BITS: u32 = 16;
 const HAS_SIGNATURE: u32 = 1;
 const HAS_ABSENT_THROUGH: u32 = 2;
 const HAS_APPROVAL: u32 = 4;
 const HAS_REPEATS: u32 = 8;
+const HAS_QUERY: u32 = 16;
 
 /// What a batch may carry besides its requests.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -37,6 +38,8 @@ pub struct Annex {
     pub approval: Option<Box<Approval>>,
     /// The positions of the requests that `absent_through` does not cover, since their ids may have been used.
     pub repeats: Box<[u16]>,
+    /// What its gateway asks of the block. A batch with a query holds no request.
+    pub query: Option<Query>,
 }
 
 /// The last second of the ledger's date in which a signature holds, counted from the Unix epoch.
@@ -82,6 +85,7 @@ impl Annex {
             | flag(self.absent_through != Height(0), HAS_ABSENT_THROUGH)
             | flag(self.approval.is_some(), HAS_APPROVAL)
             | flag(!self.repeats.is_empty(), HAS_REPEATS)
+            | flag(self.query.is_some(), HAS_QUERY)
     }
 }
 
@@ -103,6 +107,7 @@ impl Serialize for Batch {
         if !annex.repeats.is_empty() {
             parts.serialize_element(&annex.repeats)?;
         }
+        annex.query.iter().try_for_each(|it| parts.serialize_element(it))?;
         parts.end()
     }
 }
@@ -137,6 +142,7 @@ impl<'de> de::Visitor<'de> for BatchVisitor {
             absent_through: if has(HAS_ABSENT_THROUGH) { next(&mut parts)? } else { Height(0) },
             approval: has(HAS_APPROVAL).then(|| next(&mut parts)).transpose()?,
             repeats: if has(HAS_REPEATS) { next(&mut parts)? } else { Box::default() },
+            query: has(HAS_QUERY).then(|| next(&mut parts)).transpose()?,
         };
         if annex.flags() != flags {
             return Err(de::Error::custom("the annex has an unknown part"));
@@ -172,13 +178,14 @@ mod tests {
     #[test]
     fn every_set_of_parts_survives_and_an_unknown_part_is_malformed() {
         let (expires, signature) = (Expiry(1_800_000_000), Signature::from_bytes(&[9; 64]));
-        for flags in 0..16 {
+        for flags in 0..32 {
             let signatures = vec![(KeyId(2), signature)];
             let sent = batch(Annex {
                 signature: (flags & 1 != 0).then(|| BatchSignature { expires, signature }.into()),
                 absent_through: Height(flags & 2),
                 approval: (flags & 4 != 0).then(|| Approval { expires, signatures }.into()),
                 repeats: vec![0; flags as usize / 8 % 2].into(),
+                query: (flags & 16 != 0).then_some(Query::Seal { at_least: Height(9) }),
             });
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
         }
