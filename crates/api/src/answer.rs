@@ -42,6 +42,7 @@ impl From<Answer> for pb::Answer {
             Answer::Suspended => bare(Verdict::Suspended),
             Answer::Denied(denial) => bare(denial.into()),
             Answer::Retired => bare(Verdict::Retired),
+            Answer::Mistimed => bare(Verdict::Mistimed),
         };
         let iso20022 = match answer {
             Answer::Final(Outcome::Refused(refusal), _) => refusal.iso20022().unwrap_or("").into(),
@@ -67,6 +68,7 @@ impl TryFrom<pb::Answer> for Answer {
             Verdict::SignatureExpired => Self::Denied(Denial::Expired),
             Verdict::NotPermitted => Self::Denied(Denial::NotPermitted),
             Verdict::Retired => Self::Retired,
+            Verdict::Mistimed => Self::Mistimed,
             verdict => {
                 let place = Place { height: Height(answer.height), index: answer.index };
                 Self::Final(decode(verdict, answer.refusal)?, place)
@@ -86,6 +88,7 @@ impl From<(ClientId, &Request, Effect)> for pb::LogEntry {
             Effect::Denied(denial) => (denial.into(), 0),
             Effect::Retired => (Verdict::Retired, 0),
             Effect::OtherTimeline => (Verdict::OtherTimeline, 0),
+            Effect::Mistimed => (Verdict::Mistimed, 0),
         };
         Self {
             member: client.member.0,
@@ -111,6 +114,7 @@ impl TryFrom<pb::LogEntry> for (ClientId, Request, Effect) {
             Verdict::NotPermitted => Effect::Denied(Denial::NotPermitted),
             Verdict::Retired => Effect::Retired,
             Verdict::OtherTimeline => Effect::OtherTimeline,
+            Verdict::Mistimed => Effect::Mistimed,
             verdict => Effect::Recorded(decode(verdict, entry.refusal)?),
         };
         let request = entry.request.ok_or(Invalid("a log entry needs a request"))?.try_into()?;

@@ -67,6 +67,7 @@ impl Client {
                 requests: vec![(&request).into()],
                 signature: self.0.shared.signer.sign(timeline, client, &[request]),
                 approval: None,
+                since: None,
             };
             let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
             let answer = sent.await?.answers.pop().ok_or(Error::Malformed("it has no answer"))?;

@@ -22,6 +22,7 @@ impl Client {
             requests: requests.iter().map(Into::into).collect(),
             signature: self.0.shared.signer.sign(timeline, client, requests),
             approval: Some(approval.into()),
+            since: None,
         };
         let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
         let answers = sent.await?.answers;

@@ -57,7 +57,8 @@ impl Model {
 
     fn may(&self, sender: Identity, role: Role, approvals: usize, operation: &Operation) -> bool {
         use Admin::*;
-        let admin = if let Operation::Admin(admin) = operation { Some(&**admin) } else { None };
+        let admin =
+            if let Operation::Admin(admin) = operation.inner() { Some(&**admin) } else { None };
         let threshold = usize::from(self.globals.policy.approvals);
         let is_approved = threshold > 0 && approvals >= threshold;
         let resigns = admin == Some(&RevokeKey { member: sender.member, key: sender.key });

@@ -50,6 +50,7 @@ impl Model {
             Operation::Release(id) => self.hold(sender, *id).map(|nth| self.end_hold(nth)),
             Operation::Admin(admin) if sender.0 != 0 => self.manage_own_keys(sender, admin),
             Operation::Admin(admin) => self.administer(admin),
+            Operation::Identified(it) => self.apply(sender, &it.operation),
         }
     }
 

@@ -362,6 +362,8 @@ impl World {
                 Answer::OverBound => {}
                 // The operator may never lift the one, and cannot undo the other.
                 Answer::Suspended | Answer::Retired => {}
+                // These clients never date a payment anew.
+                Answer::Mistimed => {}
                 Answer::KeyRevoked | Answer::Denied(_) => continue,
             }
             open.retain(|other| other != request);

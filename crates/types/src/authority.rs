@@ -159,6 +159,7 @@ impl Need {
         // No wildcard, so that an operation which wraps a command cannot slip past its approvers.
         let admin = match operation {
             Operation::Admin(admin) => admin,
+            Operation::Identified(it) => return Self::of(&it.operation, sender),
             Operation::Transfer(_)
             | Operation::Linked(_)
             | Operation::Hold(_)

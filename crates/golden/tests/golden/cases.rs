@@ -29,7 +29,8 @@ cases! {
     V1: [
         Operation::Transfer(_), Operation::Linked(_), Operation::Hold(_), Operation::Confirm(_),
         Operation::Release(_),
-    ];
+    ]
+    V2: [Operation::Identified(_)];
     Operation::Admin(admin) => command_case(admin)
 }
 
@@ -46,7 +47,7 @@ cases! {
 cases! {
     effect_case(Effect), EFFECTS;
     V1: [Recorded(Settled), Duplicate, OverBound, KeyRevoked, Suspended, Retired]
-    V2: [OtherTimeline, Denied(Denial::Forged), Denied(Denial::Expired), Denied(Denial::NotPermitted)];
+    V2: [OtherTimeline, Mistimed, Denied(Denial::Forged), Denied(Denial::Expired), Denied(Denial::NotPermitted)];
     Recorded(Refused(refusal)) => refusal_case(refusal)
 }
 

@@ -266,6 +266,7 @@ impl Member {
                 | Answer::KeyRevoked
                 | Answer::Suspended
                 | Answer::Retired
+                | Answer::Mistimed
                 | Answer::Denied(_)),
             ) => {
                 self.recorder.add(begun_us, replica, Exchange::Failed(format!("{answer:?}")));

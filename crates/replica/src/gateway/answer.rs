@@ -86,6 +86,7 @@ impl Gateway {
             Effect::KeyRevoked => Some(Answer::KeyRevoked),
             Effect::Denied(denial) => Some(Answer::Denied(denial)),
             Effect::Suspended => Some(Answer::Suspended),
+            Effect::Mistimed => Some(Answer::Mistimed),
             Effect::Duplicate | Effect::Retired => None,
             Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),
         });

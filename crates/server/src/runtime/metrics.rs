@@ -133,6 +133,7 @@ impl Metrics {
                 Answer::OverBound => "over_bound",
                 Answer::KeyRevoked => "key_revoked",
                 Answer::Suspended => "suspended",
+                Answer::Mistimed => "mistimed",
                 Answer::Denied(denial) => denial.code(),
                 Answer::Retired => "retired",
             };

@@ -89,6 +89,7 @@ impl Answers {
             Answer::OverBound => (fate.is_some_and(|it| it.turned_away), Some(Mark::OverBound)),
             Answer::Denied(_) => (fate.is_some_and(|it| it.turned_away), None),
             Answer::Suspended => (fate.is_some_and(|it| it.turned_away), Some(Mark::Suspended)),
+            Answer::Mistimed => (fate.is_some_and(|it| it.turned_away), None),
             Answer::Retired => (chain.is_retired(client) && first.is_none(), Some(Mark::Retired)),
         };
         ensure!(

@@ -295,7 +295,11 @@ impl Chain {
                     fate.repeated = true;
                 }
                 Effect::OtherTimeline => {}
-                Effect::Denied(_) | Effect::OverBound | Effect::KeyRevoked | Effect::Suspended => {
+                Effect::Denied(_)
+                | Effect::OverBound
+                | Effect::KeyRevoked
+                | Effect::Suspended
+                | Effect::Mistimed => {
                     fate.turned_away = true;
                 }
             }
@@ -306,7 +310,7 @@ impl Chain {
                 credit(payment.from, -(payment.amount.0 as i64));
                 credit(payment.to, payment.amount.0 as i64);
             }
-            let Operation::Admin(admin) = operation else { continue };
+            let Operation::Admin(admin) = operation.inner() else { continue };
             match **admin {
                 Admin::Issue { account, amount } => credit(account, amount.0 as i64),
                 Admin::RetireClients { member, first, last } => {

@@ -51,6 +51,9 @@ impl Service {
         request: pb::SubmitTransferRequest,
     ) -> Result<pb::Answer, Problem> {
         let pb::SubmitTransferRequest {
+            payment_id,
+            created_s,
+            since,
             client,
             seq,
             from,
@@ -62,10 +65,11 @@ impl Service {
         } = request;
         let transfer =
             pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
-        let request = pb::Request { seq, operation: Some(transfer) };
+        let request = pb::Request { seq, payment_id, created_s, operation: Some(transfer) };
         let batch = pb::SubmitBatchRequest {
             client,
             requests: vec![request],
+            since,
             timeline,
             signature,
             approval: None,
@@ -74,11 +78,11 @@ impl Service {
             answer @ Answer::Final(..) => Ok(answer.into()),
             Answer::Conflict => Err(Problem::new(
                 ProblemCode::Conflict,
-                "the sequence number was already used for a different operation",
+                "the sequence number or the payment id was already used for a different operation",
             )),
             Answer::TooOld => Err(Problem::new(
                 ProblemCode::TooOld,
-                "the history that would hold this number is past retention: it may have settled",
+                "the history that would hold this request is past retention: it may have settled",
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
@@ -99,6 +103,7 @@ impl Service {
                 format!("{denial}. Another attempt may have settled"),
             )),
             Answer::Retired => Err(retired()),
+            Answer::Mistimed => Err(Problem::new(ProblemCode::Invalid, kestrel_api::MISTIMED)),
         }
     }
 
