@@ -16,6 +16,7 @@ use crate::{
     driver::{Driver, Routes},
     link::Bearer,
     protocol::{Protocol, Shared},
+    signer::Signer,
     tls::Endpoint,
     waiters::Waiters,
 };
@@ -100,7 +101,8 @@ impl Client {
         endpoints: Vec<Endpoint>,
         options: Options,
     ) -> Self {
-        let shared = Shared::new(options.bounded(), Arc::default());
+        let mut shared = Shared::new(options.bounded(), Arc::default());
+        shared.signer = Signer::new(key, profile.cluster, options.signature_lifetime);
         let timeline = profile.timeline.clone().unwrap_or_default();
         for term in timeline.branch_points.iter().map(|it| it.term).chain([timeline.first_term]) {
             shared.token.enter(TimelineId::of(profile.cluster, term));
@@ -120,6 +122,7 @@ impl Client {
     pub fn pinned(&self, replica: ReplicaId) -> Self {
         let Inner { shared, bearer, keys, identity, all_endpoints: endpoints, .. } = &*self.0;
         let mut own = Shared::new(shared.options, shared.token.clone());
+        own.signer = shared.signer.clone();
         own.coverage = shared.coverage.clone();
         Self::start(
             own,
@@ -217,6 +220,11 @@ impl Client {
     /// The member and key that the client acts with.
     pub fn identity(&self) -> Identity {
         self.0.identity
+    }
+
+    /// Whether its key is a signing key, with which it signs every batch.
+    pub fn signs(&self) -> bool {
+        self.0.shared.signer.has_key()
     }
 
     /// The highest block that this client has been told of. Another process that reads

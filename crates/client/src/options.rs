@@ -19,6 +19,9 @@ pub struct Options {
     pub prefer_observers: bool,
     /// The most requests that wait to be sent.
     pub queued_max: usize,
+    /// How long each signature holds, by this machine's clock against the ledger's date. A replica that holds
+    /// a batch back can have it recorded only for so long. Each retry is signed afresh.
+    pub signature_lifetime: Duration,
 }
 
 impl Options {
@@ -37,6 +40,7 @@ impl Default for Options {
             in_flight_max: 256 * 1024,
             prefer_observers: false,
             queued_max: 1024 * 1024,
+            signature_lifetime: Duration::from_mins(5),
         }
     }
 }

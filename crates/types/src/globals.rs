@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Elapsed, Header, Height, PendingSeal, RosterId, Seal, SealStart, Timestamp, codec,
-    merkle::Domain, state_digest,
+    Digest, Elapsed, Header, Height, IdWindow, PendingSeal, Policy, RosterId, Seal, SealStart,
+    Timestamp, codec, merkle::Domain, state_digest,
 };
 
 const GLOBALS: Domain = Domain::named("kestrel globals v2");
@@ -31,6 +31,10 @@ pub struct Globals {
     pub sealing: Option<PendingSeal>,
     /// When the newest of those two began.
     pub seal_began: SealStart,
+    /// Which payment ids the ledger remembers.
+    pub payment_ids: IdWindow,
+    /// Which signatures and approvals a batch needs.
+    pub policy: Policy,
 }
 
 impl Globals {

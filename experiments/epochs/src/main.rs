@@ -113,9 +113,7 @@ mod tests {
 
     #[test]
     fn every_planted_error_is_found() {
-        let runs = include_str!("../planted.txt").replace('
-', " trace
-");
+        let runs = include_str!("../planted.txt").replace('\n', " trace\n");
         assert!(ERRORS.iter().all(|error| runs.contains(&format!("error={error:?} "))));
         assert_eq!(failed(&runs), [""; 0]);
     }

@@ -18,7 +18,7 @@ from . import errors
 from .continuity import Continuity
 from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
-from .outbox import End, Outbox
+from .outbox import End, Outbox, Sign
 from .profile import Profile
 from .route import CONNECTING, HANG_UP_MIN_S, Action, Replica, Route, Stream
 from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
@@ -101,6 +101,7 @@ class Driver:
         key: str,
         certificate: str | None,
         continuity: Continuity | None = None,
+        sign: Sign | None = None,
         *,
         asks: Literal["voters", "observers", "observers first"] = "voters",
     ) -> None:
@@ -117,7 +118,7 @@ class Driver:
         self._observers: Driver | None = None
         if asks == "observers first" and profile.observers:
             self._observers = Driver(profile, key, certificate, self._continuity, asks="observers")
-        self._outbox, self._links = Outbox(self._continuity.ended), dict[int, Link]()
+        self._outbox, self._links = Outbox(self._continuity.ended, sign), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
         self._is_closed = False

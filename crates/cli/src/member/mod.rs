@@ -13,7 +13,11 @@ mod history;
 mod limits;
 mod number;
 mod observer;
+mod order;
+mod order_file;
 mod pay;
+mod plain_words;
+mod policy;
 mod proof;
 mod read;
 mod rules;
@@ -27,6 +31,7 @@ use clap::Subcommand;
 pub(crate) use self::{
     describe::{describe_request, time},
     history::{parse_time, place},
+    plain_words::policy as describe_policy,
     proof::write_proof,
 };
 
@@ -54,6 +59,10 @@ pub(crate) enum Command {
     Member(administer::MemberArgs),
     /// Show the version of the ledger's rules, or activate a newer one, as the operator.
     Rules(rules::Args),
+    /// Show or change whether the ledger requires signatures and approvals, as the operator.
+    Policy(policy::Args),
+    /// Show, approve or submit an order that a command has written with --propose.
+    Order(order::Args),
     /// Show the first height that the replicas retain, or raise it by hand, as the operator.
     Floor(floor::Args),
     /// Add, list or remove the replicas that only serve reads, as the operator.
@@ -75,6 +84,8 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
         Command::Observer(args) => observer::run(args, json).await,
+        Command::Policy(args) => policy::run(args, json).await,
+        Command::Order(args) => order::run(args, json).await,
         Command::Floor(args) => floor::run(args, json).await,
         Command::Rules(args) => rules::run(args, json).await,
         Command::Date(args) => date::run(args, json).await,

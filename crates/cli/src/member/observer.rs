@@ -17,6 +17,7 @@ use serde_json::json;
 
 use super::{
     number::Numbering,
+    order::Proposal,
     session::{Connection, Session},
 };
 use crate::{
@@ -33,6 +34,8 @@ pub(crate) struct Args {
     command: Command,
     #[command(flatten)]
     numbering: Numbering,
+    #[command(flatten)]
+    proposal: Proposal,
     #[command(flatten)]
     connection: Connection,
 }
@@ -97,8 +100,14 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     };
     let mut submitted = None;
     if roster != before {
-        let operation = Operation::Admin(Admin::SetRoster { roster: roster.clone() }.into());
-        let ended = args.numbering.submit(&session, operation).await?;
+        let admin = Admin::SetRoster { roster: roster.clone() };
+        if args.proposal.is_wanted() {
+            let [id, _] = more;
+            let next = "after that, run this again without --propose, to update the profile";
+            return args.proposal.write(&session, vec![admin], &[id, ("next", next.into())]).await;
+        }
+        Proposal::ensure_needless(&session).await?;
+        let ended = args.numbering.submit(&session, Operation::Admin(admin.into())).await?;
         if !ended.is_settled() {
             return ended.report(&session, &[]);
         }

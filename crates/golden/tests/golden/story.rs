@@ -21,6 +21,7 @@ pub(crate) fn pin() -> Result<Files> {
     let mut fewest_missing: Option<Vec<_>> = None;
     for seed in 0..SEEDS_MAX {
         let mut traffic = Traffic::new(seed, SHAPE);
+        traffic.set_cluster(files::CLUSTER);
         let mut genesis = Genesis { cluster: files::CLUSTER, ..traffic.genesis() };
         genesis.limits.sweep_rows_max = SWEEP_ROWS_MAX.try_into()?;
         let new_ledger = || Ledger::genesis(genesis.clone(), Options::default());
@@ -117,6 +118,10 @@ fn bounds(height: Height) -> Block {
         admin(Admin::SetRoster { roster: Roster::default() }),
         admin(Admin::ConfirmDate { date: Timestamp(4000) }),
     ]);
+    operations.extend([0, u32::MAX].map(|created_s| {
+        let (id, operation) = (PaymentId::from_name(&created_s.to_string()), pay(payer, payee));
+        Operation::Identified(Box::new(Identified { id, created_s, operation }))
+    }));
     for length in [TEXT_BYTES_MAX + 1, TEXT_BYTES_MAX] {
         let name = "n".repeat(length).into();
         operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));

@@ -5,6 +5,7 @@ mod balances;
 mod checkpoints;
 mod genesis;
 mod limits;
+mod payment_ids;
 mod privacy;
 mod proofs;
 mod redo;

@@ -255,6 +255,7 @@ impl Chain {
             OneOrder,
             "the final result of {id:?} is not that of executing the log in order"
         );
+        crate::signed::check(executed, marks)?;
         let time = TimeEffects::of(executed, &self.reference.final_state());
         let link = Link { final_in: term, time, ..Link::of(&self.reference) };
         let balances = self.record_requests(executed)?;
@@ -294,7 +295,11 @@ impl Chain {
                     fate.repeated = true;
                 }
                 Effect::OtherTimeline => {}
-                Effect::OverBound | Effect::KeyRevoked | Effect::Suspended => {
+                Effect::Denied(_)
+                | Effect::OverBound
+                | Effect::KeyRevoked
+                | Effect::Suspended
+                | Effect::Mistimed => {
                     fate.turned_away = true;
                 }
             }
@@ -305,7 +310,7 @@ impl Chain {
                 credit(payment.from, -(payment.amount.0 as i64));
                 credit(payment.to, payment.amount.0 as i64);
             }
-            let Operation::Admin(admin) = operation else { continue };
+            let Operation::Admin(admin) = operation.inner() else { continue };
             match **admin {
                 Admin::Issue { account, amount } => credit(account, amount.0 as i64),
                 Admin::RetireClients { member, first, last } => {
