@@ -21,31 +21,37 @@ const LOSABLE_BYTES_MAX: usize = 64 << 20;
 /// A small one counts as this much, since it may ask for work that will be stale by then.
 const LOSABLE_BYTES_MIN: usize = 64 << 10;
 
-/// A first-in, first-out queue with many senders and one receiver, who may leave a note `N` on the
-/// door to say what it need not be woken for.
-pub(crate) struct Mailbox<T, N = ()> {
-    slot: Mutex<Slot<T, N>>,
+/// A first-in, first-out queue with many senders and one receiver.
+pub(crate) struct Mailbox<T> {
+    slot: Mutex<Slot<T>>,
     arrived: Condvar,
 }
 
-struct Slot<T, N = ()> {
+struct Slot<T> {
     letters: Vec<T>,
     losable_bytes: usize,
-    note: Option<N>,
-    /// When the receiver last collected, unless it is back and waiting.
+    /// Whether the receiver is to wake.
+    is_urgent: bool,
+    /// When the oldest letter came that did not wake it.
+    quiet_since: Option<Instant>,
+    /// See [`Mailbox::borrow_receiver`].
+    is_borrowed: bool,
+    /// When the receiver last woke, unless it is back and waiting.
     busy_since: Option<Instant>,
 }
 
-impl<T, N> Default for Mailbox<T, N> {
+impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        let slot = Slot { letters: Vec::new(), losable_bytes: 0, note: None, busy_since: None };
+        let (letters, losable_bytes, is_urgent, quiet_since, is_borrowed, busy_since) =
+            Default::default();
+        let slot = Slot { letters, losable_bytes, is_urgent, quiet_since, is_borrowed, busy_since };
         Self { slot: Mutex::new(slot), arrived: Condvar::new() }
     }
 }
 
 impl<T> Mailbox<T> {
     pub(crate) fn post(&self, letter: T) {
-        self.post_unless(letter, |(), _| false);
+        drop(self.deliver(vec![letter], true));
     }
 
     /// Takes room for a letter that may be lost, unless too many have come since the receiver last
@@ -59,45 +65,75 @@ impl<T> Mailbox<T> {
         with_it <= LOSABLE_BYTES_MAX
     }
 
-    /// Posts all of `letters` with one wake-up. Until the delivery is dropped, nobody can collect
-    /// them or post anything else.
-    pub(crate) fn deliver(&self, mut letters: Vec<T>) -> Option<Delivery<'_, T>> {
+    /// Posts all of `letters`, with one wake-up if they `are_urgent` and otherwise with none. Until the
+    /// delivery is dropped, nobody can collect them or post anything else.
+    pub(crate) fn deliver(&self, mut letters: Vec<T>, are_urgent: bool) -> Option<Delivery<'_, T>> {
         (!letters.is_empty()).then(|| {
             let mut held = self.slot.lock();
             held.letters.append(&mut letters);
-            Delivery { held: Some(held), arrived: &self.arrived }
+            held.is_urgent |= are_urgent;
+            if !are_urgent {
+                held.quiet_since.get_or_insert_with(Instant::now);
+            }
+            Delivery { held: Some(held), arrived: are_urgent.then_some(&self.arrived) }
         })
     }
 
-    /// Takes all that there is, as soon as there is anything or the deadline has passed.
-    pub(crate) fn collect(&self, deadline: Option<Instant>) -> Vec<T> {
-        self.collect_with(deadline, None)
+    pub(crate) fn wake(&self) {
+        self.slot.lock().is_urgent = true;
+        self.arrived.notify_one();
     }
-}
 
-impl<T, N> Mailbox<T, N> {
-    /// Posts a letter, and wakes the receiver unless its note says that this one `can_wait`.
-    pub(crate) fn post_unless(&self, letter: T, can_wait: impl FnOnce(&N, &T) -> bool) {
+    /// Wakes the receiver if a letter that was not urgent has waited this long.
+    pub(crate) fn wake_after(&self, wait: Duration) {
+        let quiet_since = self.slot.lock().quiet_since;
+        if quiet_since.is_some_and(|since| since.elapsed() >= wait) {
+            self.wake();
+        }
+    }
+
+    /// Wakes the receiver for other work than its letters. Fails unless it is idle.
+    pub(crate) fn borrow_receiver(&self) -> bool {
         let mut slot = self.slot.lock();
-        let can_wait = slot.note.as_ref().is_some_and(|note| can_wait(note, &letter));
-        slot.letters.push(letter);
+        let is_idle = slot.busy_since.is_none() && !slot.is_urgent;
+        slot.is_borrowed |= is_idle;
         drop(slot);
-        if !can_wait {
+        if is_idle {
             self.arrived.notify_one();
         }
+        is_idle
     }
 
-    /// As [`collect`](Mailbox::collect), leaving a note while it sleeps.
-    pub(crate) fn collect_with(&self, deadline: Option<Instant>, note: Option<N>) -> Vec<T> {
+    /// Sleeps until it is woken or the deadline has passed. Returns whether it has been borrowed.
+    pub(crate) fn wait(&self, deadline: Option<Instant>) -> bool {
         let mut slot = self.slot.lock();
-        (slot.note, slot.busy_since) = (note, None);
-        let is_empty = |slot: &mut Slot<T, N>| slot.letters.is_empty();
+        slot.busy_since = None;
+        let is_quiet = |slot: &mut Slot<T>| !slot.is_urgent && !slot.is_borrowed;
         match deadline {
-            Some(deadline) => _ = self.arrived.wait_while_until(&mut slot, is_empty, deadline),
-            None => self.arrived.wait_while(&mut slot, is_empty),
+            Some(deadline) => _ = self.arrived.wait_while_until(&mut slot, is_quiet, deadline),
+            None => self.arrived.wait_while(&mut slot, is_quiet),
         }
-        (slot.losable_bytes, slot.busy_since) = (0, Some(Instant::now()));
-        mem::take(&mut slot.letters)
+        (slot.is_urgent, slot.busy_since) = (false, Some(Instant::now()));
+        mem::take(&mut slot.is_borrowed)
+    }
+
+    /// Takes all that there is, perhaps nothing, if it is `wanted`.
+    pub(crate) fn take_if(&self, wanted: impl FnOnce(&[T]) -> bool) -> Option<Vec<T>> {
+        let mut slot = self.slot.lock();
+        wanted(&slot.letters).then(|| {
+            (slot.losable_bytes, slot.is_urgent, slot.quiet_since) = (0, false, None);
+            mem::take(&mut slot.letters)
+        })
+    }
+
+    pub(crate) fn take(&self) -> Vec<T> {
+        self.take_if(|_| true).unwrap_or_default()
+    }
+
+    /// Takes all that there is, as soon as any of it is urgent or the deadline has passed.
+    pub(crate) fn collect(&self, deadline: Option<Instant>) -> Vec<T> {
+        self.wait(deadline);
+        self.take()
     }
 
     /// How long the receiver has been at work on what it last collected.
@@ -113,13 +149,13 @@ impl<T, N> Mailbox<T, N> {
 /// See [`Mailbox::deliver`].
 pub(crate) struct Delivery<'a, T> {
     held: Option<MutexGuard<'a, Slot<T>>>,
-    arrived: &'a Condvar,
+    arrived: Option<&'a Condvar>,
 }
 
 impl<T> Drop for Delivery<'_, T> {
     fn drop(&mut self) {
         self.held = None;
-        self.arrived.notify_one();
+        self.arrived.map(Condvar::notify_one);
     }
 }
 
@@ -181,12 +217,35 @@ mod tests {
         assert!(mailbox.collect(Some(Instant::now() + Duration::from_millis(1))).is_empty());
         let mut received = Vec::new();
         thread::scope(|scope| {
-            scope.spawn(|| (0..500).for_each(|n| drop(mailbox.deliver(vec![2 * n, 2 * n + 1]))));
+            scope.spawn(|| {
+                (0..500).for_each(|n| drop(mailbox.deliver(vec![2 * n, 2 * n + 1], true)))
+            });
             while received.len() < 1000 {
                 received.extend(mailbox.collect(None));
             }
         });
         assert_eq!(received, Vec::from_iter(0..1000));
+    }
+
+    #[test]
+    fn a_letter_that_is_not_urgent_wakes_nobody_until_it_is_overdue() {
+        let (mailbox, wait) = (Mailbox::default(), Duration::from_millis(20));
+        drop(mailbox.deliver(vec![1], false));
+        mailbox.wake_after(Duration::MAX);
+        let deadline = Instant::now() + wait;
+        mailbox.wait(Some(deadline));
+        assert!(Instant::now() >= deadline);
+        mailbox.wake_after(wait);
+        assert_eq!(mailbox.collect(None), [1]);
+    }
+
+    #[test]
+    fn only_an_idle_receiver_is_borrowed() {
+        let mailbox = Mailbox::default();
+        assert!(mailbox.borrow_receiver() && mailbox.wait(None));
+        assert!(!mailbox.borrow_receiver(), "it may be stuck in a sync");
+        mailbox.post(());
+        assert!(!mailbox.wait(None));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Sockets, TLS, and the budgets that bound what each connection may cost.
 
+pub(crate) mod alarm;
 pub(crate) mod arrival;
 pub(crate) mod backlog;
 pub(crate) mod budget;

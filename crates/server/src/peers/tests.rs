@@ -71,7 +71,7 @@ impl Rig {
                 crate::setup::lockout::MemberLockout::load(tempfile::tempdir().unwrap().path())
                     .unwrap(),
             ),
-            Arc::default(),
+            Arc::new(super::Inbox::new().unwrap()),
         ))
     }
 
@@ -113,8 +113,7 @@ async fn until_linked(from: &Peers, to: usize) {
 /// What has arrived, after a moment's wait if that is nothing.
 async fn messages(at: &Peers) -> Vec<Envelope> {
     let inbox = at.inbox.clone();
-    let deadline = Instant::now() + Duration::from_millis(20);
-    let events = spawn_blocking(move || inbox.collect_with(Some(deadline), None)).await.unwrap();
+    let events = spawn_blocking(move || inbox.collect(Duration::from_millis(20))).await.unwrap();
     let message = |(event, _)| if let Event::Message(one) = event { Some(one) } else { None };
     events.into_iter().filter_map(message).collect()
 }
@@ -295,7 +294,7 @@ async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
         }
     }));
     until(|| dialer.inbox.len() >= 2).await;
-    let events = dialer.inbox.collect_with(None, None);
+    let events = dialer.inbox.collect(Duration::ZERO);
     assert!(events.iter().all(|(event, _)| matches!(event, Event::Reconnected(ReplicaId(1)))));
 }
 

@@ -10,13 +10,16 @@ use std::{
 };
 
 use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
-use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Standing, Status, Unresolved};
+use kestrel_replica::{Clock, Event, ExecutionJob, LogJob, Notice, Standing, Status, Unresolved};
 use kestrel_types::{Height, Timestamp};
 use nix::time::ClockId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::tokens::RecentTokens;
+use super::{
+    block_cost::{BlockCost, SMALL_BYTES_MAX, block_bytes},
+    tokens::RecentTokens,
+};
 use crate::{
     net::mailbox::Mailbox,
     peers::{Peers, inbox::Inbox},
@@ -30,6 +33,8 @@ use crate::{
 
 /// Planning the snapshot of a large ledger takes a while, but not this long.
 const SNAPSHOT_ROUND_MAX: Duration = Duration::from_secs(5);
+/// Longer than the time between two blocks under load.
+const HOUSEKEEPING_WAIT: Duration = Duration::from_millis(10);
 
 /// The process's clock, which starts when the process does.
 #[derive(Clone, Copy)]
@@ -61,6 +66,7 @@ pub(crate) struct Dispatcher {
     pub(crate) archive: Mailbox<ArchiveWork>,
     pub(crate) resolver: Mailbox<Unresolved>,
     pub(crate) snapshots: Mailbox<SnapshotWork>,
+    pub(super) block_cost: Mutex<BlockCost>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) calls: Calls,
     pub(crate) admission: SharedAdmission,
@@ -97,6 +103,7 @@ impl Dispatcher {
             archive: Mailbox::default(),
             resolver: Mailbox::default(),
             snapshots: Mailbox::default(),
+            block_cost: Mutex::default(),
             peers,
             calls: Calls::default(),
             admission,
@@ -168,13 +175,21 @@ impl Dispatcher {
                 Work::Replica(event) => self.report(event),
             }
         }
+        let bytes = block_bytes(&execution);
+        bytes.inspect(|bytes| self.replica.set_blocks_large(*bytes > SMALL_BYTES_MAX));
+        let is_brief = bytes.is_some() && self.block_cost.lock().are_brief(&execution);
+        let wakes_execution = !is_brief && !execution.iter().all(is_finalization);
+        let wakes_log = !log.iter().all(|job| matches!(job, LogWork::Job(LogJob::WriteLazily(_))));
         drop((
-            self.execution.deliver(execution),
-            self.log.deliver(log),
-            self.archive.deliver(archive),
-            self.resolver.deliver(repeats),
-            self.snapshots.deliver(snapshots),
+            self.execution.deliver(execution, wakes_execution),
+            self.log.deliver(log, wakes_log),
+            self.archive.deliver(archive, true),
+            self.resolver.deliver(repeats, true),
+            self.snapshots.deliver(snapshots, true),
         ));
+        if is_brief && !self.log.borrow_receiver() {
+            self.execution.wake();
+        }
         finalized
             .iter()
             .for_each(|blocks| self.admission.charge(self.process_clock.monotonic(), blocks));
@@ -185,6 +200,13 @@ impl Dispatcher {
         }
         // Last, because it makes system calls, and all the rest can go on meanwhile.
         self.peers.send(&envelopes);
+    }
+
+    /// Finalising a block and logging its certificate wake nobody, and are done with the next job. A read
+    /// is such a job. This sees to them when none comes.
+    pub(crate) fn wake_overdue(&self) {
+        self.execution.wake_after(HOUSEKEEPING_WAIT);
+        self.log.wake_after(HOUSEKEEPING_WAIT);
     }
 
     fn report(&self, event: Event) {
@@ -235,4 +257,8 @@ impl Dispatcher {
     pub(crate) fn stuck_for(&self) -> Duration {
         self.moved.lock().elapsed()
     }
+}
+
+fn is_finalization(job: &ExecutionWork) -> bool {
+    matches!(job, ExecutionWork::Job(ExecutionJob::Finalize(_)))
 }

@@ -1,8 +1,11 @@
 //! The replica's threads, and what carries work between them.
 
 pub(crate) mod admission;
+mod block_cost;
 pub(crate) mod calls;
 pub(crate) mod dispatcher;
+mod executor;
 pub(crate) mod metrics;
+mod rounds;
 pub(crate) mod threads;
 pub(crate) mod tokens;
