@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    os::fd::{AsRawFd, OwnedFd, RawFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     time::Duration,
 };
 
@@ -34,9 +34,9 @@ impl Timer {
     }
 }
 
-impl AsRawFd for Timer {
-    fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+impl AsFd for Timer {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 
@@ -51,7 +51,11 @@ pub(crate) struct Alarm {
 impl Alarm {
     pub(crate) fn new() -> io::Result<Self> {
         let (poll, timer) = (Poll::new()?, Timer::new()?);
-        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), EXPIRED, Interest::READABLE)?;
+        poll.registry().register(
+            &mut SourceFd(&timer.0.as_raw_fd()),
+            EXPIRED,
+            Interest::READABLE,
+        )?;
         let bell = Waker::new(poll.registry(), RUNG)?;
         Ok(Self { sleeper: Mutex::new((poll, Events::with_capacity(2))), bell, timer })
     }

@@ -101,11 +101,11 @@ impl InputClock {
         Self { lag, state: Mutex::new(Input { since: Instant::now(), was_drained: true }) }
     }
 
-    /// Notes whether a read found anything.
-    pub(crate) fn note_read(&self, found_input: bool) {
+    /// Notes whether a read found anything, which may also have been `unwatched` until a beat.
+    pub(crate) fn note_read(&self, found_input: bool, unwatched: impl FnOnce() -> Duration) {
         let mut state = self.state.lock();
         if std::mem::replace(&mut state.was_drained, !found_input) && found_input {
-            state.since = self.lag.caught_up_to().max(state.since);
+            state.since = (self.lag.caught_up_to() - unwatched()).max(state.since);
         }
     }
 

@@ -52,7 +52,7 @@ impl Capped<MeasuredStream> {
     /// Lifts the bound, for a member that has shown its key and has moved to this runtime.
     pub(crate) fn adopt(&mut self) -> io::Result<()> {
         self.bytes_left = None;
-        self.stream.register_here()
+        self.stream.register_here(None)
     }
 }
 

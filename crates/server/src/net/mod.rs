@@ -3,6 +3,7 @@
 pub(crate) mod alarm;
 pub(crate) mod arrival;
 pub(crate) mod backlog;
+pub(crate) mod beat;
 pub(crate) mod budget;
 pub(crate) mod capped;
 pub(crate) mod identity;

@@ -70,13 +70,14 @@ pub(crate) struct Queued {
 
 /// Zero where the kernel does not tell.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables, unused_mut))]
-pub(crate) fn queued(stream: &TcpStream) -> Queued {
+pub(crate) fn queued(stream: &impl std::os::fd::AsFd) -> Queued {
     // The first of Linux's `SK_MEMINFO_*` fields.
     let mut fields = [0u32; 6];
     #[cfg(target_os = "linux")]
     {
         use std::os::fd::AsRawFd;
-        let (socket, level, name) = (stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO);
+        let (socket, level, name) =
+            (stream.as_fd().as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO);
         let mut length = size_of_val(&fields) as libc::socklen_t;
         #[expect(unsafe_code, reason = "neither socket2 nor rustix wraps SO_MEMINFO")]
         // SAFETY: the call writes at most `length` bytes to `fields`, and both outlive it.

@@ -21,7 +21,7 @@ use super::{
     tokens::RecentTokens,
 };
 use crate::{
-    net::mailbox::Mailbox,
+    net::{beat::Parcels, mailbox::Mailbox},
     peers::{Peers, inbox::Inbox},
     runtime::{
         admission::{SharedAdmission, access_change},
@@ -67,6 +67,7 @@ pub(crate) struct Dispatcher {
     pub(crate) resolver: Mailbox<Unresolved>,
     pub(crate) snapshots: Mailbox<SnapshotWork>,
     pub(super) block_cost: Mutex<BlockCost>,
+    pub(super) parcel_interval: Mutex<Duration>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) calls: Calls,
     pub(crate) admission: SharedAdmission,
@@ -104,6 +105,7 @@ impl Dispatcher {
             resolver: Mailbox::default(),
             snapshots: Mailbox::default(),
             block_cost: Mutex::default(),
+            parcel_interval: Mutex::default(),
             peers,
             calls: Calls::default(),
             admission,
@@ -256,6 +258,16 @@ impl Dispatcher {
     /// How long blocks have waited without any of them becoming final.
     pub(crate) fn stuck_for(&self) -> Duration {
         self.moved.lock().elapsed()
+    }
+}
+
+impl Parcels for Dispatcher {
+    fn interval(&self) -> Duration {
+        *self.parcel_interval.lock()
+    }
+
+    fn on_beat(&self, is_last: bool) {
+        self.replica.handle_after(|| self.tell_replica(Event::Beat { is_last }));
     }
 }
 

@@ -39,6 +39,7 @@ pub(super) fn of_protocol(
         dispatcher.route_all(replica.poll(clock).into_iter().map(Work::from));
         if clock.monotonic >= status_due {
             dispatcher.publish(replica.status(clock));
+            *dispatcher.parcel_interval.lock() = replica.parcel_interval();
             dispatcher.wake_overdue();
             status_due = clock.monotonic + STATUS_INTERVAL;
         }

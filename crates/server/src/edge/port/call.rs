@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::SystemTime,
+    time::{Instant, SystemTime},
 };
 
 use axum::{
@@ -67,11 +67,24 @@ pub(super) struct Call {
 /// A call's lease. Its chunks share it, because its trailers wait behind them.
 struct Charge {
     connection: Arc<Connection>,
+    submits: bool,
     _lease: Lease,
+}
+
+impl Charge {
+    fn new(connection: &Arc<Connection>, submits: bool, lease: Lease) -> Arc<Self> {
+        if !submits {
+            connection.read_quota.urgency.begin_read();
+        }
+        Arc::new(Self { connection: connection.clone(), submits, _lease: lease })
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        if !self.submits {
+            self.connection.read_quota.urgency.end_read(Instant::now());
+        }
         self.connection.call_ended();
     }
 }
@@ -111,7 +124,7 @@ impl Call {
             connection: connection.clone(),
             work: if submits || pings { Work::Settling } else { Work::Reading },
             refusal,
-            charge: Arc::new(Charge { connection: connection.clone(), _lease: lease }),
+            charge: Charge::new(connection, submits, lease),
             is_large_due: Arc::default(),
         }
     }

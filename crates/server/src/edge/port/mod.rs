@@ -11,7 +11,8 @@
 //!
 //! A [`connection`] admits each [`call`]. [`http2`] and [`http1`] carry them, [`socket`] and
 //! [`upload`] keep each poll short, [`inbound`] holds what a call has not read yet,
-//! [`hpack`] keeps `h2` from holding on to old input, and [`head`] bounds a response's headers.
+//! [`hpack`] keeps `h2` from holding on to old input, [`head`] bounds a response's headers, and
+//! [`urgency`] says when input can wait.
 
 mod call;
 mod connection;
@@ -22,6 +23,7 @@ mod http2;
 mod inbound;
 mod socket;
 mod upload;
+mod urgency;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -44,6 +46,7 @@ pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
     edge::service::Service,
     net::{
+        beat::Beat,
         budget::{Capacity, ConnectionHandle, MeasuredStream, Meter, Work},
         capped::Capped,
         identity::{Identity, session},
@@ -68,6 +71,7 @@ pub(crate) struct ClientPort {
     pub(crate) service: Arc<Service>,
     pub(crate) routes: Router,
     pub(crate) runtimes: Runtimes,
+    pub(crate) beat: Arc<Beat>,
     pub(crate) connections: Gauge,
     pub(crate) known: KnownAddresses,
 }
@@ -182,6 +186,8 @@ impl ClientPort {
             tls,
             read_quota: connection.read_quota.clone(),
             frames: is_http2.then(hpack::Frames::new),
+            beat: self.beat.clone(),
+            is_on_beat: None,
         };
         if is_http2 {
             return Box::pin(http2::serve(api, connection, socket)).await;

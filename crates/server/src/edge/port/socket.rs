@@ -10,16 +10,18 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
+    time::{Duration, Instant},
 };
 
 use bytes::Buf;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
-use super::hpack::Frames;
+use super::{hpack::Frames, urgency::Urgency};
 use crate::net::{
     arrival::{InputClock, Lag},
+    beat::Beat,
     budget::MeasuredStream,
     capped::Capped,
 };
@@ -38,12 +40,14 @@ pub(super) struct ReadQuota {
     /// Read and written since they were last recorded.
     pub(super) bytes: AtomicUsize,
     pub(super) input: InputClock,
+    pub(super) urgency: Urgency,
 }
 
 impl ReadQuota {
     pub(super) fn new(lag: Lag) -> Self {
         let (quantum_left, is_blocked, has_moved, bytes) = Default::default();
-        Self { quantum_left, is_blocked, has_moved, bytes, input: InputClock::new(lag) }
+        let (input, urgency) = (InputClock::new(lag), Urgency::new(Instant::now()));
+        Self { quantum_left, is_blocked, has_moved, bytes, input, urgency }
     }
 }
 
@@ -52,9 +56,23 @@ pub(super) struct Socket {
     pub(super) read_quota: Arc<ReadQuota>,
     /// If it carries HTTP/2.
     pub(super) frames: Option<Frames>,
+    pub(super) beat: Arc<Beat>,
+    /// `None` while it is a stranger's.
+    pub(super) is_on_beat: Option<bool>,
 }
 
 impl Socket {
+    /// Chooses who watches the socket, which is empty.
+    fn choose_watcher(&mut self, context: &Context<'_>) {
+        let can_wait = self.read_quota.urgency.can_wait(Instant::now());
+        let (stream, beat) = (&self.tls.get_ref().0.stream, || self.beat.clone());
+        // A failure changes nothing, and either watcher will do.
+        if self.is_on_beat == Some(!can_wait) && stream.register_here(can_wait.then(beat)).is_ok() {
+            self.is_on_beat = Some(can_wait);
+            context.waker().wake_by_ref();
+        }
+    }
+
     fn note_write(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.read_quota.is_blocked.store(written.is_pending(), Relaxed);
         written.map_ok(|bytes| {
@@ -73,8 +91,9 @@ impl AsyncRead for Socket {
         if self.read_quota.has_moved.load(Relaxed) {
             self.read_quota.has_moved.store(false, Relaxed);
             self.tls.get_mut().0.adopt()?;
+            self.is_on_beat = Some(false);
         }
-        let Self { tls, read_quota, frames } = &mut *self;
+        let Self { tls, read_quota, frames, beat, is_on_beat } = &mut *self;
         while frames.as_ref().is_none_or(|frames| frames.output.is_empty()) {
             let left = read_quota.quantum_left.load(Relaxed);
             if left == 0 {
@@ -82,8 +101,13 @@ impl AsyncRead for Socket {
                 return Poll::Pending;
             }
             let input = Pin::new(&mut *tls).poll_fill_buf(context);
-            read_quota.input.note_read(input.is_ready());
-            let input = ready!(input)?;
+            let unwatched =
+                || if *is_on_beat == Some(true) { beat.unwatched() } else { Duration::ZERO };
+            read_quota.input.note_read(input.is_ready(), unwatched);
+            let Poll::Ready(input) = input? else {
+                self.choose_watcher(context);
+                return Poll::Pending;
+            };
             let bytes = input.len().min(buffer.remaining()).min(left);
             match frames {
                 Some(frames) => frames.push(&input[..bytes])?,
@@ -92,6 +116,7 @@ impl AsyncRead for Socket {
             Pin::new(&mut *tls).consume(bytes);
             read_quota.quantum_left.store(left.saturating_sub(bytes.max(READ_BYTES_MIN)), Relaxed);
             read_quota.bytes.fetch_add(bytes, Relaxed);
+            read_quota.urgency.note_input(bytes);
             if bytes == 0 || frames.is_none() {
                 break;
             }

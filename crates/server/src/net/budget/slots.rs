@@ -12,6 +12,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     net::IpAddr,
+    os::fd::AsFd,
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -20,7 +21,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{net::TcpStream, sync::Notify, time::sleep};
+use tokio::{sync::Notify, time::sleep};
 
 use crate::net::usage::Party;
 
@@ -38,7 +39,7 @@ pub(crate) struct ConnectionHandle {
     /// The memory that is leased to it.
     pub(super) held_bytes: AtomicUsize,
     /// Set at the client port, which measures its sockets.
-    pub(super) socket: OnceLock<Weak<Mutex<TcpStream>>>,
+    pub(super) socket: OnceLock<Weak<Mutex<dyn AsFd + Send>>>,
     eviction: OnceLock<&'static str>,
     evicted: Notify,
 }

@@ -8,6 +8,8 @@
 use std::{
     cmp::Reverse,
     io::{self, IoSlice},
+    net::Shutdown,
+    os::fd::{AsFd, BorrowedFd},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -23,7 +25,11 @@ use tokio::{
 };
 
 use super::{Budgets, ConnectionHandle, Slots};
-use crate::net::{tcp, tcp::Queued};
+use crate::net::{
+    beat::{Beat, BeatStream},
+    tcp,
+    tcp::Queued,
+};
 
 /// For all the port's connections together.
 const BYTES_MAX: usize = 128 << 20;
@@ -34,18 +40,39 @@ const IDLE_PER_BUSY: u32 = 10;
 
 /// A connection's socket, which can be measured while its task uses it. Clones share it.
 #[derive(Clone)]
-pub(crate) struct MeasuredStream(Arc<Mutex<TcpStream>>);
+pub(crate) struct MeasuredStream(Arc<Mutex<Watched>>);
+
+enum Watched {
+    Always(TcpStream),
+    OnBeat(BeatStream),
+}
+
+impl AsFd for Watched {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            Self::Always(stream) => stream.as_fd(),
+            Self::OnBeat(stream) => stream.as_fd(),
+        }
+    }
+}
 
 impl MeasuredStream {
     pub(crate) fn new(stream: TcpStream, handle: &ConnectionHandle) -> Self {
-        let stream = Arc::new(Mutex::new(stream));
-        handle.socket.get_or_init(|| Arc::downgrade(&stream));
+        let stream = Arc::new(Mutex::new(Watched::Always(stream)));
+        handle.socket.get_or_init(|| Arc::<Mutex<Watched>>::downgrade(&stream));
         Self(stream)
     }
 
-    /// See [`tcp::register_here`].
-    pub(crate) fn register_here(&self) -> io::Result<()> {
-        tcp::register_here(&mut self.0.lock())
+    /// Has this runtime watch it, for input perhaps only on a `beat`. That forgets whoever waits for it.
+    pub(crate) fn register_here(&self, beat: Option<Arc<Beat>>) -> io::Result<()> {
+        let mut watched = self.0.lock();
+        *watched = match beat {
+            None => {
+                Watched::Always(TcpStream::from_std(watched.as_fd().try_clone_to_owned()?.into())?)
+            }
+            Some(beat) => Watched::OnBeat(BeatStream::new(&*watched, beat)?),
+        };
+        Ok(())
     }
 
     /// Waits until the caller has acknowledged all that was written, but no longer than `time_limit`.
@@ -66,7 +93,7 @@ impl MeasuredStream {
     }
 
     fn has_unsent(&self) -> bool {
-        tcp::queued(&self.0.lock()).unsent > 0
+        tcp::queued(&*self.0.lock()).unsent > 0
     }
 }
 
@@ -86,7 +113,8 @@ type Holdings = (usize, Vec<(usize, Arc<ConnectionHandle>)>);
 
 fn measure(payer: &Slots) -> Holdings {
     let sockets = Vec::from_iter(payer.handles().into_iter().filter_map(|handle| {
-        let Queued { unread, unsent } = tcp::queued(&handle.socket.get()?.upgrade()?.lock());
+        let Queued { unread, unsent } =
+            tcp::queued(&handle.socket.get()?.upgrade()?.lock().as_fd());
         Some((unread + unsent, handle))
     }));
     (sockets.iter().map(|(bytes, _)| bytes).sum(), sockets)
@@ -113,7 +141,10 @@ impl AsyncRead for MeasuredStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
+        match &mut *self.0.lock() {
+            Watched::Always(stream) => Pin::new(stream).poll_read(context, buffer),
+            Watched::OnBeat(stream) => stream.poll_read(context, buffer),
+        }
     }
 }
 
@@ -123,7 +154,7 @@ impl AsyncWrite for MeasuredStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write(context, bytes)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -131,19 +162,22 @@ impl AsyncWrite for MeasuredStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, slices)
+        match &mut *self.0.lock() {
+            Watched::Always(stream) => Pin::new(stream).poll_write_vectored(context, slices),
+            Watched::OnBeat(stream) => stream.poll_write(context, slices),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
         true
     }
 
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(SockRef::from(&*self.0.lock()).shutdown(Shutdown::Write))
     }
 }
 
