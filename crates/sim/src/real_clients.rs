@@ -154,6 +154,10 @@ impl World {
             let batch = codec::decode(submission.bytes()).expect("it was just encoded");
             self.process(gateway).calls.insert(submission.call(), Call::OnStream(batch));
             self.tell(gateway, Event::Submit(submission));
+            if self.rng.chance(0.3) {
+                let is_last = self.rng.chance(0.3);
+                self.tell(gateway, Event::Beat { is_last });
+            }
         }
     }
 

@@ -181,6 +181,7 @@ fn draw_tuning(rng: &mut Rng) -> Tuning {
         pipeline,
         parcel_interval: rng.pick(&[us(100), ms(1), ms(1), ms(10)]),
         block_interval: rng.pick(&[us(500), ms(2), ms(2), ms(20)]),
+        relaxed_interval: rng.pick(&[ms(0), ms(4)]),
         place_leader: rng.chance(0.7),
         block_bytes_max: rng.pick(&[64, 512, usual.block_bytes_max]),
         window_bytes_max: rng.pick(&[1024, usual.window_bytes_max, usual.window_bytes_max]),

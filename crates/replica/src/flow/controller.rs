@@ -196,6 +196,10 @@ impl FlowController {
         }
     }
 
+    pub(crate) fn set_interval(&mut self, interval: Duration) {
+        self.limits.interval = interval;
+    }
+
     pub(crate) fn set_link_rate(&mut self, rate: Option<u64>) {
         self.limits.link_rate = rate;
     }

@@ -107,6 +107,11 @@ impl Cluster {
             site.replica.handle(clock, event);
         }
         let commands = site.replica.poll(clock);
+        let written = commands.iter().filter_map(|command| match command {
+            Command::Send(it) if !it.message.is_signal() => Some(it.route.to.replica),
+            _ => None,
+        });
+        site.writes += kestrel_types::ReplicaSet::from_iter(written).len() as u64;
         let sends = commands.iter().filter(|command| matches!(command, Command::Send(_))).count();
         let done =
             self.cpus[id].charge(now, Thread::Protocol, cost + costs.peer_message * sends as u32);

@@ -38,6 +38,8 @@ pub struct Site {
     pub corrupt: bool,
     /// Whether its replica has stopped, or was killed.
     pub halted: bool,
+    /// How often it has written to a link. The messages of one round share a write, and signals do not count.
+    pub writes: u64,
 
     pub(super) replica: Replica,
     /// What waits for the protocol's thread.
@@ -116,6 +118,7 @@ impl Site {
             lacks_history: false,
             corrupt: false,
             halted: false,
+            writes: 0,
             replica: Replica::new(config, recovered, Clock::default()),
             events: Vec::new(),
             due: None,

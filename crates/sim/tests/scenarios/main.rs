@@ -1,6 +1,7 @@
 //! The protocol's behaviour in time, as scripts. Time is virtual, so each figure is exact and the
 //! same on any machine. Safety under random faults is the simulator's business.
 
+mod batching;
 mod failover;
 mod flow;
 mod isolation;
@@ -112,7 +113,8 @@ fn a_voter_that_missed_the_last_blocks_does_not_delay_a_bare_majority() {
 
 #[test]
 fn a_deposed_leader_rolls_back_and_its_clients_are_answered() {
-    let mut cluster = launch(&Tuning::default());
+    // The count of blocks below is for one in every 2 ms.
+    let mut cluster = launch(&Tuning { relaxed_interval: 2 * MS, ..Tuning::default() });
     cluster.sites[3].cut_off = true;
     cluster.run(200 * MS, |cluster| _ = cluster.submit(3, 3, 1));
     cluster.run(1000 * MS, trickle);

@@ -334,6 +334,7 @@ impl Config {
             pipeline: timers.pipeline,
             parcel_interval: micros(timers.parcel_interval_us).unwrap_or(default.parcel_interval),
             block_interval: micros(timers.block_interval_us).unwrap_or(default.block_interval),
+            relaxed_interval: micros(timers.block_interval_us).unwrap_or(default.relaxed_interval),
             block_work_max: micros(timers.block_work_max_us).unwrap_or(default.block_work_max),
             election_timeout: election_timeout.unwrap_or(default.election_timeout),
             place_leader: timers.place_leader.unwrap_or(default.place_leader),
