@@ -103,8 +103,11 @@ fn a_voter_that_missed_the_last_blocks_does_not_delay_a_bare_majority() {
         cluster.run(missed, trickle);
         cluster.sites[6].cut_off = false;
         (1..=3).for_each(|site| cluster.sites[site].cut_off = true);
+        let lost_at = cluster.now;
         cluster.run(1500 * MS, trickle);
-        longest_stall(&cluster)
+        assert_within(longest_stall(&cluster), 0..=700);
+        // When the last answers of the old term come depends on which votes were lost, so this is timed from the fault.
+        worst_latency(&mut cluster, |call| call.made_at >= lost_at)
     };
     let (abreast, behind) = (stall(Duration::ZERO), stall(10 * MS));
     assert_within(abreast, 0..=700);
