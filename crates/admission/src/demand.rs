@@ -8,6 +8,8 @@ const REQUEST_BYTES: usize = 32;
 /// Besides the reference.
 const TRANSFER_BYTES: usize = 48;
 const COMMAND_BYTES: usize = 96;
+/// A payment id, its creation time, and the index of the id and the reference.
+const PAYMENT_ID_BYTES: usize = 64;
 /// What a batch costs in bookkeeping, so that tiny ones are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 128;
 
@@ -22,14 +24,17 @@ pub struct Cost {
 impl Cost {
     /// It looks at every request, so a host should work it out before it takes a lock.
     pub fn of(batch: &Batch) -> Self {
-        let (mut count, mut bytes) = (0, BATCH_BYTES);
+        // A query is charged as a request.
+        let mut count = u64::from(batch.annex.query.is_some());
+        let mut bytes = BATCH_BYTES + count as usize * REQUEST_BYTES;
         for request in &batch.requests {
             let transfers = request.operation.transfers();
             let references = transfers.iter().filter_map(|transfer| transfer.reference.as_deref());
             count += u64::from(request.operation.cost());
             bytes += REQUEST_BYTES + transfers.len() * TRANSFER_BYTES;
             bytes += references.map(str::len).sum::<usize>();
-            if matches!(request.operation, Operation::Admin(_)) {
+            bytes += request.operation.identified().map_or(0, |_| PAYMENT_ID_BYTES);
+            if matches!(request.operation.inner(), Operation::Admin(_)) {
                 bytes += COMMAND_BYTES;
             }
         }
@@ -62,6 +67,8 @@ impl Quota {
 pub struct Offer {
     pub(crate) cost: Cost,
     pub(crate) requests: usize,
+    /// A query serves a read, so a suspended member may send one.
+    pub(crate) is_query: bool,
     pub(crate) submission: Submission,
 }
 
@@ -69,11 +76,23 @@ impl Offer {
     /// Encodes `batch`, whose key and bounds the caller has checked.
     pub fn new(call: CallId, batch: &Batch, interest: Interest) -> Self {
         let submission = Submission::new(call, batch).while_wanted(interest);
-        Self { cost: Cost::of(batch), requests: batch.requests.len(), submission }
+        Self {
+            cost: Cost::of(batch),
+            requests: batch.requests.len(),
+            is_query: batch.annex.query.is_some(),
+            submission,
+        }
     }
 
     pub(crate) fn after(self, height: Height) -> Self {
         Self { submission: self.submission.after(height), ..self }
+    }
+
+    /// Sets [`Submission::since`].
+    #[must_use]
+    pub fn since(mut self, height: Option<u64>) -> Self {
+        self.submission.since = height.map(Height);
+        self
     }
 
     pub(crate) fn bytes(&self) -> usize {

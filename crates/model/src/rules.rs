@@ -50,6 +50,7 @@ impl Model {
             Operation::Release(id) => self.hold(sender, *id).map(|nth| self.end_hold(nth)),
             Operation::Admin(_) if sender.0 != 0 => Err(NotOperator),
             Operation::Admin(admin) => self.administer(admin),
+            Operation::Identified(it) => self.apply(sender, &it.operation),
         }
     }
 
@@ -141,7 +142,6 @@ impl Model {
         let reference = Reference::new(transfer.reference.as_deref());
         self.holds.push(Hold { member, id, from, to, is_external, amount, expires, reference });
         self.edit(from).held.0 += amount.0;
-        self.revise(from);
         Ok(())
     }
 
@@ -339,7 +339,6 @@ impl Model {
     fn end_hold(&mut self, nth: usize) {
         let hold = self.holds.swap_remove(nth);
         self.edit(hold.from).held.0 -= hold.amount.0;
-        self.revise(hold.from);
     }
 
     fn edit(&mut self, id: AccountId) -> &mut Account {

@@ -39,7 +39,11 @@ pub(crate) fn pin() -> Result<Files> {
 /// Only the last block activates rules, so the trial rules execute none, and are free to change.
 fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let mut blocks = vec![bounds(Height(1)), unknown_operation(Height(2)), crowds(Height(3))];
-    blocks.push(block(Height(4), BlockTime { time: Timestamp(5000), elapsed_us: 3000 }, &[]));
+    let [first, second] = [2, 1].map(|id| Query::Balance(AccountId(id)));
+    let queries = [first, second, Query::Seal { at_least: Height(4) }];
+    let queries =
+        queries.map(|query| Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query));
+    blocks.push(block(Height(4), BlockTime { time: Timestamp(5000), elapsed_us: 3000 }, &queries));
     ledger.execute(&blocks);
     while ledger.tip().height.0 < RANDOM_BLOCKS {
         let (parent, block) = (ledger.tip(), traffic.block(ledger.tip().height.next()));
@@ -113,6 +117,10 @@ fn bounds(height: Height) -> Block {
         admin(Admin::SetRoster { roster: Roster::default() }),
         admin(Admin::ConfirmDate { date: Timestamp(4000) }),
     ]);
+    operations.extend([0, u32::MAX].map(|created_s| {
+        let (id, operation) = (PaymentId::from_name(&created_s.to_string()), pay(payer, payee));
+        Operation::Identified(Box::new(Identified { id, created_s, operation }))
+    }));
     for length in [TEXT_BYTES_MAX + 1, TEXT_BYTES_MAX] {
         let name = "n".repeat(length).into();
         operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));

@@ -42,7 +42,7 @@ fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent>
 }
 
 fn movements(operation: &Operation) -> Vec<Movement> {
-    if let Operation::Admin(admin) = operation
+    if let Operation::Admin(admin) = operation.inner()
         && let Admin::Issue { account, amount } = **admin
     {
         return vec![Movement { leg: 0, from: None, to: account, amount, reference: None }];
