@@ -101,6 +101,12 @@ marks! {
     HistoryTrimmed,
     /// A batch was ordered after its key's revocation.
     KeyRevoked,
+    /// A signed batch was executed.
+    SignedBatch,
+    /// A forged batch was ordered.
+    ForgedBatch,
+    /// A batch was ordered after its signature had expired.
+    ExpiredBatch,
     /// A number would have opened one gap too many.
     OverBound,
     /// A batch was ordered while its member was suspended.

@@ -33,6 +33,8 @@ mod restore_mishaps;
 mod revoked_keys;
 mod rotate;
 mod runbooks;
+mod signing;
+mod stolen_replicas;
 mod stragglers;
 mod timelines;
 mod upgrade;

@@ -5,6 +5,7 @@ mod block_cost;
 pub(crate) mod calls;
 pub(crate) mod dispatcher;
 mod executor;
+pub(crate) mod forgery;
 pub(crate) mod metrics;
 mod rounds;
 pub(crate) mod threads;
