@@ -1,9 +1,11 @@
 //! Carries the messages of the replica's own rules of recovery, which run unchanged within each epoch.
 
 use kestrel_replica::recovery_protocol::{
-    PeerState, LIVES_MAX, Local, Protocol, Stage, generation_at, raised_above,
+    LIVES_MAX, Local, PeerState, Protocol, Stage, generation_at, raised_above,
 };
-use kestrel_types::{BlockId, Generations, Height, HardState, DiskState, ReplicaId, ReplicaSet, Term};
+use kestrel_types::{
+    BlockId, DiskState, Generations, HardState, Height, ReplicaId, ReplicaSet, Term,
+};
 
 use crate::{
     log::Id,

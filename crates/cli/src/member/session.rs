@@ -112,7 +112,12 @@ impl Connection {
         let key = read_key(&path).context("no key: name one with --key or --as")?;
         let deadline = Duration::from_millis(self.deadline_ms.into());
         let signature_lifetime = Duration::from_secs(self.signature_lifetime_s.into());
-        let options = Options { deadline, signature_lifetime, prefer_observers: self.prefer_observers, ..Options::default() };
+        let options = Options {
+            deadline,
+            signature_lifetime,
+            prefer_observers: self.prefer_observers,
+            ..Options::default()
+        };
         let usual = [path.with_extension("pem"), self.layout().certificate(key.identity.member)];
         let client = match self.certificate.clone().or(usual.into_iter().find(|path| path.exists()))
         {

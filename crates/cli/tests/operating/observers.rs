@@ -135,7 +135,7 @@ async fn an_observer_joins_above_the_floor_takes_no_payments_and_can_be_removed(
         &cluster,
         "statement 20 --from-height 30 --profile reads.toml --prefer-observers --deadline-ms 120000",
     )?;
-    assert_eq!(statement["closing"], 40, "{statement}");
+    assert_eq!(statement["closing_balance"], 40, "{statement}");
 
     cluster.remove_observer(id)?;
     assert_eq!(cluster.profile().observers, Default::default());

@@ -201,3 +201,21 @@ async fn a_restored_ledger_keeps_its_approvers_and_voids_their_old_orders() -> R
     assert_eq!(received(&new, ReplicaId(0)).await?, 12);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_is_admitted_and_shut_out_only_by_an_approved_order() -> Result<()> {
+    let cluster = launch(1).await?;
+    let is_listed = || {
+        fs::read_to_string(cluster.dir().join("cluster.toml")).map(|it| it.contains("[[observer]]"))
+    };
+    for (command, adds) in [("observer add", true), ("observer remove 7", false)] {
+        assert_fails(&cluster, command, "takes 2 approvals");
+        order(&cluster, command)?;
+        let shown = text(&kestrel(&cluster.dir(), "order show order.json")?);
+        assert_eq!(shown.contains("READ THE WHOLE LEDGER. Observer 7 has"), adds, "{shown}");
+        assert_eq!(is_listed()?, !adds);
+        run(&cluster, command)?;
+        assert_eq!(is_listed()?, adds);
+    }
+    Ok(())
+}
