@@ -66,7 +66,7 @@ pub(crate) fn exhaust<const N: usize>(
         for &step in &steps {
             let mut next = state;
             model.take(&mut next, step);
-            if next != state && seen.insert(seen.hasher().hash_one(&next)) {
+            if next != state && seen.insert(seen.hasher().hash_one(next)) {
                 open.push_back((next, traces.then_some(trail.len() as u32)));
                 trail.extend(traces.then_some((at, step)));
             }

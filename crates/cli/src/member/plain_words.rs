@@ -51,13 +51,13 @@ pub(crate) fn policy(Policy { requires_signatures, approvals }: Policy) -> Strin
     }
 }
 
-fn roster(Roster { version, epoch, replicas }: &Roster) -> String {
+fn roster(Roster { previous, epoch, replicas }: &Roster) -> String {
     let entries = replicas.iter().map(|(id, RosterEntry { role, key, peer_address, client_address })| {
         let key = hex::encode(key.to_bytes());
         format!(" {role:?} {id} has the key {key}, and is at {peer_address:?} and {client_address:?}.")
     });
     format!(
-        "Put version {version} of the roster in force, in epoch {epoch}. The observers that it lists, and no \
+        "Replace the roster with the hash {previous}, in epoch {epoch}. These observers, and no \
          others, can READ THE WHOLE LEDGER.{}",
         String::from_iter(entries)
     )
