@@ -1,8 +1,8 @@
 //! Signatures, approvals, credentials and the policy, to and from the wire.
 
 use kestrel_types::{
-    APPROVALS_MAX, Annex, Approval, Batch, BatchSignature, Credential, Denial, Expiry, KeyId,
-    Policy, PublicKey, Role, Signature,
+    APPROVALS_MAX, Annex, Approval, Batch, BatchSignature, ClusterId, Credential, Denial, Expiry,
+    Height, KeyId, Policy, Power, PublicKey, Role, Signature, Warrant,
 };
 
 use crate::{Invalid, pb, proof::digest};
@@ -111,8 +111,8 @@ impl TryFrom<pb::Approval> for Approval {
 }
 
 impl From<&Batch> for pb::LogBatch {
-    fn from(Batch { key, requests, annex, .. }: &Batch) -> Self {
-        let approvers = annex.approval.iter().flat_map(|it| &it.signatures).map(|(key, _)| key.0);
+    fn from(batch @ Batch { key, requests, annex, .. }: &Batch) -> Self {
+        let approvers = batch.approvers().map(|key| key.0);
         let (requests, signed) = (requests.len() as u32, annex.signature.is_some());
         Self { requests, key: key.0, signed, approvers: approvers.collect() }
     }
@@ -125,5 +125,51 @@ impl From<Denial> for pb::Verdict {
             Denial::Expired => Self::SignatureExpired,
             Denial::NotPermitted => Self::NotPermitted,
         }
+    }
+}
+
+impl From<&Warrant> for pb::Warrant {
+    fn from(warrant: &Warrant) -> Self {
+        let power = match warrant.power {
+            Power::Recover(holder) => pb::warrant::Power::Recover(holder.0.0.into()),
+            Power::Restore(Height(height), hash) => {
+                pb::warrant::Power::Restore(pb::RestorePoint { height, header_hash: hash.0.into() })
+            }
+        };
+        let one = |(key, signature): &(PublicKey, Signature)| pb::WarrantSignature {
+            public_key: key.0.0.into(),
+            ed25519: signature.to_bytes().into(),
+        };
+        Self {
+            cluster: warrant.cluster.0.0.into(),
+            expires_s: warrant.expires.0,
+            power: Some(power),
+            signatures: warrant.signatures.iter().map(one).collect(),
+        }
+    }
+}
+
+impl TryFrom<pb::Warrant> for Warrant {
+    type Error = Invalid;
+
+    fn try_from(warrant: pb::Warrant) -> Result<Self, Invalid> {
+        if warrant.signatures.len() > APPROVALS_MAX {
+            return Err(TOO_MANY_APPROVALS);
+        }
+        let power = match warrant.power.ok_or(Invalid("a warrant needs a power"))? {
+            pb::warrant::Power::Recover(holder) => Power::Recover(PublicKey(digest(&holder)?)),
+            pb::warrant::Power::Restore(it) => {
+                Power::Restore(Height(it.height), digest(&it.header_hash)?)
+            }
+        };
+        let one = |it: &pb::WarrantSignature| {
+            Ok((PublicKey(digest(&it.public_key)?), signature(&it.ed25519)?))
+        };
+        Ok(Self {
+            cluster: ClusterId(digest(&warrant.cluster)?),
+            power,
+            expires: Expiry(warrant.expires_s),
+            signatures: warrant.signatures.iter().map(one).collect::<Result<_, _>>()?,
+        })
     }
 }

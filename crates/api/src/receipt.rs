@@ -4,8 +4,9 @@
 //! in a message that verifies is true.
 
 use kestrel_types::{
-    Account, AccountId, AccountStatus, Amount, Balance, BalanceProof, Content, Currency,
-    Identified, Leg, MemberId, Numbers, Operation, Receipt, Request, Seq, Transfer,
+    Account, AccountId, AccountStatus, Amount, Authorisation, Balance, BalanceProof, Content,
+    Currency, Digest, Identified, KeyId, Leg, MemberId, Numbers, Operation, PublicKey, Receipt,
+    Request, Seq, TimelineId, Transfer,
     merkle::{Blind, Path},
 };
 
@@ -147,6 +148,7 @@ impl From<&Receipt> for pb::Receipt {
             verdict: verdict.into(),
             refusal,
             numbers: Some(numbers),
+            authorisation: receipt.authorisation.as_deref().map(Into::into),
             path: Some((&receipt.path).into()),
             finality: Some((&receipt.finality).into()),
         }
@@ -186,9 +188,54 @@ impl TryFrom<pb::Receipt> for Receipt {
             outcome: answer::decode(stated.verdict(), stated.refusal)?,
             path,
             finality: part(stated.finality.clone())?,
+            authorisation: stated
+                .authorisation
+                .clone()
+                .map(|it| it.try_into().map(Box::new))
+                .transpose()?,
         };
         let is_exact = pb::Receipt::from(&receipt) == stated;
         is_exact.then_some(receipt).ok_or(Invalid("it states more than its signatures cover"))
+    }
+}
+
+impl From<&Authorisation> for pb::Authorisation {
+    fn from(it: &Authorisation) -> Self {
+        let hashes = |all: &[Digest]| all.iter().map(|hash| hash.0.into()).collect();
+        Self {
+            key: it.key.0,
+            public_key: it.public_key.0.0.into(),
+            approvers: it.approvers.iter().map(|key| key.0).collect(),
+            signature: Some(it.signature.into()),
+            timeline: it.timeline.0,
+            position: it.position,
+            stamp: it.stamp.0.into(),
+            legs: hashes(&it.legs),
+            leaves: hashes(&it.leaves),
+            groups: hashes(&it.groups),
+            path: Some((&it.path).into()),
+        }
+    }
+}
+
+impl TryFrom<pb::Authorisation> for Authorisation {
+    type Error = Invalid;
+
+    fn try_from(it: pb::Authorisation) -> Result<Self, Invalid> {
+        let hashes = |all: &[Vec<u8>]| all.iter().map(|it| digest(it)).collect::<Result<_, _>>();
+        Ok(Self {
+            key: KeyId(it.key),
+            public_key: PublicKey(digest(&it.public_key)?),
+            approvers: it.approvers.into_iter().map(KeyId).collect(),
+            signature: part(it.signature)?,
+            timeline: TimelineId(it.timeline),
+            position: it.position,
+            stamp: digest(&it.stamp)?,
+            legs: hashes(&it.legs)?,
+            leaves: hashes(&it.leaves)?,
+            groups: hashes(&it.groups)?,
+            path: part(it.path)?,
+        })
     }
 }
 

@@ -86,12 +86,15 @@ fn vectors() -> Value {
         ("final through a descendant", inherited.clone()),
         ("an expired hold", expiry(0)),
         ("a balance", balance.clone()),
+        ("a signed link as one payee sees it", signed_link(|_| {})),
     ]);
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));
     let invalid =
         forgeries(&receipt(0, own(), None), &receipt(link, own(), payee), &inherited, &balance);
     let later = certify(Header { epoch: Epoch(1), ..*header }, None, CLUSTER);
     let invalid = invalid.chain([
+        ("another signer", signed_link(|it| it.key.0 += 1)),
+        ("a later expiry", signed_link(|it| it.signature.expires.0 += 1)),
         ("signed for another cluster", receipt(0, foreign, None)),
         ("signed in another membership epoch", receipt(0, later, None)),
     ]);
@@ -102,6 +105,35 @@ fn vectors() -> Value {
         "public_keys": public_keys().map(hex::encode).collect::<Vec<_>>(),
         "vectors": valid.map(vector(true)).chain(invalid.map(vector(false))).collect::<Vec<_>>(),
     })
+}
+
+/// The receipt of the last request of a signed batch of 34, after an `edit` of its signature.
+fn signed_link(edit: impl Fn(&mut Authorisation)) -> Value {
+    let key = kestrel_model::signing_key(MemberId(1), 1);
+    let batch = |member, key, requests| Batch {
+        client: ClientId { member: MemberId(member), number: 77 },
+        key: KeyId(key),
+        timeline: TimelineId::FIRST,
+        requests,
+        annex: Default::default(),
+    };
+    let add = Operation::Admin(Admin::adding(key.identity, key.credential(Role::Daily)).into());
+    let link = Operation::Linked(
+        [2, 3].map(|to| Transfer::new(AccountId(1), AccountId(to), Amount(1))).into(),
+    );
+    let links = (1..=34).map(|seq| Request { seq: Seq(seq), operation: link.clone() }).collect();
+    let batches = [
+        batch(0, 0, vec![Request { seq: Seq(1), operation: add }]),
+        key.signed(batch(1, 1, links), CLUSTER, Expiry(1_800_000_300)),
+    ];
+    let executed =
+        genesis().execute(&[block(Height(1), Timestamp(1_800_000_000_000_000), &batches)]);
+    let (finality, signer) =
+        (certify(executed[0].header, None, CLUSTER), key.credential(Role::Daily));
+    let whole = Receipt::build_signed(&executed[0], 34, finality, Some(signer)).unwrap();
+    let mut receipt = whole.redacted(|leg| leg.to == AccountId(3));
+    edit(receipt.authorisation.as_mut().unwrap());
+    json::encode(&pb::Receipt::from(&receipt))
 }
 
 fn forgeries(

@@ -84,6 +84,10 @@ pub struct Verified {
     pub requests: u64,
     /// How many certificates in it were checked.
     pub certificates: u64,
+    /// How many signed batches were executed, and so had their signatures checked.
+    pub signatures: u64,
+    /// How many batches are forged, and recorded nothing.
+    pub forgeries: u64,
 }
 
 impl Backup {
@@ -268,7 +272,8 @@ impl Backup {
         if self.parts.iter().any(|part| !part.holes.is_empty()) {
             self.parts.iter().try_for_each(|part| self.require_kept(&part.manifest.end))?;
         }
-        let mut verified = Verified { ledger, requests: 0, certificates: 0 };
+        let mut verified =
+            Verified { ledger, requests: 0, certificates: 0, signatures: 0, forgeries: 0 };
         let mut done = Vec::<RangeInclusive<Height>>::new();
         for (part, mut chain) in self.parts.iter().zip(chains) {
             let mut blocks = part.contents.blocks(&part.manifest)?;
@@ -283,6 +288,16 @@ impl Backup {
                 verified.ledger = verified.ledger.replay(&batch)?;
                 for block in &batch {
                     verified.requests += block.executed.effects.len() as u64;
+                    let signed = block
+                        .executed
+                        .body
+                        .batches
+                        .iter()
+                        .filter(|it| it.annex.signature.is_some());
+                    if block.executed.header.height > start {
+                        verified.signatures += signed.count() as u64;
+                    }
+                    verified.forgeries += block.executed.forgeries().len() as u64;
                     verified.certificates += u64::from(block.certificate.is_some());
                 }
                 bar.inc(batch.len() as u64);

@@ -12,10 +12,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
-use kestrel_server::{Authority, CLUSTER_SIZES, write_secret};
+use kestrel_server::{Authority, CLUSTER_SIZES, write_approvers, write_secret};
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    ClusterId, Digest, KeyId, MemberId, MemberLimits, ReplicaId, SigningKey, Timestamp,
+    ClusterId, Digest, KeyId, MemberId, MemberLimits, PublicKey, ReplicaId, SigningKey, Timestamp,
+    VerifyingKey,
 };
 use serde_json::json;
 
@@ -49,6 +50,10 @@ pub(crate) struct Args {
     members: u64,
     #[command(flatten)]
     sites: Sites,
+    /// Each replica's public key, from `kestrel key new-replica` on its own machine [default: make them
+    /// all here]
+    #[arg(long, value_name = "PUBLIC_KEY", value_delimiter = ',')]
+    replica_keys: Vec<PublicKey>,
     #[command(flatten, next_help_heading = "The limits that each member starts with")]
     limits: LimitOptions,
     #[command(flatten)]
@@ -97,7 +102,14 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         _ => (id, format!("Member {id}")),
     });
     let limits = MemberLimits::default().with(args.limits.into());
-    let profile = create(&layout, &sites, members.collect(), accounts, limits, &args.keys)?;
+    let profile = create(
+        &layout,
+        &sites,
+        members.collect(),
+        accounts,
+        limits,
+        (&args.keys, &args.replica_keys),
+    )?;
 
     let (cluster, dir) = (profile.cluster.0, layout.0.display());
     let summary = json!({
@@ -108,12 +120,16 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "accounts": account_count,
         "totals": totals.to_json(),
     });
+    let own_keys = match args.replica_keys.is_empty() {
+        true => "Whoever has most of their signing.key files can forge any receipt.",
+        false => "First put that machine's own signing.key into it.",
+    };
     let more_keys = args.keys.advice(&layout);
     let text = format!(
         "Created cluster {cluster:.12}: {} replicas, {member_count} members, \
          {account_count} accounts.\n\n{totals}  \
          {dir}/replica-N/     keep a copy, take each to its machine, and there run\n      \
-         kestrel start --config replica-N/replica.toml\n  \
+         kestrel start --config replica-N/replica.toml\n      {own_keys}\n  \
          {dir}/cluster.toml   give it to every member\n  \
          {dir}/keys/member-*  give each member its own files, and then delete them\n  \
          {dir}/keys/operator* keep it safe: it is the only key that administers the ledger\n  \
@@ -137,9 +153,10 @@ pub(crate) fn create(
     members: Vec<(MemberId, String)>,
     accounts: Vec<GenesisAccount>,
     limits: MemberLimits,
-    key_options: &KeyOptions,
+    (key_options, replica_keys): (&KeyOptions, &[PublicKey]),
 ) -> Result<Profile> {
     ensure_empty(&layout.0)?;
+    let replica_keys = ReplicaKeys::given_or_made(replica_keys, sites)?;
     let keys = key_options.draw(layout, members.iter().map(|(id, _)| *id))?;
     let members = members.into_iter().map(|(id, name)| GenesisMember {
         id,
@@ -160,7 +177,7 @@ pub(crate) fn create(
     let threads = std::thread::available_parallelism()?.get().min(8);
     let mut ledger = Ledger::genesis(genesis, kestrel_ledger::Options { threads })?;
     keys.write()?;
-    found(layout, sites, &signing_keys(sites), &mut ledger)
+    found(layout, sites, &replica_keys, &mut ledger)
 }
 
 /// Creating a cluster over another would destroy its keys.
@@ -175,25 +192,53 @@ pub(crate) fn signing_keys(sites: &[Site]) -> Vec<SigningKey> {
     sites.iter().map(|_| SigningKey::from_bytes(&rand::random())).collect()
 }
 
+/// The replicas' keys for votes, by id.
+pub(crate) struct ReplicaKeys {
+    public: Vec<VerifyingKey>,
+    /// Empty if each machine has made its own.
+    secret: Vec<SigningKey>,
+}
+
+impl ReplicaKeys {
+    pub(crate) fn made_here(secret: Vec<SigningKey>) -> Self {
+        Self { public: secret.iter().map(SigningKey::verifying_key).collect(), secret }
+    }
+
+    fn given_or_made(given: &[PublicKey], sites: &[Site]) -> Result<Self> {
+        if given.is_empty() {
+            return Ok(Self::made_here(signing_keys(sites)));
+        }
+        let (count, distinct) = (sites.len(), BTreeSet::from_iter(given.iter().map(|key| key.0.0)));
+        ensure!(
+            [given.len(), distinct.len()] == [count; 2],
+            "--replica-keys must name {count} different keys"
+        );
+        let checked =
+            |key: &PublicKey| key.checked().with_context(|| format!("{key} is not a public key"));
+        Ok(Self { public: given.iter().map(checked).collect::<Result<_>>()?, secret: Vec::new() })
+    }
+}
+
 /// Writes the authority, the replicas and the profile of a cluster that starts from this state.
 pub(crate) fn found(
     layout: &Layout,
     sites: &[Site],
-    signing_keys: &[SigningKey],
+    keys: &ReplicaKeys,
     ledger: &mut Ledger,
 ) -> Result<Profile> {
     let cluster = ledger.final_header().cluster;
     let authority = Authority::generate(cluster)?;
     let ca_certificate = save_authority(&authority, &layout.authority())?;
-    let replicas = sites.iter().zip(signing_keys).map(|(site, key)| ReplicaProfile {
+    let replicas = sites.iter().zip(&keys.public).map(|(site, key)| ReplicaProfile {
         address: site.address(site.client_port),
-        public_key: key.verifying_key(),
+        public_key: *key,
     });
     let profile = Profile { cluster, ca_certificate, replicas: replicas.collect(), timeline: None };
 
     let first = layout.replica(ReplicaId(0));
     kestrel_node::save_snapshot(&RealDisk::new(&first)?, GENESIS_FILE, &ledger.checkpoint(), None)?;
-    for (id, key) in (0..).map(ReplicaId).zip(signing_keys) {
+    let approvers = ledger.final_state().approvers();
+    for id in (0..sites.len() as u8).map(ReplicaId) {
         let home = layout.replica(id);
         if home != first {
             create_private_dir(&home)?;
@@ -203,7 +248,10 @@ pub(crate) fn found(
         let hosts = [sites[id.index()].host.clone()];
         certify(&authority, &profile, id, &hosts, CERTIFICATE_DAYS, &home)?;
         fs::write(home.join("ca.pem"), &profile.ca_certificate)?;
-        write_secret(&home.join("signing.key"), &(hex::encode(key.as_bytes()) + "\n"))?;
+        if let Some(key) = keys.secret.get(id.index()) {
+            write_secret(&home.join("signing.key"), &(hex::encode(key.as_bytes()) + "\n"))?;
+        }
+        write_approvers(&home, approvers.as_ref())?;
         fs::write(layout.config(id), settings(id, &profile, sites))?;
     }
     bootstrap::write_key(layout, sites.len())?;

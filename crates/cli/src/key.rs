@@ -1,4 +1,4 @@
-//! `kestrel key`: makes and shows a member's key on the machine that holds it, with no connection.
+//! `kestrel key`: makes and shows a key on the machine that holds it, with no connection.
 
 use std::{
     fmt,
@@ -11,7 +11,9 @@ use std::{
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use kestrel_server::sync_parent;
-use kestrel_types::{Credential, Digest, Identity, KeyId, MemberId, MemberKey, PublicKey, Role};
+use kestrel_types::{
+    Credential, Digest, Identity, KeyId, MemberId, MemberKey, PublicKey, Role, SigningKey,
+};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -27,6 +29,13 @@ pub(crate) enum Command {
         #[arg(long)]
         id: KeyId,
         /// The file to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Make the key with which a replica on this machine will vote, and print its public half for
+    /// `kestrel init --replica-keys`.
+    NewReplica {
+        /// The file to create. It goes into the replica's directory as signing.key.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
@@ -50,6 +59,13 @@ pub(crate) fn run(command: &Command, json: bool) -> Result<ExitCode> {
             let key = new_key(Identity { member, key: id }, true);
             write_key(out, &key).with_context(|| format!("cannot write {}", out.display()))?;
             key
+        }
+        Command::NewReplica { out } => {
+            let key = SigningKey::from_bytes(&rand::random());
+            write_new(out, &hex::encode(key.as_bytes()))
+                .with_context(|| format!("cannot write {}", out.display()))?;
+            let public_key = hex::encode(key.verifying_key());
+            return show(json, &json!({ "public_key": public_key }), public_key);
         }
         Command::Show { file } => read_key(file)?,
         Command::Bearer { file } => {
@@ -80,11 +96,15 @@ pub(crate) fn new_key(identity: Identity, signs: bool) -> MemberKey {
     }
 }
 
-/// The file appears whole or not at all, and never replaces another command's.
 pub(crate) fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
+    write_new(path, &key.export())
+}
+
+/// The file appears whole or not at all, and never replaces another command's.
+fn write_new(path: &Path, secret: &str) -> Result<()> {
     path.parent().map_or(Ok(()), create_private_dir)?;
     let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
-    writeln!(draft, "{}", key.export())?;
+    writeln!(draft, "{secret}")?;
     draft.as_file().sync_all()?;
     draft.persist_noclobber(path)?;
     Ok(sync_parent(path)?)

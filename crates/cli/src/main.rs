@@ -23,6 +23,7 @@ mod status;
 mod stragglers;
 mod totals;
 mod vouch;
+mod warrant;
 
 use std::process::ExitCode;
 

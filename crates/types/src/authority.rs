@@ -5,7 +5,7 @@
 
 use std::{fmt, str::FromStr};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     Admin, Batch, Digest, Effect, Executed, Identity, MemberId, MemberKey, Operation, ReplicaId,
@@ -16,8 +16,7 @@ use crate::{
 pub const APPROVALS_MAX: usize = 16;
 
 /// An Ed25519 public key, as it was given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(transparent)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PublicKey(pub Digest);
 
 /// What a key may send. Every key may read all that its member may.
@@ -95,6 +94,23 @@ impl PublicKey {
     pub fn has_signed(self, message: &SignedMessage, signature: &Signature) -> bool {
         let key = VerifyingKey::from_bytes(&self.0.0);
         key.and_then(|key| key.verify_strict(message, signature)).is_ok()
+    }
+}
+
+/// Hex in a format that people read.
+impl Serialize for PublicKey {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for PublicKey {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            String::deserialize(from)?.parse().map_err(de::Error::custom)
+        } else {
+            Digest::deserialize(from).map(Self)
+        }
     }
 }
 

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admin, Currency, Digest, Effect, Executed, Fact, Finality, LedgerEvent, MemberId, Operation,
-    Outcome, Payment, PaymentId, Place, Seq, Transfer, Unproven, Verifier,
+    Admin, Authorisation, Credential, Currency, Digest, Effect, Executed, Fact, Finality,
+    LedgerEvent, MemberId, Operation, Outcome, Payment, PaymentId, Place, Seq, Transfer, Unproven,
+    Verifier,
     leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
 };
@@ -15,6 +16,9 @@ pub enum Invalid {
     /// A field is not what the header commits to.
     #[error("the contents are not those that the header commits to")]
     NotInHeader,
+    /// The sender's signature is not that of this request.
+    #[error("the sender's signature is not the one that the ledger accepted for this request")]
+    NotSigned,
     /// The header is not shown to be final.
     #[error(transparent)]
     NotFinal(#[from] Unproven),
@@ -39,6 +43,8 @@ pub struct Receipt {
     pub path: Path,
     /// The block's header, and why it is final.
     pub finality: Finality,
+    /// The sender's signature. `None` if the request had none, or if the receipt leaves it out.
+    pub authorisation: Option<Box<Authorisation>>,
 }
 
 /// The sender's numbers for a request, in a receipt.
@@ -75,6 +81,32 @@ impl Receipt {
     ///
     /// `None` if there is no such request, or if it was not recorded there, as with a repeat.
     pub fn build(block: &Executed, index: u32, finality: Finality) -> Option<Self> {
+        Self::build_signed(block, index, finality, None)
+    }
+
+    /// Likewise with the request's signature, given the credential of [its key](crate::Body::signer_of).
+    pub fn build_signed(
+        block: &Executed,
+        index: u32,
+        finality: Finality,
+        signer: Option<Credential>,
+    ) -> Option<Self> {
+        let leaves = block.request_tree().leaves();
+        let authorisation = signer.and_then(|it| Authorisation::build(block, index, it, &leaves));
+        let mut receipt = Self::unsigned(block, index, finality, leaves)?;
+        // With a gateway's help, a member can settle under a signature that strict verifiers reject. Its
+        // payee must still get a receipt that holds.
+        receipt.authorisation =
+            authorisation.filter(|it| it.check(&receipt).is_some()).map(Box::new);
+        Some(receipt)
+    }
+
+    fn unsigned(
+        block: &Executed,
+        index: u32,
+        finality: Finality,
+        leaves: Vec<Node>,
+    ) -> Option<Self> {
         let (tree, salt, nth) = (block.request_tree(), &block.body.salt, index as usize);
         let mut blind = Blind::default();
         blinds_from(salt, nth).fill(&mut blind);
@@ -85,7 +117,7 @@ impl Receipt {
                 numbers: Numbers::Sealed(Digest(seal(&blind, 0, Seq(0)))),
                 content: Content::Event(event),
                 outcome: Outcome::Settled,
-                path: Path::of(index, tree.leaves()),
+                path: Path::of(index, leaves),
                 finality,
                 payment_id: None,
             });
@@ -101,7 +133,7 @@ impl Receipt {
             operation => Content::Whole(operation.clone(), currency(0)),
         };
         let numbers = Numbers::Shown(client.number, request.seq, blind);
-        let path = Path::of(index, tree.leaves());
+        let path = Path::of(index, leaves);
         let payment_id = request.operation.identified().map(|it| (it.id, it.created_s));
         Some(Self { member: client.member, numbers, payment_id, content, outcome, path, finality })
     }
@@ -112,7 +144,10 @@ impl Receipt {
     pub fn redacted(mut self, is_shown: impl Fn(&Transfer) -> bool) -> Self {
         self.numbers = Numbers::Sealed(Digest(self.numbers.seal()));
         if let Content::Link(legs) = &mut self.content {
-            for leg in legs.iter_mut().filter(|leg| !leg.shown().is_some_and(&is_shown)) {
+            for (nth, leg) in
+                legs.iter_mut().enumerate().filter(|it| !it.1.shown().is_some_and(&is_shown))
+            {
+                self.authorisation.iter_mut().for_each(|it| it.hide(nth, leg));
                 *leg = Leg::Hidden(Digest(leg.hash()));
             }
         }
@@ -131,7 +166,30 @@ impl Receipt {
             return Err(Invalid::NotInHeader);
         }
         self.finality.verify_kept(verifier)?;
+        if self.authorisation.as_ref().is_some_and(|it| it.check(self).is_none()) {
+            return Err(Invalid::NotSigned);
+        }
         Fact::of(&self.content, self.outcome).ok_or(Invalid::NotInHeader)
+    }
+
+    pub(crate) fn legs(&self) -> &[Leg] {
+        if let Content::Link(legs) = &self.content { legs } else { &[] }
+    }
+
+    /// The operation as its sender signed it, given the signed hashes of a link's legs.
+    pub(crate) fn signed_operation(
+        &self,
+        legs: impl ExactSizeIterator<Item = Node>,
+    ) -> Option<Message> {
+        let mut message = Message::for_one_leaf();
+        message.payment_id(self.payment_id);
+        match &self.content {
+            Content::Whole(Operation::Linked(_) | Operation::Identified(_), _) => return None,
+            Content::Whole(operation, _) => message.operation(operation),
+            Content::Link(_) => message.link(legs),
+            Content::Event(_) => return None,
+        };
+        Some(message)
     }
 
     fn leaf(&self) -> Option<Node> {

@@ -50,11 +50,7 @@ impl Scope {
         let mut hasher = tagged(4).chain_update(cluster.0.0);
         hasher.update(numbers.map(u64::to_le_bytes).as_flattened());
         groups.into_iter().for_each(|group| hasher.update(group));
-        let mut message = [0; size_of::<SignedMessage>()];
-        let (head, hash) = message.split_at_mut(prefix.len());
-        head.copy_from_slice(prefix);
-        hash.copy_from_slice(&hasher.finalize());
-        message
+        prefixed(prefix, hasher)
     }
 }
 
@@ -95,7 +91,15 @@ impl RequestHasher {
     }
 }
 
-fn tagged(tag: u8) -> Sha256 {
+pub(crate) fn prefixed(prefix: &[u8; 15], hasher: Sha256) -> SignedMessage {
+    let mut message = [0; size_of::<SignedMessage>()];
+    let (head, hash) = message.split_at_mut(prefix.len());
+    head.copy_from_slice(prefix);
+    hash.copy_from_slice(&hasher.finalize());
+    message
+}
+
+pub(crate) fn tagged(tag: u8) -> Sha256 {
     Sha256::new_with_prefix([tag])
 }
 

@@ -49,7 +49,7 @@ from .model import (
     Transfer,
 )
 from .profile import Profile, Replica
-from .proof import BalanceProof, Receipt
+from .proof import BalanceProof, Receipt, Signer
 
 __all__ = [
     "Account",
@@ -98,6 +98,7 @@ __all__ = [
     "Replica",
     "Retired",
     "Settled",
+    "Signer",
     "Statement",
     "Suspended",
     "TooOld",

@@ -5,14 +5,14 @@ This follows docs/receipts.md, and shares no code with the replicas.
 
 import re
 import struct
-from dataclasses import fields
+from dataclasses import dataclass, fields
 from typing import Any, Self
 
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from . import events, jsonform, model
+from . import events, jsonform, model, signed
 from .errors import InvalidProof, KestrelError
 from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
 from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
@@ -23,11 +23,21 @@ ARITY = 4
 DIGEST_BYTES, BLIND_BYTES, LEAF_BYTES = 32, 16, 128
 
 
+@dataclass(frozen=True)
+class Signer:
+    """The key that signed a request, and the ids of the operator's keys that approved it."""
+
+    key: int
+    public_key: bytes
+    approvers: tuple[int, ...]
+
+
 class Receipt:
     """Proof that a request had this outcome in a final block. One that exists has been verified.
 
     `fact` is what it proves. `numbers` are the sender's client and sequence numbers, which only the
-    sender and the operator are shown.
+    sender and the operator are shown. `signed_by` is the sender's key, or `None` if the receipt shows
+    no signature.
     """
 
     def __init__(self, wire: proof_pb2.Receipt, profile: Profile) -> None:
@@ -48,6 +58,7 @@ class Receipt:
         _require(root == header.requests_root, "the contents are not those in the header")
         self.signers = _signers(wire.finality, profile)
         self.member: int = wire.member
+        self.signed_by = _signer(wire) if wire.HasField("authorisation") else None
         self.numbers = (wire.client, wire.request.seq) if wire.HasField("blind") else None
         self.place = place
         self.fact = fact
@@ -211,6 +222,41 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
         case _:
             leaf += _admin(operation)
     return leaf
+
+
+def _signer(wire: proof_pb2.Receipt) -> Signer:
+    """Checks that the ledger accepted a signature, and that it is of this very request."""
+    it, header = wire.authorisation, wire.finality.header
+    first, signature = wire.path.index - it.position, _sized(it.signature.ed25519, 64)
+    _require(first >= 0, "the batch would begin before its block")
+    leaf = _numbers(first, wire.member, it.key) + signature + _numbers(*it.approvers)
+    is_accepted = _root(_hash("signature", leaf), it.path) == header.requests_root
+    _require(is_accepted, "the sender's signature is not the one that the ledger accepted")
+
+    for given in (it.public_key, it.stamp, *it.legs, *it.leaves, *it.groups):
+        _sized(given, DIGEST_BYTES)
+    group, place = divmod(it.position, signed.GROUP_LEAVES)
+    leaves, groups = list(it.leaves), list(it.groups)
+    fits = place <= len(leaves) < signed.GROUP_LEAVES and group <= len(groups)
+    _require(fits and len(it.legs) == len(wire.legs), "the signed tree has another shape")
+    leaves.insert(place, signed.leaf(it.stamp, _signed_operation(wire)))
+    groups[group:group] = signed.groups(leaves)
+    scope = it.timeline, wire.member, it.key, it.signature.expires_s
+    try:
+        key = Ed25519PublicKey.from_public_bytes(it.public_key)
+        key.verify(signature, signed.message(header.cluster, *scope, groups))
+    except InvalidSignature:
+        raise InvalidProof("the sender's signature is not that of this request") from None
+    return Signer(it.key, it.public_key, tuple(it.approvers))
+
+
+def _signed_operation(wire: proof_pb2.Receipt) -> bytes:
+    shown = (_transfer(model._transfer(it)) for it in wire.request.linked.transfers)
+    legs = [
+        signed.leg(given, next(shown)) if leg.HasField("blind") else given
+        for leg, given in zip(wire.legs, wire.authorisation.legs, strict=True)
+    ]
+    return operation_bytes(wire.request, legs)
 
 
 def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> list[bytes]:

@@ -50,6 +50,10 @@ pub struct Audit {
     pub requests: u64,
     /// How many certificates among them were checked.
     pub certificates: u64,
+    /// See [`Verified::signatures`](crate::Verified::signatures).
+    pub signatures: u64,
+    /// How many batches are forged, and recorded nothing.
+    pub forgeries: u64,
 }
 
 impl Contents for Archive {
@@ -164,6 +168,8 @@ impl Reader {
         let sum = results.into_iter().flat_map(|(_, result)| result).reduce(|sum, next| Audit {
             end: next.end,
             requests: sum.requests + next.requests,
+            signatures: sum.signatures + next.signatures,
+            forgeries: sum.forgeries + next.forgeries,
             certificates: sum.certificates + next.certificates,
             ..sum
         });
@@ -188,7 +194,16 @@ impl Reader {
         let verified = span.walk(start, bar, |_| Ok(()))?;
         let (requests, certificates) = (verified.requests, verified.certificates);
         let end = span.manifest.end.header;
-        Ok(Audit { first, executed_after: start, end, requests, certificates })
+        let (signatures, forgeries) = (verified.signatures, verified.forgeries);
+        Ok(Audit {
+            first,
+            executed_after: start,
+            end,
+            requests,
+            certificates,
+            signatures,
+            forgeries,
+        })
     }
 
     /// The whole receipt of the request at `place`, as its sender would get it.

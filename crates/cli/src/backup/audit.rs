@@ -47,7 +47,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             Some(archive) => audit_archive(args, &archive)?,
             None => audit_backup(args, keys)?,
         };
-    let Audit { first, executed_after, end, requests, certificates } = audit;
+    let Audit { first, executed_after, end, requests, certificates, signatures, forgeries } = audit;
     warn_if_given_up(is_given_up);
     let verdict = match missing.is_empty() {
         true if is_given_up => "is intact, but ends in another timeline".into(),
@@ -63,11 +63,14 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "state": end.state.to_string(),
         "requests": requests,
         "certificates": certificates,
+        "signatures": signatures,
+        "forged_batches": forgeries,
     });
     let text = format!(
         "The {what} {verdict}.\n  \
          blocks    {first} to {}, holding {requests} requests and {certificates} certificates\n  \
          executed  every block after height {executed_after}, with the digest that was certified\n  \
+         signed    {signatures} of their batches, each checked again; {forgeries} forged ones recorded nothing\n  \
          state     {}",
         end.height, end.state
     );
@@ -100,7 +103,8 @@ fn audit_backup(args: &Args, keys: ClusterKeys) -> Result<Findings> {
 }
 
 fn execute(backup: &Backup, start: Height) -> Result<Audit> {
-    let Verified { ledger, requests, certificates } = backup.verify(start, |_| Ok(()))?;
+    let Verified { ledger, requests, certificates, signatures, forgeries } =
+        backup.verify(start, |_| Ok(()))?;
     let (first, end) = (backup.manifest.first, *ledger.final_header());
-    Ok(Audit { first, executed_after: start, end, requests, certificates })
+    Ok(Audit { first, executed_after: start, end, requests, certificates, signatures, forgeries })
 }

@@ -18,13 +18,15 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_archive::Backup;
 use kestrel_ledger::Ledger;
-use kestrel_server::{list_restored_history, mark_closed, restored_history_dir, write_secret};
+use kestrel_server::{
+    NEEDS_ORDER, list_restored_history, mark_closed, restored_history_dir, write_secret,
+};
 use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, ClusterKeys, Effect,
     FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation,
-    Outcome, Parcel, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term, Ticket, TimelineId,
-    Timestamp, codec, quorum,
+    Outcome, Parcel, Power, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term, Ticket,
+    TimelineId, Timestamp, Warrant, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -32,11 +34,12 @@ use serde_json::json;
 use super::{name_missing, warn_if_given_up};
 use crate::{
     archive::TimelineChoice,
-    init::{FIRST_KEY, Sites, ensure_empty, found, signing_keys},
+    init::{FIRST_KEY, ReplicaKeys, Sites, ensure_empty, found, signing_keys},
     key::new_key,
     layout::{Layout, create_private_dir},
     member::session::Cluster,
     output::show,
+    warrant::WarrantOptions,
 };
 
 /// A backup of the last hour leaves nearly a day in which the new cluster needs no confirmed date.
@@ -59,6 +62,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     sites: Sites,
     #[command(flatten)]
+    warrant: WarrantOptions,
+    #[command(flatten)]
     cluster: Cluster,
 }
 
@@ -71,6 +76,11 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     }
     let Source { backup, is_given_up, may_lower_floor } = open(args, old.keys())?;
     let end = backup.manifest.end.header;
+    let power = Power::Restore(end.height, end.hash());
+    if let Some(proposed) = args.warrant.propose(|| Ok((old.cluster, power)), json)? {
+        return Ok(proposed);
+    }
+    let warrant = args.warrant.given()?;
     let old_tags = Vec::from_iter(
         old.timeline
             .unwrap_or_default()
@@ -81,10 +91,12 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let history_dir = |id| restored_history_dir(&layout.replica(ReplicaId(id as u8)), cluster);
     let first = RealDisk::new(history_dir(0))?;
     let (mut ledger, [operator, archiver]) =
-        refound(&backup, may_lower_floor, &first, cluster, &keys).inspect_err(|_| {
-            // Nothing unproven is left where it could be mistaken for a replica's disk.
-            let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
-        })?;
+        refound(&backup, may_lower_floor, &first, cluster, &keys)
+            .and_then(|made| ensure_approved(&made.0, warrant, (old.cluster, power)).map(|()| made))
+            .inspect_err(|_| {
+                // Nothing unproven is left where it could be mistaken for a replica's disk.
+                let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
+            })?;
     list_restored_history(&first)?;
     create_private_dir(&layout.keys())?;
     write_secret(&layout.key(MemberId::OPERATOR), &(operator.export() + "\n"))?;
@@ -93,7 +105,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     for id in (0..sites.len() as u8).map(ReplicaId) {
         mark_closed(&layout.replica(id), Some(operator.identity.key))?;
     }
-    let cluster = found(&layout, &sites, &keys, &mut ledger)?.cluster.0;
+    let cluster = found(&layout, &sites, &ReplicaKeys::made_here(keys), &mut ledger)?.cluster.0;
 
     let (first, height) = (floor_of(&ledger), backup.manifest.end.header.height);
     let dir = layout.0.display();
@@ -143,6 +155,22 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          and retirement. Then let the members in, with `kestrel open --dir {dir}`."
     );
     show(json, &summary, text)
+}
+
+/// Fails unless the approvers in the backup, if it requires any, have allowed this very restore.
+fn ensure_approved(
+    ledger: &Ledger,
+    warrant: Option<Warrant>,
+    (cluster, power): (ClusterId, Power),
+) -> Result<()> {
+    let Some(approvers) = ledger.final_state().approvers() else { return Ok(()) };
+    let allowed = approvers.check(&warrant.context(NEEDS_ORDER)?, cluster, now())?;
+    ensure!(allowed == power, "the order is not for a restore of this backup");
+    Ok(())
+}
+
+fn now() -> Timestamp {
+    Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
 }
 
 /// What is to be restored, and whether a recovery has given up its end.
@@ -269,7 +297,7 @@ fn replace_operator_keys(
     let add = |it: &MemberKey| Admin::adding(it.identity, it.credential(Role::Full));
     let add = [(*signer.context("the operator has no key")?, add(&new)), (id, add(&archiver))];
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
-    let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+    let date = now();
     let is_fresh = date.0.saturating_sub(parent.time.0) <= FRESH_BACKUP_AGE_US_MAX;
     let confirm = (!is_fresh).then_some((id, Admin::ConfirmDate { date }));
     let commands = add.into_iter().chain(revoke).chain(raise).chain(confirm);

@@ -68,7 +68,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             demo::members(),
             demo::accounts(),
             limits,
-            &KeyOptions::usual(!args.signed),
+            (&KeyOptions::usual(!args.signed), &[]),
         )?;
     }
     let _lock = DirectoryLock::take(&layout.0)?;

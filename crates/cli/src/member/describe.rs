@@ -3,8 +3,8 @@
 use kestrel_api::pb;
 use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent};
 use kestrel_types::{
-    Account, AccountStatus, Content, EventKind, Fact, Height, LedgerEvent, Leg, Numbers, Operation,
-    Payment, Place, Receipt, Request, Timestamp, Transfer,
+    Account, AccountStatus, Authorisation, Content, EventKind, Fact, Height, LedgerEvent, Leg,
+    Numbers, Operation, Payment, Place, Receipt, Request, Timestamp, Transfer,
 };
 use serde_json::{Value, json};
 
@@ -79,6 +79,15 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
     }
     if !matches!(receipt.content, Content::Event(_)) {
         lines.push(sender);
+        if let Some(signed) = &receipt.authorisation {
+            let Authorisation { key, public_key, approvers, .. } = &**signed;
+            json["signed_by"] =
+                json!({ "key": key, "public_key": public_key, "approvers": approvers });
+            lines.push(format!("signed by its key {key}, whose public key is {public_key}"));
+            lines.extend(
+                approvers.iter().map(|key| format!("approved by the operator's key {key}")),
+            );
+        }
     }
     (json, lines.join("\n  "))
 }

@@ -30,6 +30,7 @@ use clap::Subcommand;
 pub(crate) use self::{
     describe::{describe_request, time},
     history::{parse_time, place},
+    order::expiry,
     plain_words::policy as describe_policy,
     proof::write_proof,
 };

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
+use ed25519_dalek::Signer;
 use kestrel_client::{Freshness, Member};
 use kestrel_types::{
     Admin, Approval, Expiry, MemberId, MemberKey, Operation, Outcome, Request, Role, Seq,
@@ -20,7 +21,10 @@ use super::{
     order_file::OrderFile,
     session::{Connection, Session},
 };
-use crate::output::{note, show};
+use crate::{
+    output::{note, show},
+    warrant,
+};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -58,6 +62,10 @@ pub(crate) struct Proposal {
 
 pub(super) async fn run(Args { command, connection }: Args, json: bool) -> Result<ExitCode> {
     match command {
+        Command::Show { file } if warrant::is_in(&file) => {
+            let order = warrant::read(&file)?;
+            show(json, &warrant::to_json(&order), warrant::in_words(&order))
+        }
         Command::Show { file } => {
             let order = OrderFile::read(&file)?;
             show(json, &order.to_json(), order.in_words())
@@ -70,20 +78,37 @@ pub(super) async fn run(Args { command, connection }: Args, json: bool) -> Resul
 }
 
 fn approve(path: &Path, key: &MemberKey, json: bool) -> Result<ExitCode> {
-    let mut file = OrderFile::read(path)?;
-    let signed = key.approve(file.order()).filter(|_| key.identity.member == MemberId::OPERATOR);
-    let (id, signature) = signed.context("that is not an approver's key")?;
-    note(format_args!("{}\n", file.in_words()));
+    let signer = key.signer.as_ref().zip(key.public_key());
+    let signer = signer.filter(|_| key.identity.member == MemberId::OPERATOR);
+    let ((signer, public_key), id) =
+        (signer.context("that is not an approver's key")?, key.identity.key);
+    let signed = if warrant::is_in(path) {
+        let mut order = warrant::read(path)?;
+        confirm(&warrant::in_words(&order))?;
+        order.signatures.retain(|(earlier, _)| *earlier != public_key);
+        order.signatures.push((public_key, signer.sign(&order.message())));
+        warrant::write(path, &order)?;
+        warrant::to_json(&order)
+    } else {
+        let mut file = OrderFile::read(path)?;
+        confirm(&file.in_words())?;
+        file.approval.signatures.retain(|(earlier, _)| *earlier != id);
+        file.approval.signatures.extend(key.approve(file.order()));
+        file.write(path)?;
+        file.to_json()
+    };
+    show(json, &signed, format_args!("Key {id} has signed {}.", path.display()))
+}
+
+/// Shows an order, and at a terminal fails unless the approver agrees to it.
+fn confirm(order: &str) -> Result<()> {
+    note(format_args!("{order}\n"));
     if io::stdin().is_terminal() && io::stderr().is_terminal() {
         note("Type yes to approve it.");
         let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
         ensure!(answer.trim() == "yes", "nothing was signed");
     }
-    file.approval.signatures.retain(|(earlier, _)| *earlier != id);
-    file.approval.signatures.push((id, signature));
-    file.write(path)?;
-    let text = format!("Key {id} has signed {}.", path.display());
-    show(json, &file.to_json(), text)
+    Ok(())
 }
 
 async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use kestrel_api::{json, pb};
-use kestrel_types::{BalanceProof, ClusterKeys, Finality, Header, Place, Receipt};
+use kestrel_types::{BalanceProof, ClusterKeys, Finality, Header, Place, PublicKey, Receipt};
 use serde_json::{Value, json};
 
 use super::{
@@ -51,6 +51,9 @@ pub(crate) struct VerifyArgs {
     /// have given up. This takes a member's key.
     #[arg(long)]
     online: bool,
+    /// Also demand that this public key has signed the request. That holds even if the replicas lie.
+    #[arg(long, value_name = "PUBLIC_KEY")]
+    signed_by: Option<PublicKey>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -63,6 +66,11 @@ pub(super) async fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode>
         None => Box::new(io::stdin()),
     };
     let mut checked = check(&io::read_to_string(input.take(PROOF_BYTES_MAX))?, &keys);
+    if let (Some(key), Ok((json, ..))) = (args.signed_by, &checked)
+        && json["signed_by"]["public_key"] != json!(key)
+    {
+        checked = Err(anyhow!("it does not bear the signature of that key"));
+    }
     if let (true, Ok((json, text, finality))) = (args.online, &mut checked) {
         let is_kept = is_kept(&args.connection, &finality.header).await;
         if is_kept.context("the signatures hold, but the cluster has not confirmed the block")? {

@@ -12,12 +12,15 @@ use futures_util::future::join_all;
 use kestrel_api::pb::SetClosedRequest;
 use kestrel_client::set_replica_closed;
 use kestrel_server::{lockout_order, mark_closed};
-use kestrel_types::{Identity, KeyId, MemberId, ReplicaId};
+use kestrel_types::{KeyId, ReplicaId};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
-use super::{CALL_TIMEOUT, Replicas};
-use crate::{layout::Layout, member::session::read_key, output::show};
+use super::{
+    CALL_TIMEOUT, Replicas,
+    mandate::{operator_key, subject},
+};
+use crate::{layout::Layout, output::show, warrant::WarrantOptions};
 
 #[derive(clap::Args)]
 #[command(after_help = "First make again each revocation, suspension, freeze and retirement that \
@@ -29,12 +32,20 @@ pub(crate) struct OpenArgs {
     /// How long to wait for every replica to serve, in seconds.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
+    /// The operator's key to which the order is given [default: keys/operator.key in --dir]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    warrant: WarrantOptions,
 }
 
 pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir);
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
-    let replicas = Replicas::of(&layout)?;
+    if let Some(proposed) = args.warrant.propose(|| subject(&layout, args.key.as_deref()), json)? {
+        return Ok(proposed);
+    }
+    let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref())?;
     let opened = replicas.set_closed(&layout, None).await;
     opened
         .context("these replicas may still be closed, and the others are open. Run this again")?;
@@ -52,9 +63,7 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
 impl Replicas {
     /// Closes every replica to all but one key of the operator's.
     pub(super) async fn close(&self, layout: &Layout, key: Option<&Path>) -> Result<()> {
-        let key = read_key(key.unwrap_or(&layout.key(MemberId::OPERATOR)));
-        let Identity { member, key } = key.context("name the operator's key with --key")?.identity;
-        ensure!(member == MemberId::OPERATOR, "that key is not the operator's");
+        let key = operator_key(layout, key)?.identity.key;
         let closed = self.set_closed(layout, Some(key)).await;
         closed.context("these replicas may still be open to members, so nothing was recovered")
     }
@@ -63,11 +72,19 @@ impl Replicas {
         let order = async |id: ReplicaId| {
             // The copies here are what a replacement machine is given.
             mark_closed(&layout.replica(id), only_key)?;
-            let challenge = self.call_gate(id, SetClosedRequest::default()).await?;
+            let question = SetClosedRequest { warrant: self.warrant.clone(), ..Default::default() };
+            let challenge = self.call_gate(id, question).await?;
             let order = lockout_order(self.profile.cluster, challenge, only_key);
             let signature = self.keys[id.index()].sign(&order).to_bytes().into();
-            self.call_gate(id, SetClosedRequest { only_key: only_key.map(|key| key.0), signature })
-                .await
+            self.call_gate(
+                id,
+                SetClosedRequest {
+                    only_key: only_key.map(|key| key.0),
+                    signature,
+                    warrant: self.warrant.clone(),
+                },
+            )
+            .await
         };
         let answers = join_all((0..self.keys.len() as u8).map(ReplicaId).map(order)).await;
         let failures = answers.iter().enumerate().filter_map(|(id, answer)| {

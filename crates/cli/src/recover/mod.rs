@@ -7,18 +7,23 @@
 //! the command can be interrupted and run again.
 
 mod gate;
+mod mandate;
 mod plan;
 mod report;
 mod uncertified;
 
-use std::{fs, mem, path::PathBuf, process::ExitCode, time::Duration};
+use std::{
+    fs, mem,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb;
 use kestrel_client::{Profile, recover_replica};
-use kestrel_server::Config;
 use kestrel_types::{
     BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, SigningKey,
     Term, Timeline, quorum,
@@ -37,6 +42,7 @@ use crate::{
     layout::Layout,
     output::show,
     stragglers::{Progress, Unreachable, wait_for_stragglers},
+    warrant::WarrantOptions,
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -74,11 +80,18 @@ pub(crate) struct Args {
     /// How long to wait for every replica to serve, in seconds.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
+    #[command(flatten)]
+    warrant: WarrantOptions,
 }
 
 pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
-    let replicas = Replicas::of(&layout)?;
+    if let Some(proposed) =
+        args.warrant.propose(|| mandate::subject(&layout, args.key.as_deref()), as_json)?
+    {
+        return Ok(proposed);
+    }
+    let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref())?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
     if let Some(confirmed) = args.continue_from
@@ -198,19 +211,18 @@ enum Entry {
 struct Replicas {
     profile: Profile,
     certificate: Option<String>,
-    /// By replica.
+    /// What signs the orders to each replica: its own key, or that of the warrant's holder.
     keys: Vec<SigningKey>,
+    warrant: Option<pb::Warrant>,
 }
 
 impl Replicas {
-    fn of(layout: &Layout) -> Result<Self> {
+    fn of(layout: &Layout, options: &WarrantOptions, holder: Option<&Path>) -> Result<Self> {
         let profile = Profile::load(layout.profile())?;
-        let key = |id| Config::load(&layout.config(ReplicaId(id)), &[])?.read_signing_key();
-        let keys = (0..profile.replicas.len() as u8).map(key).collect::<Result<_, _>>();
-        let keys =
-            keys.context("this takes a copy of each replica's directory, without its data")?;
+        let warrant = options.given()?;
+        let keys = mandate::signers(layout, profile.replicas.len(), warrant.as_ref(), holder)?;
         let certificate = fs::read_to_string(layout.certificate(MemberId::OPERATOR)).ok();
-        Ok(Self { profile, certificate, keys })
+        Ok(Self { profile, certificate, keys, warrant: warrant.as_ref().map(Into::into) })
     }
 
     fn plan(&self, disks: &[Disk]) -> Result<Plan> {
@@ -342,6 +354,7 @@ impl Replicas {
             incarnations: order.incarnations.iter().map(|life| life.0).collect(),
             timeline: Some(order.timeline.clone().into()),
             signature: signature.to_bytes().into(),
+            warrant: self.warrant.clone(),
             cut_through: order.cut_through.map(Into::into),
             read_after: order.read_after.map(|height| height.0),
         };
@@ -395,8 +408,8 @@ mod tests {
         let log_end = BlockId { term: timeline.first_term, height: kept.height.next() };
         let best = Disk { log_end, timeline, ..Disk::default() };
         for keep in [false, true] {
-            let (dir, continue_from, revoked, cut, key, timeout) = Default::default();
-            let args = Args { dir, continue_from, revoked, cut, keep, key, timeout };
+            let (dir, continue_from, revoked, cut, key, timeout, warrant) = Default::default();
+            let args = Args { dir, continue_from, revoked, cut, keep, key, timeout, warrant };
             assert_eq!(ensure_choice(&best, &Uncertified::default(), &args, "").is_err(), keep);
         }
     }

@@ -4,11 +4,13 @@ use std::{fs, time::Duration};
 
 use anyhow::Result;
 use kestrel_client::{Client, Error, Freshness, Obstacle, Options};
-use kestrel_lab::cluster::{Cluster, Genesis, Spec};
+use kestrel_lab::cluster::{Cluster, Spec, eventually};
 use kestrel_types::{Height, KeyId, MemberId, MemberKey, Outcome, Policy, ReplicaId, Request, Seq};
 use serde_json::Value;
 
-use crate::{PAYEE, client, kestrel, kestrel_json, one_cent, received, spec, status_says, text};
+use crate::{
+    PAYEE, client, kestrel, kestrel_json, one_cent, received, sh, spec, status_says, text,
+};
 
 const PAY: &str = "transfer --from 10 --to 20 --amount 1";
 const POLICY: Policy = Policy { requires_signatures: true, approvals: 2 };
@@ -186,18 +188,133 @@ async fn a_ledger_of_bearer_keys_goes_on_until_its_operator_requires_signatures(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_ledger_keeps_its_approvers_and_voids_their_old_orders() -> Result<()> {
-    let old = launch(1).await?;
-    run(&old, PAY)?;
-    run(&old, "backup --out copy")?;
-    order(&old, "account issue 20 --amount 100")?;
-    let genesis = Genesis::Backup(vec![old.dir().join("copy")], old.dir());
-    let new = Cluster::launch(Spec { genesis, ..spec(1) }).await?;
-    crate::sh(&old.dir(), &format!("cp -r approvers order.json {}", new.dir().display()))?;
-    assert_fails(&new, "order submit order.json", "another cluster");
-    assert_fails(&new, "account issue 20 --amount 100", "takes 2 approvals");
-    order(&new, "account issue 20 --amount 10")?;
-    run(&new, PAY)?;
-    assert_eq!(received(&new, ReplicaId(0)).await?, 12);
+async fn a_restore_takes_an_order_keeps_the_approvers_and_voids_their_old_orders() -> Result<()> {
+    let cluster = launch(1).await?;
+    run(&cluster, "backup --out older")?;
+    run(&cluster, PAY)?;
+    run(&cluster, "backup --out copy")?;
+    order(&cluster, "account issue 20 --amount 100")?;
+    cluster.kill(ReplicaId(0));
+
+    let at = cluster.addresses(ReplicaId(0));
+    let ports = [at.peers, at.clients, at.admin].map(|it| it.port().to_string()).join(",");
+    let restore = |backup| format!("restore {backup} --dir new --replicas 1 --ports {ports}");
+    assert_fails(&cluster, &restore("copy"), "takes an order");
+    run(&cluster, &restore("copy --propose restore.json"))?;
+    approve(&cluster, "restore.json", 1)?;
+    assert_fails(&cluster, &restore("copy --order restore.json"), "1 of 2 approvals");
+    approve(&cluster, "restore.json", 2)?;
+    assert_fails(
+        &cluster,
+        &restore("older --order restore.json"),
+        "not for a restore of this backup",
+    );
+    run(&cluster, &restore("copy --order restore.json"))?;
+    sh(&cluster.dir(), "rm -r replica-0 && cp -r new/. .")?;
+    cluster.start(ReplicaId(0))?;
+    kestrel_json(&cluster.dir(), "bootstrap --dir .")?;
+    assert!(
+        text(&kestrel(&cluster.dir(), "open --dir . --order restore.json")?)
+            .contains("does not let")
+    );
+    kestrel_json(&cluster.dir(), "open --dir . --propose open.json")?;
+    approve(&cluster, "open.json", 2)?;
+    approve(&cluster, "open.json", 3)?;
+    kestrel_json(&cluster.dir(), "open --dir . --order open.json")?;
+
+    assert_fails(&cluster, "order submit order.json", "another cluster");
+    assert_fails(&cluster, "account issue 20 --amount 100", "takes 2 approvals");
+    order(&cluster, "account issue 20 --amount 10")?;
+    run(&cluster, PAY)?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 12);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_takes_the_present_approvers_order_and_no_replicas_key() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (dir, revoked) = (cluster.dir(), cluster.dir().join("approvers/approver-3.key"));
+    let revoked = fs::read_to_string(revoked)?.trim().parse::<MemberKey>()?.public_key().unwrap();
+    order(&cluster, "member keys revoke 0 6")?;
+    run(&cluster, PAY)?;
+    for id in cluster.ids() {
+        let known = || fs::read_to_string(cluster.replica_dir(id).join("approvers.toml")).ok();
+        let renewed =
+            eventually(|| async { known().filter(|it| !it.contains(&revoked.to_string())) });
+        renewed.await.expect("the replica forgets the approver");
+    }
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 1);
+    cluster.ids().for_each(|id| cluster.kill(id));
+    sh(&dir, "rm -r replica-[12]/data && mkdir desk && cp -r cluster.toml keys desk")?;
+    cluster.start_all()?;
+    status_says(&cluster, "kestrel recover").await;
+    for id in cluster.ids() {
+        eventually(|| cluster.status(id)).await.expect("it starts");
+    }
+
+    let says = |command: &str, words: &str| {
+        let said = text(&kestrel(&dir, command).unwrap());
+        assert!(said.contains(words), "{command}: {said}");
+    };
+    sh(&dir, "mkdir thief && cp -r cluster.toml replica-? thief && rm thief/*/approvers.toml")?;
+    says("recover --dir thief", "takes an order");
+    says("open --dir thief", "takes an order");
+    kestrel_json(&dir, "recover --dir desk --propose recover.json")?;
+    approve(&cluster, "recover.json", 1)?;
+    approve(&cluster, "recover.json", 3)?;
+    says("recover --dir desk --order recover.json", "1 of 2 approvals");
+    approve(&cluster, "recover.json", 2)?;
+    says("recover --dir desk --order recover.json --key keys/daily.key", "does not let this key");
+
+    let shown = kestrel(&dir, "recover --dir desk --order recover.json --json")?;
+    let height = &serde_json::from_slice::<Value>(&shown.stdout)?["continue_from"];
+    kestrel_json(
+        &dir,
+        &format!("recover --dir desk --order recover.json --continue-from {height}"),
+    )?;
+    kestrel_json(&dir, "open --dir desk --order recover.json")?;
+    sh(&dir, "cp desk/cluster.toml .")?;
+    run(&cluster, PAY)?;
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, 2);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_runs_on_keys_that_init_never_saw_and_its_receipts_name_their_signers()
+-> Result<()> {
+    let cluster = Cluster::init(spec(1))?;
+    let (dir, at) = (cluster.dir(), cluster.addresses(ReplicaId(0)));
+    let ports = [at.peers, at.clients, at.admin].map(|it| it.port().to_string()).join(",");
+    let voter = kestrel_json(&dir, "key new-replica --out own.key")?;
+    let (voter, approver) =
+        (voter["public_key"].as_str().unwrap(), registration(&cluster, 0, 7, "mine.key")?);
+    fs::write(dir.join("a.csv"), "account,member,balance\n10,1,5\n20,2,0\n")?;
+    let init = format!(
+        "init --dir new --genesis a.csv --replicas 1 --ports {ports} --replica-keys {voter}"
+    );
+    assert!(kestrel_json(&dir, &format!("{init} --approver {approver}")).is_err(), "it takes two");
+    kestrel_json(&dir, &format!("{init} --approver {approver} --approvals 1"))?;
+    assert!(!dir.join("new/replica-0/signing.key").exists() && !dir.join("new/approvers").exists());
+    sh(&dir, "rm -r replica-0 && cp -r new/. . && mv own.key replica-0/signing.key")?;
+    cluster.start(ReplicaId(0))?;
+    kestrel_json(&dir, "bootstrap --dir .")?;
+
+    run(&cluster, "account issue 20 --amount 3 --propose order.json")?;
+    run(&cluster, "order approve order.json --key mine.key")?;
+    let signed_by = |answer: Value| {
+        let receipt =
+            run(&cluster, &format!("receipt {}:{} --as 2", answer["height"], answer["index"]))?;
+        fs::write(dir.join("receipt.json"), receipt.to_string())?;
+        anyhow::Ok(run(&cluster, "verify receipt.json")?["signed_by"].clone())
+    };
+    let issuer = signed_by(run(&cluster, "order submit order.json")?)?;
+    assert_eq!(issuer["approvers"], serde_json::json!([7]));
+    let payer = kestrel_json(&dir, "key show keys/member-1.key")?;
+    assert_eq!(signed_by(run(&cluster, PAY)?)?["public_key"], payer["public_key"]);
+    let demand = |key: &Value| {
+        format!("verify receipt.json --signed-by {}", key["public_key"].as_str().unwrap())
+    };
+    run(&cluster, &demand(&payer))?;
+    assert_fails(&cluster, &demand(&issuer), "NOT VALID");
     Ok(())
 }

@@ -12,6 +12,7 @@ mod redo;
 mod rollback;
 mod rules;
 mod seals;
+mod signatures;
 mod streaming;
 mod timelines;
 mod versions;

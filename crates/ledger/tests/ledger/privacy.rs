@@ -162,14 +162,3 @@ fn one_proof_does_not_let_a_neighbour_watch_for_its_owners_next_payment() {
     let (while_idle, after_paying) = (is_recognised(SPY, SPY, 3), is_recognised(VICTIM, VICTIM, 3));
     assert_eq!(while_idle, after_paying, "K3: one proof shows when its owner next pays");
 }
-
-/// Whoever has a replica's directory can put any batch into a block. This one is made from what every
-/// replica knows: the member's id and the id of its key. Only signed requests could stop it.
-#[test]
-#[should_panic(expected = "S6: a request settles with no secret of its member's")]
-fn a_replica_cannot_make_a_members_request() {
-    let effect =
-        Neighbourhood::new().send(VICTIM, Operation::Transfer(transfer(VICTIM, SPY, 1000)));
-    let settled = Effect::Recorded(Outcome::Settled);
-    assert_ne!(effect, settled, "S6: a request settles with no secret of its member's");
-}

@@ -36,7 +36,7 @@ pub fn mark_closed(home: &Path, only_key: Option<KeyId>) -> io::Result<()> {
     }
 }
 
-/// What the holder of a replica's key signs in order to close or open it.
+/// What is signed in order to close or open a replica.
 pub fn lockout_order(cluster: ClusterId, challenge: u64, only_key: Option<KeyId>) -> Vec<u8> {
     [&b"kestrel gate v1"[..], &codec::encode(&(cluster, challenge, only_key))].concat()
 }
@@ -69,6 +69,11 @@ impl MemberLockout {
             challenge: Mutex::new(rand::random()),
             has_obeyed: AtomicBool::new(false),
         })
+    }
+
+    /// The directory of the replica's settings.
+    pub(crate) fn home(&self) -> &Path {
+        &self.home
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -129,7 +134,7 @@ impl MemberLockout {
         &self,
         request: &pb::SetClosedRequest,
         cluster: ClusterId,
-        own_key: &VerifyingKey,
+        commanding_key: &VerifyingKey,
     ) -> Result<u64, Problem> {
         let mut challenge = self.challenge.lock();
         if request.signature.is_empty() {
@@ -138,9 +143,9 @@ impl MemberLockout {
         let only_key = request.only_key.map(KeyId);
         let order = lockout_order(cluster, *challenge, only_key);
         Signature::from_slice(&request.signature)
-            .and_then(|signature| own_key.verify_strict(&order, &signature))
+            .and_then(|signature| commanding_key.verify_strict(&order, &signature))
             .map_err(|_| {
-                let detail = "that is not this replica's signature of its present challenge";
+                let detail = "that is not this replica's signature, or its order's holder's, of its present challenge";
                 Problem::new(ProblemCode::Unauthenticated, detail)
             })?;
         self.has_obeyed.store(true, Ordering::Relaxed);

@@ -1,5 +1,6 @@
 //! What a replica takes from its settings and its machine, and what it reports of itself.
 
+pub(crate) mod approvers;
 pub(crate) mod bootstrap;
 pub(crate) mod config;
 pub(crate) mod host;

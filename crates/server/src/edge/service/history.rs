@@ -157,9 +157,16 @@ impl Service {
             };
             own = self.view_from(key, Some(height.0), look).await?;
         }
+        let signer = match block.body.signer_of(index) {
+            Some(it) => {
+                self.view_from(key, Some(height.0), move |view| Ok(view.state.credential(it)))
+                    .await?
+            }
+            None => None,
+        };
         let is_shown = move |it: &Transfer| own.contains(&it.from) || own.contains(&it.to);
         let build = move |_: &History| {
-            let whole = Receipt::build(&block, index, finality);
+            let whole = Receipt::build_signed(&block, index, finality, signer);
             Ok(whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) }))
         };
         let receipt = self.look_up(key, height, build).await?;

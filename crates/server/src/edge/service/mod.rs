@@ -21,6 +21,7 @@
 //! ```
 
 mod access;
+mod approvers;
 mod backup;
 mod balance_proof;
 mod balances;

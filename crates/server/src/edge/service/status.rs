@@ -62,10 +62,14 @@ impl Service {
             read_after: request.read_after.map(Height),
         };
         let message = order.message(keys.cluster);
+        let commanding_key = self.commanding_key(request.warrant.as_ref())?;
         Signature::from_slice(&request.signature)
-            .and_then(|signature| own_key(keys, status.id).verify_strict(&message, &signature))
+            .and_then(|signature| commanding_key.verify_strict(&message, &signature))
             .map_err(|_| {
-                Problem::new(ProblemCode::Unauthenticated, "that is not this replica's signature")
+                Problem::new(
+                    ProblemCode::Unauthenticated,
+                    "that is not this replica's signature, or its order's holder's",
+                )
             })?;
         let blocks = order.read_after.map_or(Vec::new(), |it| page(&status.stalled_blocks, it));
         self.gateway.recover(order);
@@ -90,8 +94,9 @@ impl Service {
         &self,
         request: &pb::SetClosedRequest,
     ) -> Result<pb::SetClosedResponse, Problem> {
-        let (id, keys) = (self.gateway.status().borrow().id, self.gateway.keys());
-        let challenge = self.gateway.lockout().obey(request, keys.cluster, own_key(keys, id))?;
+        let commanding_key = self.commanding_key(request.warrant.as_ref())?;
+        let challenge =
+            self.lockout().obey(request, self.gateway.keys().cluster, &commanding_key)?;
         Ok(pb::SetClosedResponse { challenge })
     }
 
@@ -110,10 +115,6 @@ impl Service {
             ..describe(&self.gateway.current_status(), &self.gateway.admission())
         })
     }
-}
-
-fn own_key(keys: &ClusterKeys, id: ReplicaId) -> &VerifyingKey {
-    keys.roster.key(id).expect("a replica's settings hold its own key")
 }
 
 fn page(blocks: &[Block], after: Height) -> Vec<pb::OrderedBlock> {
