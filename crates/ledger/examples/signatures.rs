@@ -56,6 +56,7 @@ fn main() {
 }
 
 /// In microseconds.
+#[expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 fn best(mut work: impl FnMut()) -> f64 {
     let round = |_| {
         let begun = Instant::now();

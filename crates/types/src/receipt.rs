@@ -120,6 +120,7 @@ impl Receipt {
                 path: Path::of(index, leaves),
                 finality,
                 payment_id: None,
+                authorisation: None,
             });
         };
         let Effect::Recorded(outcome) = *block.effects.get(nth)? else { return None };
@@ -135,7 +136,16 @@ impl Receipt {
         let numbers = Numbers::Shown(client.number, request.seq, blind);
         let path = Path::of(index, leaves);
         let payment_id = request.operation.identified().map(|it| (it.id, it.created_s));
-        Some(Self { member: client.member, numbers, payment_id, content, outcome, path, finality })
+        Some(Self {
+            member: client.member,
+            numbers,
+            payment_id,
+            content,
+            outcome,
+            path,
+            finality,
+            authorisation: None,
+        })
     }
 
     /// The receipt for somebody other than the sender. It hides the sender's numbers, and of a link

@@ -81,6 +81,7 @@ pub(super) async fn give_order(
         timeline: Some(order.timeline.into()),
         cut_through: order.cut_through.map(Into::into),
         read_after: order.read_after.map(|it| it.0),
+        warrant: None,
     };
     Ok(recover_replica(cluster.profile(), None, id, request).await?)
 }

@@ -153,7 +153,7 @@ fn a_member_adds_only_so_many_keys() {
 /// Signers in Go, Java, JavaScript and Python made this signature from docs/signing.md.
 #[test]
 fn the_signed_bytes_are_those_of_the_manual() {
-    let pay = |seq| {
+    let pay = |seq: u64| {
         let plain = Transfer::new(AccountId(100), AccountId(200 + seq), Amount(1000));
         Operation::Transfer(Transfer { reference: Some("é".into()), ..plain })
     };

@@ -178,7 +178,7 @@ mod tests {
         let order = |signer: &SigningKey, only_key: Option<u32>| {
             let challenge = give(&pb::SetClosedRequest::default()).unwrap();
             let signature = signer.sign(&lockout_order(cluster, challenge, only_key.map(KeyId)));
-            pb::SetClosedRequest { only_key, signature: signature.to_bytes().into() }
+            pb::SetClosedRequest { only_key, signature: signature.to_bytes().into(), warrant: None }
         };
         let admitted = |lockout: &MemberLockout| {
             let caller = |(member, key)| Identity { member: MemberId(member), key: KeyId(key) };

@@ -6,8 +6,7 @@ use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{
-    Block, ClusterKeys, DiskState, Height, Incarnation, MemberKey, RecoveryOrder, ReplicaId,
-    Signature, Support, VerifyingKey,
+    Block, DiskState, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Support,
 };
 use tokio::sync::watch;
 
