@@ -136,6 +136,19 @@ tests:
           - exp_labels: { job: kestrel, severity: ticket, member: "17" }
             exp_annotations: { summary: "Member 17 keeps being refused." }
 
+  - name: two replicas see one forged batch at 10m
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_forged_batches_total{job="kestrel", instance="a", gateway="4"}', values: _x40 1x40 }
+      - { series: 'kestrel_forged_batches_total{job="kestrel", instance="b", gateway="4"}', values: _x40 1x40 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KestrelForgedBatch }
+      - eval_time: 11m
+        alertname: KestrelForgedBatch
+        exp_alerts:
+          - exp_labels: { job: kestrel, severity: page, gateway: "4" }
+            exp_annotations: { summary: "Replica 4 is the gateway of a forged batch." }
+
   - name: nobody is refused, but one cluster has a standing queue from 10m, and another only a burst
     interval: 15s
     input_series:

@@ -171,6 +171,12 @@ groups:
         annotations:
           summary: "The replicas have run different releases for a day."
 
+      - alert: KestrelForgedBatch
+        expr: max by (job, gateway) (kestrel_forged_batches_total) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Replica {{ $labels.gateway }} is the gateway of a forged batch."
+
       - alert: KestrelUnreadableBlock
         expr: increase(kestrel_events_total{event="unread"}[1h]) > 0
         labels: { severity: ticket }

@@ -1,5 +1,4 @@
 """Usage: pay.py PROFILE KEY_FILE CLIENT. It has the required rules of `Submit` in ledger.proto.
-
 Reads lines of `seq from to amount`, and prints `seq verdict height:index` for each, in any order.
 """
 
@@ -18,6 +17,7 @@ import grpc
 from kestrel.v1 import ledger_pb2, ledger_pb2_grpc, operation_pb2
 
 profile, client = tomllib.loads(Path(sys.argv[1]).read_text()), int(sys.argv[3])
+assert "signing" not in Path(sys.argv[2]).read_text(), "this example takes only a bearer key"
 metadata = [("authorization", f"Bearer {Path(sys.argv[2]).read_text().strip()}")]
 waiting: deque = deque()  # The requests that have no answer and are on no stream.
 alone: set[int] = set()  # Numbers that may be over bound, and would hold up the rest of a batch.

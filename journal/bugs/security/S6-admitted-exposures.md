@@ -1,6 +1,6 @@
 # S6: Three exposures that the documents admitted
 
-**Status:** partly fixed. Requests are still not signed. That a member without a token cannot connect in a flood is a stated limit.
+**Status:** partly fixed. Requests are now [signed](../../decisions/signed-batches.md). That a member without a token cannot connect in a flood is a stated limit.
 
 ## How it showed
 
@@ -77,5 +77,4 @@ The Python client cannot reach a replica whose certificate lacks the wildcard. S
 Such a caller's address and bytes could as well be a stranger's, so no rule at the replica can prefer it, and a queue that is bounded must drop someone.
 `a_member_at_a_new_address_keeps_its_place_in_a_flood_of_handshakes` is expected to fail. In it the member and the 399 strangers do exactly the same.
 
-**Requests are not signed,** which would be a new feature. `a_replica_cannot_make_a_members_request` in `crates/ledger/tests/ledger/privacy.rs` is expected to fail. It shows only that the
-ledger settles a batch that holds no secret of its member's, and does not run an impostor.
+**A ledger of bearer keys** still believes its gateways. Where signatures are required, `a_replica_cannot_make_a_members_request` passes, both in the ledger's tests and on real processes.

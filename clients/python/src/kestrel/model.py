@@ -277,7 +277,9 @@ def operation(request: operation_pb2.Request) -> Operation:
         case "linked":
             return Linked(tuple(map(read_transfer, request.linked.transfers)))
         case "hold":
-            return Hold(request.hold.id, read_transfer(request.hold.transfer), request.hold.lifetime_ms)
+            return Hold(
+                request.hold.id, read_transfer(request.hold.transfer), request.hold.lifetime_ms
+            )
         case "confirm":
             return Confirm(request.confirm.id, read_transfer(request.confirm.transfer))
         case "release":

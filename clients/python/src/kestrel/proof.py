@@ -14,7 +14,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from . import events, jsonform, model, signed
 from .errors import InvalidProof, KestrelError
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+)
 from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
 from .profile import TIMELINE_TERMS, Profile
 from .v1 import operation_pb2, proof_pb2
@@ -36,8 +46,8 @@ class Receipt:
     """Proof that a request had this outcome in a final block. One that exists has been verified.
 
     `fact` is what it proves. `numbers` are the sender's client and sequence numbers, which only the
-    sender and the operator are shown. `signed_by` is the sender's key, or `None` if the receipt shows
-    no signature.
+    sender and the operator are shown. `signed_by` is the sender's key, or `None` if the receipt
+    shows no signature.
     """
 
     def __init__(self, wire: proof_pb2.Receipt, profile: Profile) -> None:
@@ -251,7 +261,7 @@ def _signer(wire: proof_pb2.Receipt) -> Signer:
 
 
 def _signed_operation(wire: proof_pb2.Receipt) -> bytes:
-    shown = (_transfer(model._transfer(it)) for it in wire.request.linked.transfers)
+    shown = (_transfer(model.read_transfer(it)) for it in wire.request.linked.transfers)
     legs = [
         signed.leg(given, next(shown)) if leg.HasField("blind") else given
         for leg, given in zip(wire.legs, wire.authorisation.legs, strict=True)
@@ -360,15 +370,15 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
     _require(last.epoch == 0, "the keys of the header's membership epoch are not known")
     vote = b"kestrel vote v1" + profile.cluster + _numbers(last.term, last.height)
     vote += _header_hash(last)
-    signers = [signed.replica for signed in finality.votes]
+    signers = [cast.replica for cast in finality.votes]
     _require(len(set(signers)) == len(signers), "a replica is listed twice among the signers")
     _require(2 * len(signers) > len(profile.replicas), "fewer than a majority signed")
-    for signed in finality.votes:
+    for cast in finality.votes:
         try:
-            key = Ed25519PublicKey.from_public_bytes(profile.replicas[signed.replica].public_key)
-            key.verify(signed.signature, vote)
+            key = Ed25519PublicKey.from_public_bytes(profile.replicas[cast.replica].public_key)
+            key.verify(cast.signature, vote)
         except (IndexError, InvalidSignature):
-            why = f"the signature of replica {signed.replica} is not valid for this cluster"
+            why = f"the signature of replica {cast.replica} is not valid for this cluster"
             if last.cluster != profile.cluster:
                 why = (
                     f"it is of cluster {last.cluster.hex():.12}, and the profile is another's. If "

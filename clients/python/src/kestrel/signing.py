@@ -48,6 +48,6 @@ class MemberKey:
         def stamp(part: int) -> bytes:
             return signed.stamp(self._salt, client, request.seq, part)
 
-        transfers = (transfer_bytes(model._transfer(it)) for it in request.linked.transfers)
+        transfers = (transfer_bytes(model.read_transfer(it)) for it in request.linked.transfers)
         legs = [signed.leg(stamp(part), it) for part, it in enumerate(transfers, 1)]
         return signed.leaf(stamp(0), operation_bytes(request, legs))

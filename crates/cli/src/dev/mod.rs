@@ -26,6 +26,7 @@ use crate::{
     first_keys::KeyOptions,
     init,
     layout::{DEV_DIR, Layout},
+    member::session::read_key,
     output::show,
     status,
 };
@@ -93,8 +94,8 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         if let Some(rate) = args.traffic {
             demo::start_traffic(&layout, &mut network, rate)?;
         }
-        let operator = std::fs::read_to_string(layout.key(MemberId::OPERATOR))?;
-        let console = format!("http://{console}/#{}", operator.trim());
+        let operator = read_key(&layout.key(MemberId::OPERATOR))?;
+        let console = format!("http://{console}/#{}", operator.reveal());
         Welcome { layout: &layout, args: &args, console, pids, leader }.print(json)?;
         std::future::pending().await
     };

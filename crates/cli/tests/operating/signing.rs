@@ -212,7 +212,7 @@ async fn a_restore_takes_an_order_keeps_the_approvers_and_voids_their_old_orders
     run(&cluster, &restore("copy --order restore.json"))?;
     sh(&cluster.dir(), "rm -r replica-0 && cp -r new/. .")?;
     cluster.start(ReplicaId(0))?;
-    kestrel_json(&cluster.dir(), "bootstrap --dir .")?;
+    kestrel_json(&cluster.dir(), "bootstrap --dir new")?;
     assert!(
         text(&kestrel(&cluster.dir(), "open --dir . --order restore.json")?)
             .contains("does not let")

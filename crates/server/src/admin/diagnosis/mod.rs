@@ -122,7 +122,7 @@ impl Diagnosis {
             self.advice.insert(0, format!(
                 "Replica {gateway} is the gateway of a forged batch in block {height}, which recorded \
                  nothing. That replica, or the leader that cut the block, has been taken over or is \
-                 faulty. Follow \"A batch is forged\" in docs/runbooks.md."
+                 faulty. Follow KestrelForgedBatch in docs/runbooks.md."
             ));
             if self.health == Health::Healthy {
                 self.health = Health::Degraded;
