@@ -18,6 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     tonic_prost_build::configure()
         .boxed(".kestrel.v1.Request.operation.hold")
         .boxed(".kestrel.v1.Request.operation.confirm")
+        .boxed(".kestrel.v1.Request.operation.withdraw")
         .boxed(".kestrel.v1.Request.operation.admin")
         .compile_fds_with_config(descriptors, config)?;
     Ok(())

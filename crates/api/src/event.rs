@@ -14,15 +14,17 @@ impl From<&LedgerEvent> for pb::Event {
         };
         let mut wire = Self {
             payer: event.payer.0,
+            payee: Some(event.payee.0),
             transfer: Some(transfer),
             currency: event.currency.letters().map(char::from).iter().collect(),
             ..Self::default()
         };
         let kind = match event.kind {
             EventKind::HoldExpired(hold) => {
-                wire.hold = Some(hold.0);
+                (wire.hold, wire.payee) = (Some(hold.0), None);
                 pb::EventKind::HoldExpired
             }
+            EventKind::Withdrawn => pb::EventKind::Withdrawn,
         };
         Self { kind: kind.into(), ..wire }
     }
@@ -33,6 +35,7 @@ impl pb::Event {
     pub fn checked(&self, index: u32) -> Result<LedgerEvent, Invalid> {
         let kind = match self.kind() {
             pb::EventKind::HoldExpired => EventKind::HoldExpired(HoldId(self.hold())),
+            pb::EventKind::Withdrawn => EventKind::Withdrawn,
             pb::EventKind::Unspecified => return Err(Invalid("the kind of an event is unknown")),
         };
         let transfer = self.transfer.as_ref().ok_or(Invalid("an event needs a transfer"))?;

@@ -6,7 +6,7 @@
 use kestrel_types::{
     AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId, KeyId,
     LINKED_TRANSFERS_MAX, MemberId, Operation, REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq,
-    TEXT_BYTES_MAX, Timestamp, Transfer,
+    TEXT_BYTES_MAX, Timestamp, Transfer, Withdrawal,
 };
 
 use crate::{
@@ -84,6 +84,11 @@ impl From<&Request> for pb::Request {
                 id: confirm.id.0,
                 transfer: Some((&confirm.transfer).into()),
             })),
+            Operation::Withdraw(it) => Wire::Withdraw(Box::new(pb::Withdraw {
+                account: it.account.0,
+                amount: it.amount.0,
+                reference: it.reference.to_string(),
+            })),
             Operation::Release(id) => Wire::Release(pb::Release { id: id.0 }),
             Operation::Admin(admin) => Wire::Admin(Box::new(admin.as_ref().into())),
         };
@@ -112,6 +117,11 @@ impl TryFrom<pb::Request> for Request {
             Wire::Confirm(confirm) => Operation::Confirm(Box::new(Confirm {
                 id: HoldId(confirm.id),
                 transfer: required(confirm.transfer)?,
+            })),
+            Wire::Withdraw(it) => Operation::Withdraw(Box::new(Withdrawal {
+                account: AccountId(it.account),
+                amount: Amount(it.amount),
+                reference: text(it.reference)?,
             })),
             Wire::Release(release) => Operation::Release(HoldId(release.id)),
             Wire::Admin(admin) => Operation::Admin(Box::new((*admin).try_into()?)),
@@ -142,8 +152,20 @@ impl From<&Admin> for pb::Admin {
             Admin::CloseAccount { account } => {
                 Command::CloseAccount(pb::CloseAccount { account: account.0 })
             }
-            Admin::Issue { account, amount } => {
-                Command::Issue(pb::Issue { account: account.0, amount: amount.0 })
+            Admin::Issue { account, amount } => Command::Issue(pb::Issue {
+                account: account.0,
+                amount: amount.0,
+                reference: String::new(),
+            }),
+            Admin::IssueWithReference { account, amount, ref reference } => {
+                Command::Issue(pb::Issue {
+                    account: account.0,
+                    amount: amount.0,
+                    reference: reference.to_string(),
+                })
+            }
+            Admin::SetBlocked { account, debits, credits } => {
+                Command::SetBlocked(pb::SetBlocked { account: account.0, debits, credits })
             }
             Admin::SetOverdraft { account, limit } => {
                 Command::SetOverdraft(pb::SetOverdraft { account: account.0, limit: limit.0 })
@@ -202,7 +224,17 @@ impl TryFrom<pb::Admin> for Admin {
             Command::CloseAccount(pb::CloseAccount { account }) => {
                 Self::CloseAccount { account: AccountId(account) }
             }
-            Command::Issue(pb::Issue { account, amount }) => {
+            Command::SetBlocked(pb::SetBlocked { account, debits, credits }) => {
+                Self::SetBlocked { account: AccountId(account), debits, credits }
+            }
+            Command::Issue(pb::Issue { account, amount, reference }) if !reference.is_empty() => {
+                Self::IssueWithReference {
+                    account: AccountId(account),
+                    amount: Amount(amount),
+                    reference: text(reference)?,
+                }
+            }
+            Command::Issue(pb::Issue { account, amount, .. }) => {
                 Self::Issue { account: AccountId(account), amount: Amount(amount) }
             }
             Command::SetOverdraft(pb::SetOverdraft { account, limit }) => {

@@ -49,6 +49,8 @@ impl From<&Account> for pb::Account {
             AccountStatus::Open => AccountState::Open,
             AccountStatus::Frozen => AccountState::Frozen,
             AccountStatus::Closed => AccountState::Closed,
+            AccountStatus::DebitsBlocked => AccountState::DebitsBlocked,
+            AccountStatus::CreditsBlocked => AccountState::CreditsBlocked,
         };
         Self {
             id: account.id.0,
@@ -70,6 +72,8 @@ impl TryFrom<pb::Account> for Account {
             AccountState::Open => AccountStatus::Open,
             AccountState::Frozen => AccountStatus::Frozen,
             AccountState::Closed => AccountStatus::Closed,
+            AccountState::DebitsBlocked => AccountStatus::DebitsBlocked,
+            AccountState::CreditsBlocked => AccountStatus::CreditsBlocked,
             AccountState::Unspecified => return Err(Invalid("the account's state is unknown")),
         };
         Ok(Self {

@@ -2,11 +2,11 @@
 
 use kestrel_types::{
     Account, AccountId,
-    AccountStatus::{Closed, Frozen, Open},
+    AccountStatus::{Closed, CreditsBlocked, DebitsBlocked, Frozen, Open},
     Admin, Amount, Confirm, Currency, EventKind, HoldId, LedgerEvent, LimitsChange, MemberId,
     MemberLimits, Operation, Reference,
     Refusal::{self, *},
-    RulesVersion, Timestamp, Transfer,
+    RulesVersion, Timestamp, Transfer, Withdrawal,
 };
 
 use crate::{Hold, Model};
@@ -48,6 +48,7 @@ impl Model {
             Operation::Hold(hold) => self.reserve(sender, hold),
             Operation::Confirm(confirm) => self.confirm(sender, confirm),
             Operation::Release(id) => self.hold(sender, *id).map(|nth| self.end_hold(nth)),
+            Operation::Withdraw(withdrawal) => self.withdraw(sender, withdrawal),
             Operation::Admin(_) if sender.0 != 0 => Err(NotOperator),
             Operation::Admin(admin) => self.administer(admin),
         }
@@ -83,10 +84,11 @@ impl Model {
     /// What the sender's own accounts have against a transfer, whatever their balances.
     fn own_accounts(&self, sender: MemberId, transfer: &Transfer) -> Result<Account, Refusal> {
         let from = self.own(sender, transfer.from).ok_or(NotOwner)?;
-        let to = self.own(sender, transfer.to).unwrap_or(from);
+        let to = self.own(sender, transfer.to).unwrap_or(Account { status: Open, ..from });
         refuse_if([
             (from.status == Closed || to.status == Closed, AccountClosed),
             (from.status == Frozen || to.status == Frozen, AccountFrozen),
+            (from.status == DebitsBlocked || to.status == CreditsBlocked, AccountFrozen),
             (from.currency != to.currency, CurrencyMismatch),
         ])?;
         Ok(from)
@@ -111,7 +113,9 @@ impl Model {
 
     fn is_payable(&self, transfer: &Transfer) -> bool {
         let accounts = self.account(transfer.from).zip(self.account(transfer.to));
-        accounts.is_some_and(|(from, to)| to.status == Open && to.currency == from.currency)
+        accounts.is_some_and(|(from, to)| {
+            matches!(to.status, Open | DebitsBlocked) && to.currency == from.currency
+        })
     }
 
     /// A link's trial may pay an account that cannot be paid. That money goes nowhere.
@@ -160,6 +164,33 @@ impl Model {
         Ok(())
     }
 
+    fn withdraw(&mut self, sender: MemberId, withdrawal: &Withdrawal) -> Verdict {
+        let Withdrawal { account, amount, ref reference } = *withdrawal;
+        refuse_if([(amount.0 == 0, ZeroAmount)])?;
+        let (old, sum) = (self.own(sender, account).ok_or(NotOwner)?, i128::from(amount.0));
+        refuse_if([
+            (old.status == Closed, AccountClosed),
+            (matches!(old.status, Frozen | DebitsBlocked), AccountFrozen),
+            (sum > unreserved(&old), InsufficientFunds),
+            (sum > *self.money(old.currency), SupplyExceeded),
+        ])?;
+        self.edit(account).balance.0 -= amount.0 as i64;
+        *self.money(old.currency) -= sum;
+        *self.retired.entry(old.currency).or_default() += sum;
+        self.event = Some(LedgerEvent {
+            index: 0,
+            kind: EventKind::Withdrawn,
+            payer: sender,
+            payee: MemberId(0),
+            from: account,
+            to: AccountId(0),
+            amount,
+            currency: old.currency,
+            reference: Reference::new(Some(reference)),
+        });
+        Ok(())
+    }
+
     fn administer(&mut self, admin: &Admin) -> Verdict {
         match *admin {
             Admin::AddMember { member, ref name } => {
@@ -193,26 +224,35 @@ impl Model {
                 self.unclosed(account)?;
                 self.edit(account).status = if frozen { Frozen } else { Open };
             }
+            Admin::SetBlocked { account, debits, credits } => {
+                self.unclosed(account)?;
+                self.edit(account).status = [[Open, CreditsBlocked], [DebitsBlocked, Frozen]]
+                    [usize::from(debits)][usize::from(credits)];
+            }
             Admin::CloseAccount { account } => {
                 let old = self.unclosed(account)?;
                 refuse_if([(old.balance.0 != 0 || old.held.0 != 0, AccountNotEmpty)])?;
                 *self.edit(account) = Account { status: Closed, overdraft: Amount(0), ..old };
             }
-            Admin::Issue { account, amount } => {
+            Admin::Issue { account, amount }
+            | Admin::IssueWithReference { account, amount, .. } => {
                 refuse_if([(amount.0 == 0, ZeroAmount)])?;
                 let old = self.unclosed(account)?;
                 let overflows = self.would_overflow(old.currency, amount.0.into());
-                refuse_if([(old.status == Frozen, AccountFrozen), (overflows, SupplyExceeded)])?;
+                refuse_if([
+                    (matches!(old.status, Frozen | CreditsBlocked), AccountFrozen),
+                    (overflows, SupplyExceeded),
+                ])?;
                 self.edit(account).balance.0 += amount.0 as i64;
                 *self.money(old.currency) += i128::from(amount.0);
             }
             Admin::SetOverdraft { account, limit } => {
                 let old = self.unclosed(account)?;
                 let more = i128::from(limit.0) - i128::from(old.overdraft.0);
-                refuse_if([
-                    (self.would_overflow(old.currency, more), SupplyExceeded),
-                    (unreserved(&old) < -i128::from(limit.0), OverdraftInUse),
-                ])?;
+                refuse_if([(self.would_overflow(old.currency, more), SupplyExceeded)])?;
+                let uncovered = |limit: Amount| (-unreserved(&old) - i128::from(limit.0)).max(0);
+                *self.retired.entry(old.currency).or_default() +=
+                    (uncovered(limit) - uncovered(old.overdraft)).max(0);
                 self.edit(account).overdraft = limit;
             }
             Admin::SetDebitCap { member, currency, cap } => {
@@ -320,7 +360,11 @@ impl Model {
 
     fn would_overflow(&self, currency: Currency, more: i128) -> bool {
         let funds = |one: &Account| i128::from(one.balance.0) + i128::from(one.overdraft.0);
-        self.total(currency, funds) + more > i64::MAX.into()
+        self.total(currency, funds) + self.retired(currency) + more > i64::MAX.into()
+    }
+
+    pub(crate) fn retired(&self, currency: Currency) -> i128 {
+        self.retired.get(&currency).copied().unwrap_or(0)
     }
 
     fn member(&self, id: MemberId) -> Result<MemberLimits, Refusal> {

@@ -7,7 +7,7 @@ use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
     Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
     MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq, Support,
-    Term, Ticket, TimelineId, Timestamp, Transfer, codec,
+    Term, Ticket, TimelineId, Timestamp, Transfer, Withdrawal, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -217,6 +217,11 @@ impl Traffic {
         if self.random.random_bool(if member == MemberId::OPERATOR { 0.9 } else { 0.02 }) {
             return Operation::Admin(Box::new(self.admin()));
         }
+        if self.random.random_bool(0.1) {
+            let Transfer { from: account, amount, reference, .. } = self.transfer(member);
+            let reference = reference.unwrap_or_default();
+            return Operation::Withdraw(Box::new(Withdrawal { account, amount, reference }));
+        }
         let asked = self.holds.iter().rposition(|(owner, _)| *owner == member);
         if let Some(nth) = asked.filter(|_| self.random.random_bool(0.4)) {
             let (_, Hold { id, mut transfer, .. }) = self.holds.remove(nth);
@@ -257,9 +262,14 @@ impl Traffic {
             2..4 => Admin::AddKey { member, key: id, hash: key(member, id).hash() },
             4 => Admin::RevokeKey { member, key: id },
             5..9 => Admin::OpenAccount { account, owner: MemberId(account.0 % MEMBERS), currency },
-            9..13 => Admin::SetFrozen { account, frozen: self.random.random_bool(0.3) },
+            9..11 => {
+                let [debits, credits] = [(); 2].map(|()| self.random.random_bool(0.3));
+                Admin::SetBlocked { account, debits, credits }
+            }
+            11..13 => Admin::SetFrozen { account, frozen: self.random.random_bool(0.3) },
             13 => Admin::CloseAccount { account },
-            14..17 => Admin::Issue { account, amount },
+            14 => Admin::IssueWithReference { account, amount, reference: "funding".into() },
+            15..17 => Admin::Issue { account, amount },
             17..21 => Admin::SetOverdraft { account, limit: amount },
             21..24 => {
                 let cap = self.random.random_bool(0.8).then_some(amount);

@@ -67,6 +67,7 @@ function proven({ request, event, verdict, refusal }) {
   if (event) return ["warn", `${event.kind.replace("_", " ")}; nothing paid`];
   if (verdict !== "settled") return ["bad", `refused: ${refusal}; nothing paid`];
   if (request.hold) return ["warn", "held; nothing paid, and it may have ended since"];
+  if (request.withdraw) return ["dim", "withdrawn"];
   if (request.release) return ["warn", "released; nothing paid"];
   return request.admin ? ["dim", "administered"] : ["good", "settled"];
 }
@@ -78,6 +79,10 @@ function describe({ request, event, legs, currency }) {
     `${count(amount)}${units(code)} from account ${from} to account ${to}${reference ? ` ${quote(reference)}` : ""}`;
   if (event) return [payment(event.transfer, event.currency)];
   const { transfer, linked, hold, confirm, release, admin } = request;
+  if (request.withdraw) {
+    const { amount, account, reference = "" } = request.withdraw;
+    return [`${count(amount)}${units(currency)} from account ${account} ${quote(reference)}`];
+  }
   if (transfer) return [payment(transfer, currency)];
   if (linked) return linked.transfers.map((one, leg) => payment(one, legs[leg].currency));
   if (hold) return [`hold ${hold.id}, for ${count(hold.lifetime_ms)} ms: ${payment(hold.transfer, currency)}`];

@@ -3,7 +3,7 @@
 
 use kestrel_types::{
     AccountId, Admin, Amount, Confirm, Currency, Digest, Hold, HoldId, Identity, KeyId,
-    LimitsChange, MemberId, MemberKey, Operation, Timestamp, Transfer,
+    LimitsChange, MemberId, MemberKey, Operation, Timestamp, Transfer, Withdrawal,
 };
 
 use crate::rng::Rng;
@@ -114,10 +114,14 @@ fn admin(rng: &mut Rng) -> Admin {
         1 => Admin::AddKey { member, key: id, hash: key(member, id).hash() },
         2 => Admin::RevokeKey { member, key: id },
         3 => Admin::OpenAccount { account, owner: owner(account), currency },
+        4 if rng.chance(0.3) => {
+            Admin::SetBlocked { account, debits: rng.chance(0.2), credits: rng.chance(0.2) }
+        }
         4 => Admin::SetFrozen { account, frozen: rng.chance(0.2) },
         5 => Admin::CloseAccount { account },
         6 => Admin::SetOverdraft { account, limit: amount },
         7 => Admin::SetDebitCap { member, currency, cap: rng.chance(0.5).then_some(amount) },
+        8 => Admin::IssueWithReference { account, amount, reference: reference(rng).into() },
         _ => Admin::Issue { account, amount },
     }
 }
@@ -160,6 +164,11 @@ pub(crate) fn operation(member: MemberId, has_tight_limits: bool, rng: &mut Rng)
         }
         4 => Operation::Confirm(Box::new(Confirm { id, transfer: held_transfer(member, id, rng) })),
         5 => Operation::Release(id),
+        6 if rng.chance(0.2) => {
+            let Transfer { from: account, reference, .. } = transfer(member, rng);
+            let (amount, reference) = (Amount(rng.within(0..=5)), reference.unwrap_or_default());
+            Operation::Withdraw(Box::new(Withdrawal { account, amount, reference }))
+        }
         _ => Operation::Transfer(transfer(member, rng)),
     }
 }

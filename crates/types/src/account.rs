@@ -17,6 +17,34 @@ pub enum AccountStatus {
     Frozen,
     /// It never will again, and its id stays taken.
     Closed,
+    /// It can only be paid.
+    DebitsBlocked,
+    /// It can only pay.
+    CreditsBlocked,
+}
+
+impl AccountStatus {
+    /// That of an account which is not closed, given what is blocked.
+    pub fn blocking(debits: bool, credits: bool) -> Self {
+        match (debits, credits) {
+            (false, false) => Self::Open,
+            (true, false) => Self::DebitsBlocked,
+            (false, true) => Self::CreditsBlocked,
+            (true, true) => Self::Frozen,
+        }
+    }
+
+    /// Whether money may leave the account.
+    #[inline]
+    pub fn can_pay(self) -> bool {
+        matches!(self, Self::Open | Self::CreditsBlocked)
+    }
+
+    /// Whether money may reach the account.
+    #[inline]
+    pub fn can_be_paid(self) -> bool {
+        matches!(self, Self::Open | Self::DebitsBlocked)
+    }
 }
 
 /// An account.

@@ -9,7 +9,7 @@ use crate::{
 /// The most holds that expire in one block, of all members together.
 pub const BLOCK_HOLD_EXPIRIES_MAX: usize = 16_384;
 
-/// A change to a reservation of money, with the payment that the money was reserved for.
+/// A change to a reservation of money, or a withdrawal, with the payment that it is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerEvent {
     /// Its position in the block. Events that no request caused are numbered after the requests,
@@ -23,7 +23,7 @@ pub struct LedgerEvent {
     pub payee: MemberId,
     /// The paying account.
     pub from: AccountId,
-    /// The receiving account.
+    /// The receiving account, or [`AccountId::NONE`] for a withdrawal.
     pub to: AccountId,
     /// What was reserved.
     pub amount: Amount,
@@ -38,6 +38,8 @@ pub struct LedgerEvent {
 pub enum EventKind {
     /// The hold's lifetime elapsed, and its money was released.
     HoldExpired(HoldId),
+    /// The payer took money out of the ledger. The payee is the operator, who pays it out elsewhere.
+    Withdrawn,
 }
 
 impl EventKind {
@@ -45,7 +47,14 @@ impl EventKind {
     pub fn code(self) -> &'static str {
         match self {
             Self::HoldExpired(_) => "hold_expired",
+            Self::Withdrawn => "withdrawn",
         }
+    }
+
+    /// Whether it ends a reservation. The leaf and the receipt at its place are then the event's own.
+    #[inline]
+    pub fn is_ending(self) -> bool {
+        !matches!(self, Self::Withdrawn)
     }
 }
 

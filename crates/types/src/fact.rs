@@ -1,7 +1,7 @@
 //! What a receipt proves. A request that is "settled" may have paid nothing, and a receipt may hide
 //! part of a link, so each of those is a case of its own that no reader can overlook.
 
-use crate::{Admin, Currency, HoldId, LedgerEvent, Refusal, Transfer};
+use crate::{Admin, Currency, HoldId, LedgerEvent, Refusal, Transfer, Withdrawal};
 
 /// A transfer with the currency of its amount.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +44,8 @@ pub enum Fact {
     Refused(Refusal),
     /// A reservation ended, and **nothing was paid**.
     Unpaid(LedgerEvent),
+    /// This money left the ledger.
+    Withdrawn(Withdrawal, Currency),
 }
 
 impl Fact {
@@ -57,6 +59,7 @@ impl Fact {
             Self::Administered(..) => "administered",
             Self::Refused(_) => "refused",
             Self::Unpaid(event) => event.kind.code(),
+            Self::Withdrawn(..) => "withdrawn",
         }
     }
 }

@@ -93,6 +93,11 @@ impl ReplicaId {
     }
 }
 
+impl AccountId {
+    /// No account has this id. It stands for the payee of a withdrawal.
+    pub const NONE: Self = Self(0);
+}
+
 impl MemberId {
     /// The member that administers the ledger.
     pub const OPERATOR: Self = Self(0);

@@ -70,6 +70,8 @@ pub enum Operation {
     Release(HoldId),
     /// Administers the ledger.
     Admin(Box<Admin>),
+    /// Takes money out of the ledger.
+    Withdraw(Box<Withdrawal>),
 }
 
 /// A reservation of money.
@@ -90,6 +92,17 @@ pub struct Confirm {
     pub id: HoldId,
     /// The payment. It repeats the hold's accounts, so that its receipt stands alone.
     pub transfer: Transfer,
+}
+
+/// Money that leaves the ledger, for the operator to pay out elsewhere. It counts against no cap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// The account, which the sender must own.
+    pub account: AccountId,
+    /// How much. An overdraft cannot be withdrawn.
+    pub amount: Amount,
+    /// The bank's own reference. At most [`TEXT_BYTES_MAX`] bytes.
+    pub reference: Box<str>,
 }
 
 /// What only the operator may do.
@@ -134,6 +147,10 @@ pub enum Admin {
     ConfirmDate { date: Timestamp },
     /// Replaces the roster, and so adds or removes observers.
     SetRoster { roster: Roster },
+    /// As [`Self::Issue`], with a reference that is not empty.
+    IssueWithReference { account: AccountId, amount: Amount, reference: Box<str> },
+    /// Says whether an account may not pay, and whether it may not be paid. To block both is to freeze it.
+    SetBlocked { account: AccountId, debits: bool, credits: bool },
 }
 
 impl Batch {
@@ -159,7 +176,8 @@ impl Batch {
     #[inline]
     pub fn needs_date(&self) -> bool {
         let moves_money = |request: &Request| match &request.operation {
-            Operation::Admin(admin) => matches!(**admin, Admin::Issue { .. }),
+            Operation::Admin(admin) => admin.issue().is_some(),
+            Operation::Withdraw(_) => true,
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
         };
         self.client.member != MemberId::OPERATOR || self.requests.iter().any(moves_money)
@@ -181,7 +199,20 @@ impl Admin {
             | Self::SetFrozen { account, .. }
             | Self::CloseAccount { account }
             | Self::Issue { account, .. }
+            | Self::IssueWithReference { account, .. }
+            | Self::SetBlocked { account, .. }
             | Self::SetOverdraft { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
+    /// The account, the amount and the reference, if the command creates money.
+    pub fn issue(&self) -> Option<(AccountId, Amount, Option<&str>)> {
+        match *self {
+            Self::Issue { account, amount } => Some((account, amount, None)),
+            Self::IssueWithReference { account, amount, ref reference } => {
+                Some((account, amount, Some(reference)))
+            }
             _ => None,
         }
     }
@@ -203,6 +234,7 @@ impl Admin {
             | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
+            Self::IssueWithReference { .. } | Self::SetBlocked { .. } => RulesVersion::V2,
             Self::SetRoster { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
         }
@@ -220,6 +252,7 @@ impl Operation {
             | Self::Confirm(_)
             | Self::Release(_) => RulesVersion::V1,
             Self::Admin(admin) => admin.since(),
+            Self::Withdraw(_) => RulesVersion::V2,
         }
     }
 
@@ -237,7 +270,7 @@ impl Operation {
             Self::Transfer(transfer) => std::slice::from_ref(transfer),
             Self::Linked(transfers) => transfers,
             Self::Confirm(confirm) => std::slice::from_ref(&confirm.transfer),
-            Self::Hold(_) | Self::Release(_) | Self::Admin(_) => &[],
+            Self::Hold(_) | Self::Release(_) | Self::Admin(_) | Self::Withdraw(_) => &[],
         }
     }
 
@@ -246,9 +279,10 @@ impl Operation {
     pub fn denominating_accounts(&self) -> impl Iterator<Item = AccountId> {
         let administered = match self {
             Self::Admin(admin) => match **admin {
-                Admin::Issue { account, .. } | Admin::SetOverdraft { account, .. } => Some(account),
-                _ => None,
+                Admin::SetOverdraft { account, .. } => Some(account),
+                _ => admin.issue().map(|(account, ..)| account),
             },
+            Self::Withdraw(withdrawal) => Some(withdrawal.account),
             _ => None,
         };
         self.transfers().iter().map(|transfer| transfer.from).chain(administered)

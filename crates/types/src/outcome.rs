@@ -99,7 +99,7 @@ refusals! {
     UnknownPayee "unknown_payee" Some("AC03"), "The receiving account does not exist, or is another member's and cannot take this payment.";
     NotOwner "not_owner" Some("AG01"), "The paying account does not exist, or is another member's.";
     AccountClosed "account_closed" Some("AC04"), "An account is closed.";
-    AccountFrozen "account_frozen" Some("AC06"), "An account is frozen.";
+    AccountFrozen "account_frozen" Some("AC06"), "An account is frozen, or blocked in this direction.";
     CurrencyMismatch "currency_mismatch" Some("AM03"), "The accounts hold different currencies.";
     InsufficientFunds "insufficient_funds" Some("AM04"), "The payer has too little available.";
     DebitCapExceeded "debit_cap_exceeded" Some("AM23"), "The member would pass its net debit cap.";
@@ -119,8 +119,8 @@ refusals! {
     UnknownAccount "unknown_account" Some("AC01"), "The account does not exist.";
     AccountExists "account_exists" None, "The account id is taken, or is zero.";
     AccountNotEmpty "account_not_empty" None, "The account has a balance or a hold.";
-    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow.";
-    OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that.";
+    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow, or its money would go below zero.";
+    OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that. Only the first rules refuse this.";
     InvalidName "invalid_name" None, "The member's name is too long.";
     LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys.";
     RulesNotNewer "rules_not_newer" None, "Those rules, or newer ones, are already in force.";

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admin, Currency, Digest, Effect, Executed, Fact, Finality, LedgerEvent, MemberId, Operation,
-    Outcome, Payment, Place, Seq, Transfer, Unproven, Verifier,
+    Outcome, Payment, Place, Seq, Transfer, Unproven, Verifier, Withdrawal,
     leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
 };
@@ -140,6 +140,7 @@ impl Receipt {
             Content::Event(it) if (it.payee, it.index) != (self.member, self.path.index) => {
                 return None;
             }
+            Content::Event(event) if !event.kind.is_ending() => return None,
             Content::Event(event) => message.event(event),
         };
         Some(message.hash())
@@ -202,6 +203,7 @@ impl Fact {
                 },
                 Operation::Release(id) => Self::Released(*id),
                 Operation::Admin(admin) => Self::Administered(Admin::clone(admin), *currency),
+                Operation::Withdraw(it) => Self::Withdrawn(Withdrawal::clone(it), (*currency)?),
                 Operation::Linked(_) => return None,
             },
         })

@@ -24,7 +24,7 @@ from .errors import (
     Unknown,
 )
 from .events import Event, FeedPage
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
+from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
 from .logbook import Logbook
 from .model import (
     Account,
@@ -47,6 +47,7 @@ from .model import (
     Release,
     Statement,
     Transfer,
+    Withdraw,
 )
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt
@@ -105,4 +106,6 @@ __all__ = [
     "Unauthenticated",
     "Unknown",
     "Unpaid",
+    "Withdraw",
+    "Withdrawn",
 ]

@@ -7,7 +7,7 @@ those is a class of its own. Only `Settled` has `payments`.
 from dataclasses import dataclass
 
 from .events import Event
-from .model import Transfer
+from .model import Transfer, Withdraw
 from .v1 import operation_pb2
 
 
@@ -76,4 +76,12 @@ class Unpaid:
     event: Event
 
 
-Fact = Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid
+@dataclass(frozen=True)
+class Withdrawn:
+    """This money left the ledger."""
+
+    withdrawal: Withdraw
+    currency: str
+
+
+Fact = Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid | Withdrawn

@@ -58,8 +58,17 @@ class Release:
     id: int
 
 
+@dataclass(frozen=True)
+class Withdraw:
+    """Takes money out of the ledger, for the operator to pay out. It counts against no cap."""
+
+    account: int
+    amount: int
+    reference: str = ""
+
+
 # The operator's commands are the contract's own messages.
-Operation = Transfer | Linked | Hold | Confirm | Release | operation_pb2.Admin
+Operation = Transfer | Linked | Hold | Confirm | Release | Withdraw | operation_pb2.Admin
 
 
 class Place(NamedTuple):
@@ -94,7 +103,10 @@ class Recorded:
 
 @dataclass(frozen=True)
 class Account:
-    """An account at one final `height`. `state` is `open`, `frozen` or `closed`."""
+    """An account at one final `height`.
+
+    `state` is `open`, `frozen`, `debits_blocked`, `credits_blocked` or `closed`.
+    """
 
     id: int
     owner: int
@@ -162,7 +174,7 @@ class Member:
 
 @dataclass(frozen=True)
 class Entry:
-    """One change to a balance. Money that the operator issued has no counterparty."""
+    """One change to a balance. Money that was issued or withdrawn has no counterparty."""
 
     place: Place
     leg: int
@@ -262,6 +274,9 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
             request.confirm.transfer.CopyFrom(_wire_transfer(transfer))
         case Release(id):
             request.release.id = whole(id)
+        case Withdraw(account, amount, reference):
+            request.withdraw.account, request.withdraw.amount = whole(account), whole(amount)
+            request.withdraw.reference = reference
         case _:
             request.admin.CopyFrom(operation)
     return request
@@ -279,6 +294,9 @@ def operation(request: operation_pb2.Request) -> Operation:
             return Confirm(request.confirm.id, read_transfer(request.confirm.transfer))
         case "release":
             return Release(request.release.id)
+        case "withdraw":
+            it = request.withdraw
+            return Withdraw(it.account, it.amount, it.reference)
         case "admin":
             return request.admin
     raise Invalid("a request needs an operation")

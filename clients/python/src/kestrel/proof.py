@@ -14,8 +14,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from . import events, jsonform, model
 from .errors import InvalidProof, KestrelError
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
-from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
+from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
+from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer, Withdraw
 from .profile import TIMELINE_TERMS, Profile
 from .v1 import operation_pb2, proof_pb2
 
@@ -69,7 +69,7 @@ class BalanceProof:
 
     def __init__(self, wire: proof_pb2.BalanceProof, profile: Profile) -> None:
         account, header = wire.account, wire.finality.header
-        _require(1 <= account.state <= 3, "the account's state is unknown")
+        _require(1 <= account.state <= 5, "the account's state is unknown")
         sums = struct.pack("<qQQ", account.balance, account.held, account.overdraft)
         leaf = _sized(wire.blind, BLIND_BYTES) + _numbers(account.id, account.owner) + sums
         leaf += _currency(account.currency) + bytes([account.state - 1, 0, 0, 0, 0])
@@ -147,6 +147,8 @@ def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
             return Held(id, Payment(transfer, wire.currency), lifetime_ms)
         case Release(id):
             return Released(id)
+        case Withdraw():
+            return Withdrawn(operation, wire.currency)
     return Administered(operation, wire.currency or None)
 
 
@@ -199,6 +201,8 @@ def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
             leaf += b"\3" + _numbers(id) + _transfer(transfer)
         case Release(id):
             leaf += b"\4" + _numbers(id)
+        case Withdraw(account, amount, reference):
+            leaf += bytes([62]) + _numbers(account, amount) + _text(reference)
         case _:
             leaf += _admin(operation)
     leaf += _stated_currency(wire)
@@ -236,6 +240,10 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return b"\x14" + _numbers(it.account) + bytes([it.frozen])
         case "close_account":
             return b"\x15" + _numbers(it.account)
+        case "set_blocked":
+            return bytes([64]) + _numbers(it.account) + bytes([it.debits, it.credits])
+        case "issue" if it.reference:
+            return bytes([63]) + _numbers(it.account, it.amount) + _text(it.reference)
         case "issue":
             return b"\x16" + _numbers(it.account, it.amount)
         case "set_overdraft":

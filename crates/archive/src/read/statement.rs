@@ -138,7 +138,10 @@ fn add_entries(
             let (counterparty, change) = if to == account {
                 (from, 0i64.saturating_add_unsigned(amount.0))
             } else if from == Some(account) {
-                (Some(to), 0i64.saturating_sub_unsigned(amount.0))
+                (
+                    Some(to).filter(|to| *to != AccountId::NONE),
+                    0i64.saturating_sub_unsigned(amount.0),
+                )
             } else {
                 continue;
             };

@@ -54,8 +54,11 @@ enum AccountCommand {
         /// In minor units, such as cents.
         #[arg(long)]
         amount: Amount,
+        /// A reference for the statement, such as that of the central bank's credit.
+        #[arg(long, value_name = "TEXT")]
+        reference: Option<Box<str>>,
     },
-    /// Let an account go below zero.
+    /// Let an account go below zero. A limit below what it has drawn stops it paying.
     Overdraft {
         account: AccountId,
         /// How far, in minor units.
@@ -64,7 +67,18 @@ enum AccountCommand {
     },
     /// Stop an account from paying or being paid.
     Freeze { account: AccountId },
-    /// Let a frozen account pay and be paid again.
+    /// Stop an account from paying, or from being paid. What is not named is allowed.
+    #[command(group = clap::ArgGroup::new("direction").required(true).multiple(true))]
+    Block {
+        account: AccountId,
+        /// It may not pay.
+        #[arg(long, group = "direction")]
+        debits: bool,
+        /// It may not be paid.
+        #[arg(long, group = "direction")]
+        credits: bool,
+    },
+    /// Let a frozen or blocked account pay and be paid again.
     Unfreeze { account: AccountId },
     /// Close an empty account for ever.
     Close { account: AccountId },
@@ -80,7 +94,15 @@ pub(super) async fn account(args: AccountArgs, json: bool) -> Result<ExitCode> {
         AccountCommand::Open { account, owner, currency } => {
             Admin::OpenAccount { account, owner, currency }
         }
-        AccountCommand::Issue { account, amount } => Admin::Issue { account, amount },
+        AccountCommand::Issue { account, amount, reference: Some(reference) }
+            if !reference.is_empty() =>
+        {
+            Admin::IssueWithReference { account, amount, reference }
+        }
+        AccountCommand::Issue { account, amount, .. } => Admin::Issue { account, amount },
+        AccountCommand::Block { account, debits, credits } => {
+            Admin::SetBlocked { account, debits, credits }
+        }
         AccountCommand::Overdraft { account, limit } => Admin::SetOverdraft { account, limit },
         AccountCommand::Freeze { account } => Admin::SetFrozen { account, frozen: true },
         AccountCommand::Unfreeze { account } => Admin::SetFrozen { account, frozen: false },

@@ -4,7 +4,7 @@ use kestrel_api::pb;
 use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent};
 use kestrel_types::{
     Account, AccountStatus, Content, EventKind, Fact, Height, LedgerEvent, Leg, Numbers, Operation,
-    Payment, Place, Receipt, Request, Timestamp, Transfer,
+    Payment, Place, Receipt, Request, Timestamp, Transfer, Withdrawal,
 };
 use serde_json::{Value, json};
 
@@ -49,6 +49,14 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
             let unit = currency.map(|currency| format!(", in minor units of {currency}"));
             lines.push(format!("administered {at}"));
             lines.push(format!("{}{}", json["command"], unit.unwrap_or_default()));
+        }
+        Fact::Withdrawn(Withdrawal { account, amount, reference }, currency) => {
+            lines.push(format!("withdrawn {at}"));
+            lines.push(format!("{amount} minor units of {currency} from {account} {reference:?}"));
+            json["withdrawal"] = json!({
+                "account": account, "amount": amount, "reference": reference,
+                "currency": currency.to_string(),
+            });
         }
         Fact::Unpaid(event) => {
             lines.push(format!("{} {at}, NOTHING PAID", describe_kind(event)));
@@ -105,6 +113,8 @@ pub(super) fn describe_account(account: &Account, height: Height) -> (Value, Str
         AccountStatus::Open => "open",
         AccountStatus::Frozen => "frozen",
         AccountStatus::Closed => "closed",
+        AccountStatus::DebitsBlocked => "debits_blocked",
+        AccountStatus::CreditsBlocked => "credits_blocked",
     };
     let available = account.available();
     let json = json!({
@@ -134,6 +144,9 @@ fn describe_operation(operation: &Operation) -> String {
         Operation::Hold(hold) => format!("hold {}: {}", hold.id, describe_transfer(&hold.transfer)),
         Operation::Confirm(it) => {
             format!("confirm hold {}: {}", it.id, describe_transfer(&it.transfer))
+        }
+        Operation::Withdraw(it) => {
+            format!("withdraw {} from {} {:?}", it.amount, it.account, it.reference)
         }
         Operation::Release(id) => format!("release hold {id}"),
         Operation::Admin(admin) => {
@@ -186,6 +199,7 @@ pub(super) fn describe_event(FeedEvent { place, time: at, event }: &FeedEvent) -
 fn describe_kind(event: &LedgerEvent) -> String {
     match event.kind {
         EventKind::HoldExpired(id) => format!("hold {id} expired"),
+        EventKind::Withdrawn => format!("withdrawn by member {}", event.payer),
     }
 }
 

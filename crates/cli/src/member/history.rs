@@ -104,7 +104,11 @@ fn row(entry: &Entry) -> [String; COLUMNS.len()] {
     [
         place_text(entry.place),
         time(entry.time),
-        entry.counterparty.map_or("issued".into(), |account| account.to_string()),
+        entry
+            .counterparty
+            .map_or(if entry.change.0 < 0 { "withdrawn" } else { "issued" }.into(), |account| {
+                account.to_string()
+            }),
         entry.change.to_string(),
         entry.balance.to_string(),
         entry.reference.clone().unwrap_or_default(),

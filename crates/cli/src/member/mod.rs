@@ -17,6 +17,7 @@ mod proof;
 mod read;
 mod rules;
 pub(crate) mod session;
+mod withdraw;
 
 use std::process::ExitCode;
 
@@ -35,6 +36,8 @@ pub(crate) enum Command {
     Transfer(pay::TransferArgs),
     /// Reserve money, then confirm or release it.
     Hold(pay::HoldArgs),
+    /// Take money out of the ledger, for the operator to pay out.
+    Withdraw(withdraw::Args),
     /// Show an account's balance.
     Balance(read::BalanceArgs),
     /// Say what became of the request that was sent under a number.
@@ -63,6 +66,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
     match command {
         Command::Transfer(args) => pay::transfer(args, json).await,
         Command::Hold(args) => pay::hold(args, json).await,
+        Command::Withdraw(args) => withdraw::run(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,
         Command::Request(args) => read::request(args, json).await,
         Command::Statement(args) => history::statement(args, json).await,

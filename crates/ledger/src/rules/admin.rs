@@ -5,9 +5,9 @@ use kestrel_types::{
     LimitsChange, MemberId, MemberLimits, Refusal, ReplicaId, RulesVersion, TEXT_BYTES_MAX,
 };
 
-use super::{Rules, Verdict, payments::require_open, require, require_room};
+use super::{Rules, Verdict, require, require_room};
 use crate::{
-    rows::{AccountRow, KeyRow, MemberRow, SupplyRow},
+    rows::{AccountRow, KeyRow, MemberRow},
     state::State,
     storage::Slot,
 };
@@ -23,9 +23,13 @@ impl Rules<'_> {
             Admin::AddKey { member, key, hash } => state.add_key(member, key, hash),
             Admin::RevokeKey { member, key } => state.revoke_key(member, key),
             Admin::OpenAccount { account, owner, currency } => state.open(account, owner, currency),
-            Admin::SetFrozen { account, frozen } => state.set_frozen(account, frozen),
+            Admin::SetFrozen { account, frozen } => state.set_blocked(account, frozen, frozen),
+            Admin::SetBlocked { account, debits, credits } => {
+                state.set_blocked(account, debits, credits)
+            }
             Admin::CloseAccount { account } => state.close(account),
-            Admin::Issue { account, amount } => self.issue(account, amount),
+            Admin::Issue { account, amount }
+            | Admin::IssueWithReference { account, amount, .. } => self.issue(account, amount),
             Admin::SetOverdraft { account, limit } => state.set_overdraft(account, limit),
             Admin::SetDebitCap { member, currency, cap } => state.set_cap(member, currency, cap),
             Admin::ActivateRules { rules, ref without } => self.activate(rules, without),
@@ -61,18 +65,6 @@ impl Rules<'_> {
         )?;
         require(height <= self.height, Refusal::FloorTooHigh)?;
         self.globals.floor = height;
-        Ok(())
-    }
-
-    /// New money is nobody's payment, so it moves no position.
-    fn issue(&mut self, account: AccountId, amount: Amount) -> Verdict {
-        require(amount.0 != 0, Refusal::ZeroAmount)?;
-        let slot = self.state.unclosed(account)?;
-        require_open([&self.state.accounts[slot]])?;
-        let supply = self.state.supply_of(slot);
-        let amount = supply.room_for(amount).ok_or(Refusal::SupplyExceeded)?;
-        supply.money += amount;
-        self.credit(slot, amount);
         Ok(())
     }
 }
@@ -128,8 +120,8 @@ impl State {
         Ok(())
     }
 
-    fn set_frozen(&mut self, account: AccountId, frozen: bool) -> Verdict {
-        let status = if frozen { AccountStatus::Frozen } else { AccountStatus::Open };
+    fn set_blocked(&mut self, account: AccountId, debits: bool, credits: bool) -> Verdict {
+        let status = AccountStatus::blocking(debits, credits);
         self.accounts.edit(self.unclosed(account)?).status = status;
         Ok(())
     }
@@ -143,18 +135,6 @@ impl State {
         Ok(())
     }
 
-    fn set_overdraft(&mut self, account: AccountId, limit: Amount) -> Verdict {
-        let slot = self.unclosed(account)?;
-        let AccountRow { balance, held, overdraft, .. } = self.accounts[slot];
-        let supply = self.supply_of(slot);
-        let others = SupplyRow { credit: supply.credit - overdraft, ..*supply };
-        let limit = others.room_for(limit).ok_or(Refusal::SupplyExceeded)?;
-        require(balance - held >= -limit, Refusal::OverdraftInUse)?;
-        supply.credit = others.credit + limit;
-        self.accounts.edit(slot).overdraft = limit;
-        Ok(())
-    }
-
     /// A cap below the member's present position stops its payments until others have paid it.
     fn set_cap(&mut self, member: MemberId, currency: Currency, cap: Option<Amount>) -> Verdict {
         self.member(member).ok_or(Refusal::UnknownMember)?;
@@ -164,14 +144,9 @@ impl State {
         Ok(())
     }
 
-    fn unclosed(&self, id: AccountId) -> Result<Slot, Refusal> {
+    pub(super) fn unclosed(&self, id: AccountId) -> Result<Slot, Refusal> {
         let slot = self.account(id).ok_or(Refusal::UnknownAccount)?;
         require(self.accounts[slot].status != AccountStatus::Closed, Refusal::AccountClosed)?;
         Ok(slot)
-    }
-
-    fn supply_of(&mut self, account: Slot) -> &mut SupplyRow {
-        let slot = self.supply(self.accounts[account].currency);
-        self.supplies.edit(slot)
     }
 }

@@ -301,13 +301,19 @@ impl Chain {
             if effect != Effect::Recorded(Outcome::Settled) {
                 continue;
             }
+            if let Operation::Withdraw(it) = operation {
+                credit(it.account, -(it.amount.0 as i64));
+            }
             for payment in operation.payments() {
                 credit(payment.from, -(payment.amount.0 as i64));
                 credit(payment.to, payment.amount.0 as i64);
             }
             let Operation::Admin(admin) = operation else { continue };
             match **admin {
-                Admin::Issue { account, amount } => credit(account, amount.0 as i64),
+                Admin::Issue { account, amount }
+                | Admin::IssueWithReference { account, amount, .. } => {
+                    credit(account, amount.0 as i64)
+                }
                 Admin::RetireClients { member, first, last } => {
                     self.retired.extend((first..=last).map(|number| ClientId { member, number }));
                 }

@@ -2,8 +2,8 @@
 
 use kestrel_store::history::{FeedEntry, FeedEvent, Movement, Sent};
 use kestrel_types::{
-    Admin, Content, Effect, EventKind, Executed, Height, Leg, MemberId, Numbers, Operation,
-    Outcome, Place, Receipt, Refusal, ReplicaId,
+    Content, Effect, EventKind, Executed, Height, Leg, MemberId, Numbers, Operation, Outcome,
+    Place, Receipt, Refusal, ReplicaId,
 };
 
 use crate::{
@@ -43,9 +43,15 @@ fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent>
 
 fn movements(operation: &Operation) -> Vec<Movement> {
     if let Operation::Admin(admin) = operation
-        && let Admin::Issue { account, amount } = **admin
+        && let Some((to, amount, reference)) = admin.issue()
     {
-        return vec![Movement { leg: 0, from: None, to: account, amount, reference: None }];
+        return vec![Movement {
+            leg: 0,
+            from: None,
+            to,
+            amount,
+            reference: reference.map(Box::from),
+        }];
     }
     let payments = (0..).zip(operation.payments().iter().cloned());
     let movement = |(leg, it): (_, kestrel_types::Transfer)| Movement {

@@ -280,7 +280,10 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
     let (counterparty, change) = if movement.to == account {
         (movement.from, 0i64.saturating_add_unsigned(movement.amount.0))
     } else {
-        (Some(movement.to), 0i64.saturating_sub_unsigned(movement.amount.0))
+        (
+            Some(movement.to).filter(|to| *to != AccountId::NONE),
+            0i64.saturating_sub_unsigned(movement.amount.0),
+        )
     };
     pb::StatementEntry {
         height: place.height.0,

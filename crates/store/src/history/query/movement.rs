@@ -1,6 +1,6 @@
 //! The payments that a settled request makes.
 
-use kestrel_types::{AccountId, Admin, Amount, Operation};
+use kestrel_types::{AccountId, Amount, Operation};
 
 /// Money that reached one account.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -9,7 +9,7 @@ pub struct Movement<Text = Box<str>> {
     pub leg: u8,
     /// The payer, or `None` if the operator issued the money.
     pub from: Option<AccountId>,
-    /// The payee.
+    /// The payee, or [`AccountId::NONE`] if the money was withdrawn.
     pub to: AccountId,
     /// How much.
     pub amount: Amount,
@@ -27,14 +27,24 @@ impl<'a> Movement<&'a str> {
             amount: transfer.amount,
             reference: transfer.reference.as_deref(),
         });
-        let issue = if let Operation::Admin(admin) = operation
-            && let Admin::Issue { account, amount } = **admin
-        {
-            Some(Self { leg: 0, from: None, to: account, amount, reference: None })
-        } else {
-            None
+        let funding = match operation {
+            Operation::Admin(admin) => admin.issue().map(|(to, amount, reference)| Self {
+                leg: 0,
+                from: None,
+                to,
+                amount,
+                reference,
+            }),
+            Operation::Withdraw(it) => Some(Self {
+                leg: 0,
+                from: Some(it.account),
+                to: AccountId::NONE,
+                amount: it.amount,
+                reference: Some(&*it.reference).filter(|text| !text.is_empty()),
+            }),
+            _ => None,
         };
-        payments.chain(issue)
+        payments.chain(funding)
     }
 
     pub(in crate::history) fn into_owned(self) -> Movement {

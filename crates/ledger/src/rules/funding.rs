@@ -1,0 +1,76 @@
+//! Money that enters or leaves the ledger, and credit. None of it is anybody's payment, so it moves no
+//! position and counts against no cap.
+
+use kestrel_types::{
+    AccountId, Amount, EventKind, LedgerEvent, MemberId, Reference, Refusal, Withdrawal,
+};
+
+use super::{Rules, Verdict, require};
+use crate::{
+    rows::{AccountRow, SupplyRow},
+    state::State,
+    storage::Slot,
+};
+
+impl Rules<'_> {
+    pub(super) fn issue(&mut self, account: AccountId, amount: Amount) -> Verdict {
+        require(amount.0 != 0, Refusal::ZeroAmount)?;
+        let slot = self.state.unclosed(account)?;
+        require(self.state.accounts[slot].status.can_be_paid(), Refusal::AccountFrozen)?;
+        let supply = self.state.supply_of(slot);
+        let amount = supply.room_for(amount).ok_or(Refusal::SupplyExceeded)?;
+        supply.money += amount;
+        self.credit(slot, amount);
+        Ok(())
+    }
+
+    pub(super) fn withdraw(&mut self, sender: MemberId, withdrawal: &Withdrawal) -> Verdict {
+        let Withdrawal { account, amount, ref reference } = *withdrawal;
+        require(amount.0 != 0, Refusal::ZeroAmount)?;
+        let own = self.state.account(account).filter(|it| self.state.accounts[*it].owner == sender);
+        let slot = own.ok_or(Refusal::NotOwner).and_then(|_| self.state.unclosed(account))?;
+        let AccountRow { status, balance, held, currency, .. } = self.state.accounts[slot];
+        require(status.can_pay(), Refusal::AccountFrozen)?;
+        let sum = i64::try_from(amount.0).ok().filter(|sum| *sum <= balance - held);
+        let sum = sum.ok_or(Refusal::InsufficientFunds)?;
+        // Other accounts' overdrafts can make a balance larger than all the money that was issued.
+        let supply = self.state.supply_of(slot);
+        require(sum <= supply.money, Refusal::SupplyExceeded)?;
+
+        supply.money -= sum;
+        supply.retired += sum;
+        self.credit(slot, -sum);
+        self.events.push(LedgerEvent {
+            index: self.index,
+            kind: EventKind::Withdrawn,
+            payer: sender,
+            payee: MemberId::OPERATOR,
+            from: account,
+            to: AccountId::NONE,
+            amount,
+            currency,
+            reference: Reference::new(Some(reference)),
+        });
+        Ok(())
+    }
+}
+
+impl State {
+    /// A limit below what the account has drawn or reserved stops it paying until enough comes in.
+    pub(super) fn set_overdraft(&mut self, account: AccountId, limit: Amount) -> Verdict {
+        let slot = self.unclosed(account)?;
+        let AccountRow { balance, held, overdraft, .. } = self.accounts[slot];
+        let supply = self.supply_of(slot);
+        let others = SupplyRow { credit: supply.credit - overdraft, ..*supply };
+        let limit = others.room_for(limit).ok_or(Refusal::SupplyExceeded)?;
+        supply.credit = others.credit + limit;
+        supply.retired += (held - balance).min(overdraft).max(limit) - limit;
+        self.accounts.edit(slot).overdraft = limit;
+        Ok(())
+    }
+
+    fn supply_of(&mut self, account: Slot) -> &mut SupplyRow {
+        let slot = self.supply(self.accounts[account].currency);
+        self.supplies.edit(slot)
+    }
+}
