@@ -173,6 +173,27 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         ("a hold that stays open", 1, Operation::Hold(hold(9))),
         ("a release", 1, Operation::Release(HoldId(7))),
         ("a refused release", 1, Operation::Release(HoldId(8))),
+        (
+            "a withdrawal",
+            1,
+            Operation::Withdraw(Box::new(Withdrawal {
+                account: AccountId(2),
+                amount: Amount(3),
+                reference: "to RTGS".into(),
+            })),
+        ),
+        admin(
+            "an issue with a reference",
+            Admin::IssueWithReference {
+                account: AccountId(5),
+                amount: Amount(3),
+                reference: "from RTGS".into(),
+            },
+        ),
+        admin(
+            "a block on debits",
+            Admin::SetBlocked { account: AccountId(5), debits: true, credits: false },
+        ),
         admin("a new member", Admin::AddMember { member, name: "Third Bank".into() }),
         admin("a new key", Admin::AddKey { member, key, hash: Digest([0xab; 32]) }),
         admin("a revocation", Admin::RevokeKey { member, key }),

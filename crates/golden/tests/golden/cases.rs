@@ -40,7 +40,7 @@ cases! {
         CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
-    V2: [SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }]
+    V2: [IssueWithReference { .. }, SetBlocked { .. }, SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }]
 }
 
 cases! {
@@ -77,6 +77,10 @@ pub(crate) fn missing(history: &[Arc<Executed>]) -> Vec<&'static str> {
             shown.extend([case(&request.operation, effect), effect_case(effect)]);
         }
     }
+    // Only the first rules refuse this.
+    shown.extend(
+        (history[0].header.rules > RulesVersion::V1).then_some(refusal_case(&OverdraftInUse)),
+    );
     let all = [OPERATIONS, COMMANDS, EFFECTS, REFUSALS].concat().into_iter();
     let due = all.filter(|(_, since)| *since <= history[0].header.rules);
     due.map(|(name, _)| name).filter(|name| !shown.contains(name)).collect()

@@ -94,7 +94,9 @@ fn the_traffic_meets_every_rule() {
             seen.extend(&executed.effects);
         }
     }
-    let refusals = Refusal::ALL.iter().filter(|refusal| **refusal != Refusal::LedgerFull);
+    let refusals = Refusal::ALL
+        .iter()
+        .filter(|it| !matches!(it, Refusal::LedgerFull | Refusal::OverdraftInUse));
     let outcomes = refusals.map(|refusal| Outcome::Refused(*refusal)).chain([Outcome::Settled]);
     let unrecorded = [
         Effect::Duplicate,

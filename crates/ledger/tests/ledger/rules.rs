@@ -185,9 +185,61 @@ fn overdrafts() {
         1 pay 10>20:151     => refused:insufficient_funds
         1 pay 10>20:140     => settled
         account 10          => -40 held 0 available 10
-        0 overdraft 10 39   => refused:overdraft_in_use
         0 overdraft 10 40   => settled
         1 pay 10>20:1       => refused:insufficient_funds
+    ");
+}
+
+#[test]
+fn an_overdraft_that_is_cut_below_what_is_drawn_stops_all_but_what_was_reserved() {
+    run("
+        0 overdraft 10 50       => settled
+        1 pay 10>20:120         => settled
+        1 hold 1 10>20:10 1000  => settled
+        0 overdraft 10 0        => settled
+        account 10              => -20 held 10 available 0
+        1 pay 10>20:1           => refused:insufficient_funds
+        1 confirm 1 10>20:10    => settled
+        2 pay 20>10:31          => settled
+        1 pay 10>20:2           => refused:insufficient_funds
+        1 pay 10>20:1           => settled
+    ");
+}
+
+#[test]
+fn a_withdrawal_takes_only_own_money_and_counts_against_no_cap() {
+    run("
+        0 cap 1 5               => settled
+        0 overdraft 10 50       => settled
+        1 hold 1 10>20:5 1000   => settled
+        1 withdraw 10 0         => refused:zero_amount
+        0 withdraw 10 1         => refused:not_owner
+        1 withdraw 99 1         => refused:not_owner
+        1 withdraw 10 96        => refused:insufficient_funds
+        1 withdraw 10 95        => settled
+        1 confirm 1 10>20:5     => settled
+        account 10              => 0 held 0 available 50
+        0 overdraft 20 9000000  => settled
+        2 pay 20>10:9000000     => settled
+        1 withdraw 10 9000000   => refused:supply_exceeded
+    ");
+}
+
+#[test]
+fn debits_and_credits_are_blocked_separately() {
+    run("
+        1 block 10 debits   => refused:not_operator
+        0 block 10 debits   => settled
+        1 pay 10>20:1       => refused:account_frozen
+        1 withdraw 10 1     => refused:account_frozen
+        2 pay 20>10:1       => settled
+        0 issue 10 1        => settled
+        0 block 10 credits  => settled
+        2 pay 20>10:1       => refused:unknown_payee
+        0 issue 10 1        => refused:account_frozen
+        1 pay 10>20:1       => settled
+        0 thaw 10           => settled
+        2 pay 20>10:1       => settled
     ");
 }
 
@@ -488,6 +540,11 @@ fn operation(words: &[&str]) -> Operation {
         ["confirm", id, one] => {
             Operation::Confirm(Box::new(Confirm { id: parse(id), transfer: transfer(one) }))
         }
+        ["withdraw", account, amount] => Operation::Withdraw(Box::new(kestrel_types::Withdrawal {
+            account: parse(account),
+            amount: parse(amount),
+            reference: "".into(),
+        })),
         ["release", id] => Operation::Release(parse(id)),
         _ => Operation::Admin(Box::new(admin(words))),
     }
@@ -504,6 +561,9 @@ fn admin(words: &[&str]) -> Admin {
             Admin::OpenAccount { account, owner: parse(owner), currency: parse(code) }
         }
         (verb @ ("freeze" | "thaw"), []) => Admin::SetFrozen { account, frozen: verb == "freeze" },
+        ("block", [what]) => {
+            Admin::SetBlocked { account, debits: *what == "debits", credits: *what == "credits" }
+        }
         ("close", []) => Admin::CloseAccount { account },
         ("issue", [amount]) => Admin::Issue { account, amount: parse(amount) },
         ("overdraft", [limit]) => Admin::SetOverdraft { account, limit: parse(limit) },

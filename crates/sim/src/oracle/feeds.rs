@@ -37,6 +37,7 @@ fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent>
     let (height, time) = (block.header.height, block.header.time);
     let own = block.events.iter().filter(move |event| match event.kind {
         EventKind::HoldExpired(_) => workload::owner(event.from) == member,
+        EventKind::Withdrawn => [workload::owner(event.from), MemberId::OPERATOR].contains(&member),
     });
     own.map(move |&event| FeedEvent { height, time, event })
 }
