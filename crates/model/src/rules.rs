@@ -51,6 +51,7 @@ impl Model {
             Operation::Withdraw(withdrawal) => self.withdraw(sender, withdrawal),
             Operation::Admin(_) if sender.0 != 0 => Err(NotOperator),
             Operation::Admin(admin) => self.administer(admin),
+            Operation::Identified(it) => self.apply(sender, &it.operation),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Elapsed, Height, RosterId, Timestamp, codec, merkle::Domain};
+use crate::{Digest, Elapsed, Height, IdWindow, RosterId, Timestamp, codec, merkle::Domain};
 
 const GLOBALS: Domain = Domain::named("kestrel globals v2");
 const REST: Domain = Domain::named("kestrel rest v2");
@@ -22,6 +22,8 @@ pub struct Globals {
     pub roster: RosterId,
     /// The first height that replicas must retain. Zero retains the whole history.
     pub floor: Height,
+    /// Which payment ids the ledger remembers.
+    pub payment_ids: IdWindow,
 }
 
 impl Globals {

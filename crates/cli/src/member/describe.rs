@@ -75,9 +75,15 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
 
     json["member"] = json!(receipt.member);
     let mut sender = format!("sent by member {}", receipt.member);
-    if let Numbers::Shown(client, seq, _) = receipt.numbers {
+    if let Numbers::Shown(client, seq, _) = receipt.numbers
+        && (receipt.payment_id.is_none() || seq.0 != 0)
+    {
         (json["client"], json["seq"]) = (json!(client), json!(seq));
         sender += &format!(", client {client}, seq {seq}");
+    }
+    if let Some((id, _)) = receipt.payment_id {
+        json["payment_id"] = json!(id.to_string());
+        sender += &format!(", payment id {id}");
     }
     if !matches!(receipt.content, Content::Event(_)) {
         lines.push(sender);
@@ -147,6 +153,9 @@ fn describe_operation(operation: &Operation) -> String {
         }
         Operation::Withdraw(it) => {
             format!("withdraw {} from {} {:?}", it.amount, it.account, it.reference)
+        }
+        Operation::Identified(it) => {
+            format!("{} with id {}", describe_operation(&it.operation), it.id)
         }
         Operation::Release(id) => format!("release hold {id}"),
         Operation::Admin(admin) => {

@@ -294,21 +294,21 @@ impl Chain {
                     fate.repeated = true;
                 }
                 Effect::OtherTimeline => {}
-                Effect::OverBound | Effect::KeyRevoked | Effect::Suspended => {
+                Effect::OverBound | Effect::KeyRevoked | Effect::Suspended | Effect::Mistimed => {
                     fate.turned_away = true;
                 }
             }
             if effect != Effect::Recorded(Outcome::Settled) {
                 continue;
             }
-            if let Operation::Withdraw(it) = operation {
+            if let Operation::Withdraw(it) = operation.inner() {
                 credit(it.account, -(it.amount.0 as i64));
             }
             for payment in operation.payments() {
                 credit(payment.from, -(payment.amount.0 as i64));
                 credit(payment.to, payment.amount.0 as i64);
             }
-            let Operation::Admin(admin) = operation else { continue };
+            let Operation::Admin(admin) = operation.inner() else { continue };
             match **admin {
                 Admin::Issue { account, amount }
                 | Admin::IssueWithReference { account, amount, .. } => {

@@ -43,7 +43,7 @@ fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent>
 }
 
 fn movements(operation: &Operation) -> Vec<Movement> {
-    if let Operation::Admin(admin) = operation
+    if let Operation::Admin(admin) = operation.inner()
         && let Some((to, amount, reference)) = admin.issue()
     {
         return vec![Movement {

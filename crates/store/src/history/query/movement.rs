@@ -27,7 +27,7 @@ impl<'a> Movement<&'a str> {
             amount: transfer.amount,
             reference: transfer.reference.as_deref(),
         });
-        let funding = match operation {
+        let funding = match operation.inner() {
             Operation::Admin(admin) => admin.issue().map(|(to, amount, reference)| Self {
                 leg: 0,
                 from: None,
