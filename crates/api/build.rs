@@ -19,6 +19,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         .boxed(".kestrel.v1.Request.operation.hold")
         .boxed(".kestrel.v1.Request.operation.confirm")
         .boxed(".kestrel.v1.Request.operation.withdraw")
+        .boxed(".kestrel.v1.Request.operation.offer")
+        .boxed(".kestrel.v1.Request.operation.reject")
         .boxed(".kestrel.v1.Request.operation.admin")
         .compile_fds_with_config(descriptors, config)?;
     Ok(())

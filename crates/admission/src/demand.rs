@@ -10,6 +10,8 @@ const TRANSFER_BYTES: usize = 48;
 const COMMAND_BYTES: usize = 96;
 /// A payment id, its creation time, and the index of the id and the reference.
 const PAYMENT_ID_BYTES: usize = 64;
+/// The event that ends an offer, besides its reference. The payer is charged for it, and not the payee.
+const OFFER_END_BYTES: usize = 64;
 /// What a batch costs in bookkeeping, so that tiny ones are bounded too.
 const BATCH_OVERHEAD_BYTES: usize = 128;
 
@@ -32,9 +34,13 @@ impl Cost {
             bytes += REQUEST_BYTES + transfers.len() * TRANSFER_BYTES;
             bytes += references.map(str::len).sum::<usize>();
             bytes += request.operation.identified().map_or(0, |_| PAYMENT_ID_BYTES);
-            if matches!(request.operation.inner(), Operation::Admin(_)) {
-                bytes += COMMAND_BYTES;
-            }
+            bytes += match request.operation.inner() {
+                Operation::Admin(_) | Operation::Withdraw(_) => COMMAND_BYTES,
+                Operation::Offer { transfer, .. } => {
+                    OFFER_END_BYTES + transfer.reference.as_deref().map_or(0, str::len)
+                }
+                _ => 0,
+            };
         }
         Self { member: batch.client.member, transfers: count, history_bytes: bytes as u64 }
     }

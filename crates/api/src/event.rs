@@ -1,8 +1,14 @@
 //! Events, to and from the wire.
 
-use kestrel_types::{AccountId, Amount, EventKind, HoldId, LedgerEvent, MemberId, Reference};
+use kestrel_types::{
+    AccountId, Amount, EventKind, HoldId, LedgerEvent, MemberId, OfferEnd, Reference,
+};
 
-use crate::{Invalid, operation::currency, pb};
+use crate::{
+    Invalid,
+    operation::{currency, payment_id, reason},
+    pb,
+};
 
 impl From<&LedgerEvent> for pb::Event {
     fn from(event: &LedgerEvent) -> Self {
@@ -14,6 +20,7 @@ impl From<&LedgerEvent> for pb::Event {
         };
         let mut wire = Self {
             payer: event.payer.0,
+            payment_id: event.kind.payment_id().map(|id| id.to_string()),
             payee: Some(event.payee.0),
             transfer: Some(transfer),
             currency: event.currency.letters().map(char::from).iter().collect(),
@@ -25,6 +32,17 @@ impl From<&LedgerEvent> for pb::Event {
                 pb::EventKind::HoldExpired
             }
             EventKind::Withdrawn => pb::EventKind::Withdrawn,
+            EventKind::Offered { lifetime_ms, .. } => {
+                wire.lifetime_ms = Some(lifetime_ms);
+                pb::EventKind::Offered
+            }
+            EventKind::OfferEnded(_, OfferEnd::Accepted) => pb::EventKind::Accepted,
+            EventKind::OfferEnded(_, OfferEnd::Rejected(reason)) => {
+                wire.reason = Some(reason.to_string());
+                pb::EventKind::Rejected
+            }
+            EventKind::OfferEnded(_, OfferEnd::Expired) => pb::EventKind::Expired,
+            EventKind::OfferEnded(_, OfferEnd::Cancelled) => pb::EventKind::Cancelled,
         };
         Self { kind: kind.into(), ..wire }
     }
@@ -33,9 +51,19 @@ impl From<&LedgerEvent> for pb::Event {
 impl pb::Event {
     /// Checks and converts an event. The message around it gives its index.
     pub fn checked(&self, index: u32) -> Result<LedgerEvent, Invalid> {
+        let id = || payment_id(self.payment_id());
         let kind = match self.kind() {
             pb::EventKind::HoldExpired => EventKind::HoldExpired(HoldId(self.hold())),
             pb::EventKind::Withdrawn => EventKind::Withdrawn,
+            pb::EventKind::Offered => {
+                EventKind::Offered { id: id()?, lifetime_ms: self.lifetime_ms() }
+            }
+            pb::EventKind::Accepted => EventKind::OfferEnded(id()?, OfferEnd::Accepted),
+            pb::EventKind::Rejected => {
+                EventKind::OfferEnded(id()?, OfferEnd::Rejected(reason(self.reason())?))
+            }
+            pb::EventKind::Expired => EventKind::OfferEnded(id()?, OfferEnd::Expired),
+            pb::EventKind::Cancelled => EventKind::OfferEnded(id()?, OfferEnd::Cancelled),
             pb::EventKind::Unspecified => return Err(Invalid("the kind of an event is unknown")),
         };
         let transfer = self.transfer.as_ref().ok_or(Invalid("an event needs a transfer"))?;

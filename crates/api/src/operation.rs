@@ -5,9 +5,9 @@
 
 use kestrel_types::{
     AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId,
-    Identified, InvalidPaymentId, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation, PaymentId,
-    REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq, TEXT_BYTES_MAX, Timestamp, Transfer,
-    Withdrawal,
+    Identified, InvalidPaymentId, InvalidReason, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation,
+    PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request, RulesVersion, Seq, TEXT_BYTES_MAX,
+    Timestamp, Transfer, Withdrawal,
 };
 
 use crate::{
@@ -44,7 +44,7 @@ fn replicas(ids: &[u32]) -> Result<Box<[ReplicaId]>, Invalid> {
 }
 
 fn required(transfer: Option<pb::Transfer>) -> Result<Transfer, Invalid> {
-    transfer.ok_or(Invalid("a hold or its confirmation needs a transfer"))?.try_into()
+    transfer.ok_or(Invalid("an offer, a hold or its confirmation needs a transfer"))?.try_into()
 }
 
 impl From<&Transfer> for pb::Transfer {
@@ -90,6 +90,18 @@ impl From<&Request> for pb::Request {
                 amount: it.amount.0,
                 reference: it.reference.to_string(),
             })),
+            Operation::Offer { transfer, lifetime_ms } => Wire::Offer(Box::new(pb::Offer {
+                transfer: Some(transfer.into()),
+                lifetime_ms: *lifetime_ms,
+            })),
+            Operation::Accept { payer, id } => {
+                Wire::Accept(pb::Accept { payer: payer.0, payment_id: id.to_string() })
+            }
+            Operation::Reject { payer, id, reason } => Wire::Reject(Box::new(pb::Reject {
+                payer: payer.0,
+                payment_id: id.to_string(),
+                reason: reason.to_string(),
+            })),
             Operation::Release(id) => Wire::Release(pb::Release { id: id.0 }),
             Operation::Admin(admin) => Wire::Admin(Box::new(admin.as_ref().into())),
             // An id inside an id has no form on the wire, and a request with no operation is invalid.
@@ -132,12 +144,30 @@ impl TryFrom<pb::Request> for Request {
                 amount: Amount(it.amount),
                 reference: text(it.reference)?,
             })),
+            Wire::Offer(_) if request.payment_id.is_none() => {
+                return Err(Invalid("an offer needs a `payment_id`"));
+            }
+            Wire::Offer(it) => {
+                Operation::Offer { transfer: required(it.transfer)?, lifetime_ms: it.lifetime_ms }
+            }
+            Wire::Accept(it) => {
+                Operation::Accept { payer: MemberId(it.payer), id: payment_id(&it.payment_id)? }
+            }
+            Wire::Reject(it) => Operation::Reject {
+                payer: MemberId(it.payer),
+                id: payment_id(&it.payment_id)?,
+                reason: reason(&it.reason)?,
+            },
             Wire::Release(release) => Operation::Release(HoldId(release.id)),
             Wire::Admin(admin) => Operation::Admin(Box::new((*admin).try_into()?)),
         };
         let id = request.payment_id.as_deref().map(payment_id).transpose()?;
         Ok(Self { seq: Seq(request.seq), operation: identify(operation, id, request.created_s)? })
     }
+}
+
+pub(crate) fn reason(code: &str) -> Result<Reason, Invalid> {
+    code.parse().map_err(|_| Invalid(InvalidReason::TEXT))
 }
 
 /// Checks a payment id.
@@ -199,6 +229,9 @@ impl From<&Admin> for pb::Admin {
             }
             Admin::SetBlocked { account, debits, credits } => {
                 Command::SetBlocked(pb::SetBlocked { account: account.0, debits, credits })
+            }
+            Admin::SetOfferLimit { member: MemberId(member), offers_max } => {
+                Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max })
             }
             Admin::SetOverdraft { account, limit } => {
                 Command::SetOverdraft(pb::SetOverdraft { account: account.0, limit: limit.0 })
@@ -272,6 +305,9 @@ impl TryFrom<pb::Admin> for Admin {
             }
             Command::SetOverdraft(pb::SetOverdraft { account, limit }) => {
                 Self::SetOverdraft { account: AccountId(account), limit: Amount(limit) }
+            }
+            Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max }) => {
+                Self::SetOfferLimit { member: MemberId(member), offers_max }
             }
             Command::SetDebitCap(set) => Self::SetDebitCap {
                 member: MemberId(set.member),

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use kestrel_api::{Cursor, Invalid, pb};
 use kestrel_types::{
-    AccountId, Amount, ClientId, Effect, Height, LedgerEvent, Outcome, Place, Request, Timestamp,
+    AccountId, Amount, ClientId, Effect, Height, LedgerEvent, Outcome, PaymentId, Place, Request,
+    Timestamp,
 };
 use serde::Serialize;
 use tonic::{Response, Status, Streaming};
 
-use crate::{Client, Error, call::ledger};
+use crate::{Client, Error, call::ledger, read::id_as_text};
 
 /// How long a replica waits for news before it sends an empty page.
 const WAIT_FOR_NEWS: Duration = Duration::from_secs(1);
@@ -53,6 +54,9 @@ pub struct Credit {
     pub amount: Amount,
     /// The payer's reference.
     pub reference: Option<String>,
+    /// The payer's id for the payment.
+    #[serde(serialize_with = "id_as_text", skip_serializing_if = "Option::is_none")]
+    pub payment_id: Option<PaymentId>,
 }
 
 /// An event that concerns the member.
@@ -197,18 +201,21 @@ fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
         }
         _ => Err(Invalid("a feed holds only requests that were settled or refused")),
     };
-    let credit = |credit: pb::Credit| Credit {
-        leg: credit.leg,
-        from: credit.from.map(AccountId),
-        to: AccountId(credit.to),
-        amount: Amount(credit.amount),
-        reference: Some(credit.reference).filter(|reference| !reference.is_empty()),
+    let credit = |credit: pb::Credit| {
+        Ok(Credit {
+            payment_id: credit.payment_id.as_deref().map(kestrel_api::payment_id).transpose()?,
+            leg: credit.leg,
+            from: credit.from.map(AccountId),
+            to: AccountId(credit.to),
+            amount: Amount(credit.amount),
+            reference: Some(credit.reference).filter(|reference| !reference.is_empty()),
+        })
     };
     Ok(FeedEntry {
         place: Place { height: Height(entry.height), index: entry.index },
         time: Timestamp(entry.time_us),
         sent: entry.sent.map(sent).transpose()?,
-        received: entry.received.into_iter().map(credit).collect(),
+        received: entry.received.into_iter().map(credit).collect::<Result<_, Invalid>>()?,
     })
 }
 

@@ -5,7 +5,8 @@ use std::ops::Deref;
 use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
     Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
-    MemberId, MemberLimits, Operation, Reference, Request, Seq, TimelineId, Timestamp,
+    MemberId, MemberLimits, OFFERS_MAX_DEFAULT, Operation, PaymentId, Reference, Request, Seq,
+    TimelineId, Timestamp,
 };
 use serde::{Serialize, Serializer};
 
@@ -52,6 +53,8 @@ pub struct Member {
     pub ranges: u32,
     /// How many holds it has.
     pub holds: u32,
+    /// The most open offers that it may have made.
+    pub offers_max: u32,
 }
 
 /// Where a member stands with the other members in one currency.
@@ -100,6 +103,10 @@ pub(crate) fn as_text<S: Serializer>(currency: &Currency, to: S) -> Result<S::Ok
     to.collect_str(currency)
 }
 
+pub(crate) fn id_as_text<S: Serializer>(id: &Option<PaymentId>, to: S) -> Result<S::Ok, S::Error> {
+    id.map(|id| id.to_string()).serialize(to)
+}
+
 fn reference_as_text<S: Serializer>(it: &Option<Reference>, to: S) -> Result<S::Ok, S::Error> {
     it.as_ref().and_then(Reference::text).serialize(to)
 }
@@ -145,6 +152,7 @@ impl Client {
             limits: member.limits.ok_or(Invalid("the limits are missing"))?.into(),
             ranges: member.ranges,
             holds: member.holds,
+            offers_max: member.offers_max.unwrap_or(OFFERS_MAX_DEFAULT),
         };
         Ok(Read { value, height: self.finish_read(read, response.height) })
     }

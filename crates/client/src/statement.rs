@@ -1,10 +1,14 @@
 //! An account's entries, page by page.
 
 use kestrel_api::{Cursor, currency, pb};
-use kestrel_types::{AccountId, Balance, Currency, Height, Place, Timestamp};
+use kestrel_types::{AccountId, Balance, Currency, Height, PaymentId, Place, Timestamp};
 use serde::Serialize;
 
-use crate::{Client, Error, Freshness, Read, call::ledger, read::as_text};
+use crate::{
+    Client, Error, Freshness, Read,
+    call::ledger,
+    read::{as_text, id_as_text},
+};
 
 /// Which entries a statement covers. The default is all that are retained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,6 +69,9 @@ pub struct Entry {
     pub balance: Balance,
     /// The payer's reference.
     pub reference: Option<String>,
+    /// The payer's id for the payment.
+    #[serde(serialize_with = "id_as_text", skip_serializing_if = "Option::is_none")]
+    pub payment_id: Option<PaymentId>,
 }
 
 impl From<&Entry> for pb::StatementEntry {
@@ -78,6 +85,7 @@ impl From<&Entry> for pb::StatementEntry {
             change: entry.change.0,
             balance: entry.balance.0,
             reference: entry.reference.clone().unwrap_or_default(),
+            payment_id: entry.payment_id.map(|id| id.to_string()),
         }
     }
 }
@@ -103,21 +111,24 @@ impl Client {
         let (read, page) = self
             .read(freshness, request, |to, it| async { ledger(to).get_statement(it).await })
             .await?;
-        let entry = |entry: pb::StatementEntry| Entry {
-            place: Place { height: Height(entry.height), index: entry.index },
-            leg: entry.leg,
-            time: Timestamp(entry.time_us),
-            counterparty: entry.counterparty.map(AccountId),
-            change: Balance(entry.change),
-            balance: Balance(entry.balance),
-            reference: Some(entry.reference).filter(|reference| !reference.is_empty()),
+        let entry = |entry: pb::StatementEntry| {
+            Ok(Entry {
+                payment_id: entry.payment_id.as_deref().map(kestrel_api::payment_id).transpose()?,
+                place: Place { height: Height(entry.height), index: entry.index },
+                leg: entry.leg,
+                time: Timestamp(entry.time_us),
+                counterparty: entry.counterparty.map(AccountId),
+                change: Balance(entry.change),
+                balance: Balance(entry.balance),
+                reference: Some(entry.reference).filter(|reference| !reference.is_empty()),
+            })
         };
         let value = Statement {
             interim: page.interim(),
             truncated_before: page.truncated_before.map(Height),
             currency: currency(&page.currency)?,
             opening_balance: Balance(page.opening_balance),
-            entries: page.entries.into_iter().map(entry).collect(),
+            entries: page.entries.into_iter().map(entry).collect::<Result<_, Error>>()?,
             closing_balance: Balance(page.closing_balance),
             next: page.next.map(Cursor::from),
         };

@@ -175,7 +175,7 @@ impl IdIndex {
     }
 
     #[inline]
-    fn candidates(&self, key: IdKey) -> impl Iterator<Item = Slot> {
+    pub(crate) fn candidates(&self, key: IdKey) -> impl Iterator<Item = Slot> {
         let (shard, tag) = self.locate(key);
         let shard = &self.shards[shard];
         let cluster =

@@ -11,10 +11,10 @@ use kestrel_types::{
 
 use crate::{Hold, Model};
 
-type Verdict = Result<(), Refusal>;
+pub(crate) type Verdict = Result<(), Refusal>;
 
 /// The first reason that applies.
-fn refuse_if<const N: usize>(reasons: [(bool, Refusal); N]) -> Verdict {
+pub(crate) fn refuse_if<const N: usize>(reasons: [(bool, Refusal); N]) -> Verdict {
     reasons.into_iter().find(|(applies, _)| *applies).map_or(Ok(()), |(_, refusal)| Err(refusal))
 }
 
@@ -29,7 +29,7 @@ fn unreserved(account: &Account) -> i128 {
 
 impl Model {
     pub(crate) fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
-        match operation {
+        match operation.inner() {
             Operation::Transfer(one) => {
                 self.may_pay(sender, one)?;
                 refuse_if([(!self.is_payable(one), UnknownPayee)]).map(|()| self.pay(one))
@@ -51,7 +51,11 @@ impl Model {
             Operation::Withdraw(withdrawal) => self.withdraw(sender, withdrawal),
             Operation::Admin(_) if sender.0 != 0 => Err(NotOperator),
             Operation::Admin(admin) => self.administer(admin),
-            Operation::Identified(it) => self.apply(sender, &it.operation),
+            Operation::Identified(_) => unreachable!("an id inside an id does not decode"),
+            Operation::Offer { transfer, lifetime_ms } => {
+                self.offer(sender, operation.payment_id(), transfer, *lifetime_ms)
+            }
+            Operation::Accept { .. } | Operation::Reject { .. } => self.answer(sender, operation),
         }
     }
 
@@ -96,7 +100,7 @@ impl Model {
     }
 
     /// Looks at no other member's account.
-    fn may_pay(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
+    pub(crate) fn may_pay(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
         let amount = i128::from(transfer.amount.0);
         let is_too_small = amount == 0 || (amount == 1 && self.header.rules == RulesVersion::TRIAL);
         refuse_if([(is_too_small, ZeroAmount), (transfer.from == transfer.to, SameAccount)])?;
@@ -112,7 +116,7 @@ impl Model {
         ])
     }
 
-    fn is_payable(&self, transfer: &Transfer) -> bool {
+    pub(crate) fn is_payable(&self, transfer: &Transfer) -> bool {
         let accounts = self.account(transfer.from).zip(self.account(transfer.to));
         accounts.is_some_and(|(from, to)| {
             matches!(to.status, Open | DebitsBlocked) && to.currency == from.currency
@@ -120,7 +124,7 @@ impl Model {
     }
 
     /// A link's trial may pay an account that cannot be paid. That money goes nowhere.
-    fn pay(&mut self, transfer: &Transfer) {
+    pub(crate) fn pay(&mut self, transfer: &Transfer) {
         let payee = self.is_payable(transfer).then_some((transfer.to, 1));
         for (id, sign) in [(transfer.from, -1)].into_iter().chain(payee) {
             let change = sign * i128::from(transfer.amount.0);
@@ -296,6 +300,10 @@ impl Model {
             }
             Admin::ConfirmDate { date } => self.globals.confirmed_date = date,
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
+            Admin::SetOfferLimit { member, offers_max } => {
+                self.member(member)?;
+                self.offer_limits.insert(member, offers_max);
+            }
             Admin::RetireClients { member, first, last } => self.retire(member, first, last)?,
             Admin::ReleaseHolds { member, lasting_until } => {
                 self.release_all(member, lasting_until)?;
@@ -387,7 +395,7 @@ impl Model {
         self.revise(hold.from);
     }
 
-    fn edit(&mut self, id: AccountId) -> &mut Account {
+    pub(crate) fn edit(&mut self, id: AccountId) -> &mut Account {
         self.accounts.iter_mut().find(|account| account.id == id).expect("the account exists")
     }
 }

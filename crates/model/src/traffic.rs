@@ -6,8 +6,8 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
     Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
-    MemberLimits, Operation, Parcel, ReplicaId, Request, RulesSet, RulesVersion, Seq, Support,
-    Term, Ticket, TimelineId, Timestamp, Transfer, Withdrawal, codec,
+    MemberLimits, Operation, Parcel, PaymentId, ReplicaId, Request, RulesSet, RulesVersion, Seq,
+    Support, Term, Ticket, TimelineId, Timestamp, Transfer, Withdrawal, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -61,6 +61,8 @@ pub struct Traffic {
     seqs: [[u64; CLIENTS]; MEMBERS as usize + 2],
     /// Holds that were asked for lately, to be confirmed or released.
     holds: Vec<(MemberId, Hold)>,
+    /// Offers that were made lately, each with its payer and its likely payee.
+    offers: Vec<(MemberId, PaymentId, MemberId)>,
     /// The last retirement, which is sometimes repeated.
     retirement: Option<Admin>,
 }
@@ -75,6 +77,7 @@ impl Traffic {
             now: 0,
             seqs: Default::default(),
             holds: Vec::new(),
+            offers: Vec::new(),
             retirement: None,
         }
     }
@@ -217,6 +220,9 @@ impl Traffic {
         if self.random.random_bool(if member == MemberId::OPERATOR { 0.9 } else { 0.02 }) {
             return Operation::Admin(Box::new(self.admin()));
         }
+        if self.random.random_bool(0.4) {
+            return self.offer_or_answer(member);
+        }
         if self.random.random_bool(0.1) {
             let Transfer { from: account, amount, reference, .. } = self.transfer(member);
             let reference = reference.unwrap_or_default();
@@ -238,6 +244,29 @@ impl Traffic {
         let hold = Hold { id, transfer: self.transfer(member), lifetime_ms };
         self.holds.push((member, hold.clone()));
         Operation::Hold(Box::new(hold))
+    }
+
+    /// An offer is often answered twice, and sometimes by a stranger.
+    fn offer_or_answer(&mut self, member: MemberId) -> Operation {
+        let is_anybodys = self.random.random_bool(0.1);
+        let made = self.offers.iter().rposition(|(.., payee)| *payee == member || is_anybodys);
+        if let Some(nth) = made.filter(|_| self.random.random_bool(0.6)) {
+            let (payer, id, _) =
+                if self.random.random() { self.offers.remove(nth) } else { self.offers[nth] };
+            let reason = "AC04".parse().expect("it is a reason");
+            let is_accepted = self.random.random_bool(0.8);
+            return if is_accepted {
+                Operation::Accept { payer, id }
+            } else {
+                Operation::Reject { payer, id, reason }
+            };
+        }
+        let lifetime_ms =
+            [0, 1, 3, 8, 50, 50, 3_600_000, 3_600_001][self.random.random_range(0..8)];
+        let (id, transfer) = (PaymentId(self.random.random()), self.transfer(member));
+        self.offers.push((member, id, MemberId(transfer.to.0 % MEMBERS)));
+        let offer = Operation::Offer { transfer, lifetime_ms };
+        if self.random.random_bool(0.03) { offer } else { offer.with_id(id) }
     }
 
     fn admin(&mut self) -> Admin {
@@ -275,7 +304,8 @@ impl Traffic {
                 let cap = self.random.random_bool(0.8).then_some(amount);
                 Admin::SetDebitCap { member, currency, cap }
             }
-            24..27 => Admin::SetLimits { member, change: self.limits_change() },
+            24 => Admin::SetOfferLimit { member, offers_max: self.random.random_range(0..4) },
+            25..27 => Admin::SetLimits { member, change: self.limits_change() },
             27..29 => {
                 let (first, last) = (self.client_number(), self.client_number());
                 self.retirement.take_if(|_| (first ^ last) % 2 == 0);

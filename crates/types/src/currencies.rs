@@ -21,7 +21,7 @@ impl Currencies {
 
     /// The currency of an amount that was [pushed](Self::push).
     #[inline]
-    pub(crate) fn of(&self, index: usize, leg: usize) -> Option<Currency> {
+    pub fn of(&self, index: usize, leg: usize) -> Option<Currency> {
         let runs_begun = self.0.partition_point(|(first, _)| *first <= (index as u32, leg as u8));
         self.0[..runs_begun].last().map(|(_, currency)| *currency)
     }

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Currency, Executed, HoldId, MemberId, Payment, Reference, Transfer,
+    AccountId, Amount, Currency, Executed, HoldId, MemberId, OfferEnd, Payment, PaymentId,
+    Reference, Transfer,
 };
 
 /// The most holds that expire in one block, of all members together.
@@ -40,6 +41,15 @@ pub enum EventKind {
     HoldExpired(HoldId),
     /// The payer took money out of the ledger. The payee is the operator, who pays it out elsewhere.
     Withdrawn,
+    /// An offer was made, and awaits the payee's answer.
+    Offered {
+        /// The payer's id for it.
+        id: PaymentId,
+        /// How long the payee has.
+        lifetime_ms: u32,
+    },
+    /// The offer of this id ended.
+    OfferEnded(PaymentId, OfferEnd),
 }
 
 impl EventKind {
@@ -48,21 +58,37 @@ impl EventKind {
         match self {
             Self::HoldExpired(_) => "hold_expired",
             Self::Withdrawn => "withdrawn",
+            Self::Offered { .. } => "offered",
+            Self::OfferEnded(_, OfferEnd::Accepted) => "accepted",
+            Self::OfferEnded(_, OfferEnd::Rejected(_)) => "rejected",
+            Self::OfferEnded(_, OfferEnd::Expired) => "expired",
+            Self::OfferEnded(_, OfferEnd::Cancelled) => "cancelled",
         }
     }
 
     /// Whether it ends a reservation. The leaf and the receipt at its place are then the event's own.
     #[inline]
     pub fn is_ending(self) -> bool {
-        !matches!(self, Self::Withdrawn)
+        matches!(self, Self::HoldExpired(_) | Self::OfferEnded(..))
+    }
+
+    /// The id of its offer, if it is about one.
+    #[inline]
+    pub fn payment_id(self) -> Option<PaymentId> {
+        match self {
+            Self::Offered { id, .. } | Self::OfferEnded(id, _) => Some(id),
+            Self::HoldExpired(_) | Self::Withdrawn => None,
+        }
     }
 }
 
 impl LedgerEvent {
-    /// The members in whose feeds it appears, each once.
+    /// The members in whose feeds it appears, each once. The payer of an offer has its answer instead.
     #[inline]
     pub fn readers(&self) -> impl Iterator<Item = MemberId> + use<> {
-        [Some(self.payee), (self.payer != self.payee).then_some(self.payer)].into_iter().flatten()
+        let tells_payer =
+            self.payer != self.payee && !matches!(self.kind, EventKind::Offered { .. });
+        [Some(self.payee), tells_payer.then_some(self.payer)].into_iter().flatten()
     }
 
     /// The payment that the money was reserved for.

@@ -15,8 +15,8 @@ pub struct Payment {
 /// What was final at one place in the log. It says nothing of any other request, earlier or later.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fact {
-    /// These payments were made, and the request made no other: a transfer, a whole link, or the
-    /// confirmation of a hold.
+    /// These payments were made, and the request made no other: a transfer, a whole link, the
+    /// confirmation of a hold, or the acceptance of an offer.
     Settled(Vec<Payment>),
     /// A link settled, and not all of it is shown. A hidden transfer may take money out of any
     /// account of the sender's, even one that a shown transfer paid. Whoever holds a receipt can
@@ -44,6 +44,13 @@ pub enum Fact {
     Refused(Refusal),
     /// A reservation ended, and **nothing was paid**.
     Unpaid(LedgerEvent),
+    /// Money was offered, and **none was paid**. The offer may have ended in any way since.
+    Offered {
+        /// What the payee could accept.
+        payment: Payment,
+        /// How long it had for that.
+        lifetime_ms: u32,
+    },
     /// This money left the ledger.
     Withdrawn(Withdrawal, Currency),
 }
@@ -59,6 +66,7 @@ impl Fact {
             Self::Administered(..) => "administered",
             Self::Refused(_) => "refused",
             Self::Unpaid(event) => event.kind.code(),
+            Self::Offered { .. } => "offered",
             Self::Withdrawn(..) => "withdrawn",
         }
     }

@@ -46,7 +46,7 @@ impl Domain {
     }
 
     /// Fills `hashes` with the [`hash`](Self::hash) of each message, several times as fast as one
-    /// by one. `N` is 64 or 128.
+    /// by one. `N` is a multiple of 64, up to 1,024.
     ///
     /// The `blake3` crate does not document this entry point, so a test holds it to the public one.
     pub fn hash_each<'a, const N: usize>(

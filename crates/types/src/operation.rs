@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, Identified, KeyId,
-    LimitsChange, MemberId, ReplicaId, Roster, RulesVersion, Seq, TimelineId, Timestamp,
+    LimitsChange, MemberId, PaymentId, Reason, ReplicaId, Roster, RulesVersion, Seq, TimelineId,
+    Timestamp,
 };
 
 /// The most requests in one batch.
@@ -74,6 +75,29 @@ pub enum Operation {
     Identified(Box<Identified>),
     /// Takes money out of the ledger.
     Withdraw(Box<Withdrawal>),
+    /// Reserves money until the payee accepts or rejects it. It needs a payment id: see [`Self::offer`].
+    Offer {
+        /// The payment.
+        transfer: Transfer,
+        /// How much elapsed time the payee has, from the offer's block on.
+        lifetime_ms: u32,
+    },
+    /// Settles an offer that was made to the sender. It needs no sequence number.
+    Accept {
+        /// The member that made the offer.
+        payer: MemberId,
+        /// That member's id for it.
+        id: PaymentId,
+    },
+    /// Ends an offer that was made to the sender, unpaid. It needs no sequence number.
+    Reject {
+        /// The member that made the offer.
+        payer: MemberId,
+        /// That member's id for it.
+        id: PaymentId,
+        /// What the payer is told.
+        reason: Reason,
+    },
 }
 
 /// A reservation of money.
@@ -153,6 +177,8 @@ pub enum Admin {
     IssueWithReference { account: AccountId, amount: Amount, reference: Box<str> },
     /// Says whether an account may not pay, and whether it may not be paid. To block both is to freeze it.
     SetBlocked { account: AccountId, debits: bool, credits: bool },
+    /// Sets the most open offers that a member may have made.
+    SetOfferLimit { member: MemberId, offers_max: u32 },
 }
 
 impl Batch {
@@ -179,7 +205,7 @@ impl Batch {
     pub fn needs_date(&self) -> bool {
         let moves_money = |request: &Request| match request.operation.inner() {
             Operation::Admin(admin) => admin.issue().is_some(),
-            Operation::Withdraw(_) => true,
+            Operation::Withdraw(_) | Operation::Accept { .. } => true,
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
         };
         self.client.member != MemberId::OPERATOR || self.requests.iter().any(moves_money)
@@ -236,7 +262,9 @@ impl Admin {
             | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
-            Self::IssueWithReference { .. } | Self::SetBlocked { .. } => RulesVersion::V2,
+            Self::IssueWithReference { .. }
+            | Self::SetBlocked { .. }
+            | Self::SetOfferLimit { .. } => RulesVersion::V2,
             Self::SetRoster { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
         }
@@ -254,7 +282,9 @@ impl Operation {
             | Self::Confirm(_)
             | Self::Release(_) => RulesVersion::V1,
             Self::Admin(admin) => admin.since(),
-            Self::Withdraw(_) => RulesVersion::V2,
+            Self::Withdraw(_) | Self::Offer { .. } | Self::Accept { .. } | Self::Reject { .. } => {
+                RulesVersion::V2
+            }
             Self::Identified(_) => RulesVersion::V2,
         }
     }
@@ -266,7 +296,8 @@ impl Operation {
         Some((height, parent))
     }
 
-    /// The transfers that move money between accounts if this operation settles.
+    /// The transfers that move money between accounts if this operation settles. An acceptance names
+    /// none: its payment is in its [event](crate::LedgerEvent).
     #[inline]
     pub fn payments(&self) -> &[Transfer] {
         match self.inner() {
@@ -277,7 +308,10 @@ impl Operation {
             | Self::Release(_)
             | Self::Admin(_)
             | Self::Identified(_)
-            | Self::Withdraw(_) => &[],
+            | Self::Withdraw(_)
+            | Self::Offer { .. }
+            | Self::Accept { .. }
+            | Self::Reject { .. } => &[],
         }
     }
 
@@ -307,6 +341,7 @@ impl Operation {
     pub fn transfers(&self) -> &[Transfer] {
         match self.inner() {
             Self::Hold(hold) => std::slice::from_ref(&hold.transfer),
+            Self::Offer { transfer, .. } => std::slice::from_ref(transfer),
             _ => self.payments(),
         }
     }

@@ -112,7 +112,7 @@ refusals! {
     UnknownHold "unknown_hold" None, "The member has no such open hold: it may have expired.";
     HoldMismatch "hold_mismatch" None, "The accounts are not those of the hold.";
     ExceedsHold "exceeds_hold" Some("AM12"), "The amount is more than was held.";
-    InvalidLifetime "invalid_lifetime" None, "The hold's lifetime is zero or too long.";
+    InvalidLifetime "invalid_lifetime" None, "The lifetime is zero or too long.";
     TooManyHolds "too_many_holds" None, "The member has too many open holds.";
     NotOperator "not_operator" Some("AG01"), "Only the operator may do this.";
     UnknownMember "unknown_member" None, "The member does not exist.";
@@ -135,6 +135,13 @@ refusals! {
     FloorTooHigh "floor_too_high" None, "That height is above the request's own block.";
     RosterOutdated "roster_outdated" None, "The roster in force is not the one that this one replaces.";
     InvalidRoster "invalid_roster" None, "A roster must keep the epoch, and list only observers, with ids from 7.";
+    InvalidOffer "invalid_offer" None, "An offer needs a payment id that none of the member's open offers has.";
+    TooManyOffers "too_many_offers" None, "The member has made too many offers that are still open.";
+    OfferExpired "offer_expired" Some("AB05"), "The offer has expired, and nothing was paid.";
+    OfferCancelled "offer_cancelled" Some("AC06"), "An account of the offer was frozen, blocked or closed, so it has ended unpaid.";
+    OfferAccepted "offer_accepted" None, "The offer has already been accepted, and was paid.";
+    OfferRejected "offer_rejected" None, "The offer has already been rejected.";
+    UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";
 }
 
 impl fmt::Display for Outcome {

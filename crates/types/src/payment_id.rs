@@ -174,7 +174,9 @@ impl Operation {
             | Self::Confirm(_)
             | Self::Release(_)
             | Self::Withdraw(_)
+            | Self::Offer { .. }
             | Self::Admin(_) => Dedup::Number,
+            Self::Accept { .. } | Self::Reject { .. } => Dedup::None,
             Self::Identified(_) => Dedup::Id,
         }
     }

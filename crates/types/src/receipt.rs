@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admin, Currency, Digest, Effect, Executed, Fact, Finality, LedgerEvent, MemberId, Operation,
-    Outcome, Payment, PaymentId, Place, Seq, Transfer, Unproven, Verifier, Withdrawal,
+    Admin, Currency, Digest, Effect, EventKind, Executed, Fact, Finality, LedgerEvent, MemberId,
+    OfferEnd, Operation, Outcome, Payment, PaymentId, Place, Seq, Transfer, Unproven, Verifier,
+    Withdrawal,
     leaf::{Message, blinds_from, leg_blind, leg_hash, seal},
     merkle::{Blind, Node, Path},
 };
@@ -83,6 +84,7 @@ impl Receipt {
             return Some(Self {
                 member: event.payee,
                 numbers: Numbers::Sealed(Digest(seal(&blind, 0, Seq(0)))),
+                payment_id: None,
                 content: Content::Event(event),
                 outcome: Outcome::Settled,
                 path: Path::of(index, tree.leaves()),
@@ -95,9 +97,13 @@ impl Receipt {
         let shown = |(leg, transfer): (_, &Transfer)| {
             Leg::Shown(transfer.clone(), currency(leg), leg_blind(salt, nth, leg))
         };
-        let content = match request.operation.inner() {
-            Operation::Linked(link) => Content::Link(link.iter().enumerate().map(shown).collect()),
-            operation => Content::Whole(operation.clone(), currency(0)),
+        let ending = block.event(index).filter(|event| event.kind.is_ending());
+        let content = match (request.operation.inner(), ending) {
+            (_, Some(event)) => Content::Event(*event),
+            (Operation::Linked(link), _) => {
+                Content::Link(link.iter().enumerate().map(shown).collect())
+            }
+            (operation, _) => Content::Whole(operation.clone(), currency(0)),
         };
         let numbers = Numbers::Shown(client.number, request.seq, blind);
         let path = Path::of(index, tree.leaves());
@@ -184,7 +190,12 @@ impl Fact {
             currency.map(|currency| Payment { transfer: transfer.clone(), currency })
         };
         Some(match (outcome, content) {
-            (_, Content::Event(event)) => Self::Unpaid(*event),
+            (_, Content::Event(event)) => match event.kind {
+                EventKind::OfferEnded(_, OfferEnd::Accepted) => {
+                    Self::Settled(vec![event.payment()])
+                }
+                _ => Self::Unpaid(*event),
+            },
             (Outcome::Refused(refusal), _) => Self::Refused(refusal),
             (Outcome::Settled, Content::Link(legs)) => {
                 let shown = legs.iter().filter_map(|leg| match leg {
@@ -208,7 +219,14 @@ impl Fact {
                 Operation::Release(id) => Self::Released(*id),
                 Operation::Admin(admin) => Self::Administered(Admin::clone(admin), *currency),
                 Operation::Withdraw(it) => Self::Withdrawn(Withdrawal::clone(it), (*currency)?),
-                Operation::Linked(_) | Operation::Identified(_) => return None,
+                Operation::Offer { transfer, lifetime_ms } => Self::Offered {
+                    payment: payment(transfer, currency)?,
+                    lifetime_ms: *lifetime_ms,
+                },
+                Operation::Accept { .. }
+                | Operation::Reject { .. }
+                | Operation::Linked(_)
+                | Operation::Identified(_) => return None,
             },
         })
     }

@@ -13,7 +13,7 @@ pub const DATE_JUMP_MAX: Duration = Duration::from_hours(24);
 /// What a replica needs to know of the ledger's state to time the next block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TimeState {
-    /// How much more time must elapse until a hold is due for release, if there is any hold.
+    /// How much more time must elapse until a hold or an offer expires, if there is any.
     pub next_expiry_us: Option<u64>,
     /// The last date that the operator has confirmed, or zero.
     pub confirmed_date: Timestamp,

@@ -24,9 +24,10 @@ from .errors import (
     Unknown,
 )
 from .events import Event, FeedPage
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
+from .fact import Administered, Fact, Held, Offered, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
 from .logbook import Logbook
 from .model import (
+    Accept,
     Account,
     BalancePage,
     Confirm,
@@ -39,11 +40,13 @@ from .model import (
     Linked,
     LogEntry,
     Member,
+    Offer,
     OpenHold,
     Operation,
     Place,
     Position,
     Recorded,
+    Reject,
     Release,
     Statement,
     Transfer,
@@ -53,6 +56,7 @@ from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt
 
 __all__ = [
+    "Accept",
     "Account",
     "Administered",
     "BalancePage",
@@ -83,6 +87,8 @@ __all__ = [
     "LogbookError",
     "Member",
     "NotFound",
+    "Offer",
+    "Offered",
     "OpenHold",
     "Operation",
     "PartlyHidden",
@@ -94,6 +100,7 @@ __all__ = [
     "Recorded",
     "Recovered",
     "Refused",
+    "Reject",
     "Release",
     "Released",
     "Replica",

@@ -9,9 +9,11 @@ from .v1 import ledger_pb2, operation_pb2
 
 @dataclass(frozen=True)
 class Event:
-    """A change to a reservation, with the `transfer` that the money was reserved for.
+    """A change to a reservation, or a withdrawal, with the `transfer` that it is about.
 
-    `kind` is `hold_expired`, and `hold` then names the hold. `payer` is a member.
+    `kind` is `offered`, `accepted`, `rejected`, `expired` or `cancelled` for an offer, which
+    `payment_id` names. It is `hold_expired` for the hold that `hold` names, or `withdrawn`.
+    `payer` and `payee` are members. Only `offered` has a lifetime, and only `rejected` a reason.
     """
 
     place: Place
@@ -21,6 +23,10 @@ class Event:
     transfer: Transfer
     currency: str
     hold: int | None = None
+    payee: int | None = None
+    payment_id: str = ""
+    lifetime_ms: int | None = None
+    reason: str | None = None
 
 
 @dataclass(frozen=True)
@@ -44,6 +50,10 @@ def event(wire: operation_pb2.Event, place: Place, time_us: int) -> Event:
         read_transfer(wire.transfer),
         wire.currency,
         hold=wire.hold if wire.HasField("hold") else None,
+        payee=wire.payee if wire.HasField("payee") else None,
+        payment_id=wire.payment_id,
+        lifetime_ms=wire.lifetime_ms or None,
+        reason=wire.reason or None,
     )
 
 

@@ -84,4 +84,12 @@ class Withdrawn:
     currency: str
 
 
-Fact = Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid | Withdrawn
+@dataclass(frozen=True)
+class Offered:
+    """Money was offered, and none was paid. The offer may have ended in any way since."""
+
+    payment: Payment
+    lifetime_ms: int
+
+
+Fact = Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid | Withdrawn | Offered

@@ -67,8 +67,33 @@ class Withdraw:
     reference: str = ""
 
 
+@dataclass(frozen=True)
+class Offer:
+    """Reserves money until the payee accepts or rejects it. It is sent under a payment id."""
+
+    transfer: Transfer
+    lifetime_ms: int
+
+
+@dataclass(frozen=True)
+class Accept:
+    """Settles the offer that the member `payer` made under `payment_id`."""
+
+    payer: int
+    payment_id: str
+
+
+@dataclass(frozen=True)
+class Reject:
+    """Ends an offer unpaid. `reason` is an ISO 20022 status reason code, such as `AC04`."""
+
+    payer: int
+    payment_id: str
+    reason: str
+
+
 # The operator's commands are the contract's own messages.
-Operation = Transfer | Linked | Hold | Confirm | Release | Withdraw | operation_pb2.Admin
+Operation = Transfer | Linked | Hold | Confirm | Release | Withdraw | Offer | Accept | Reject | operation_pb2.Admin
 
 
 class Place(NamedTuple):
@@ -183,6 +208,7 @@ class Entry:
     change: int
     balance: int
     reference: str
+    payment_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -212,6 +238,7 @@ class Credit:
     payee: int
     amount: int
     reference: str
+    payment_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -274,6 +301,14 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
             request.confirm.transfer.CopyFrom(_wire_transfer(transfer))
         case Release(id):
             request.release.id = whole(id)
+        case Offer(transfer, lifetime_ms):
+            request.offer.lifetime_ms = whole(lifetime_ms)
+            request.offer.transfer.CopyFrom(_wire_transfer(transfer))
+        case Accept(payer, payment_id):
+            request.accept.payer, request.accept.payment_id = whole(payer), payment_id
+        case Reject(payer, payment_id, reason):
+            request.reject.payer, request.reject.payment_id = whole(payer), payment_id
+            request.reject.reason = reason
         case Withdraw(account, amount, reference):
             request.withdraw.account, request.withdraw.amount = whole(account), whole(amount)
             request.withdraw.reference = reference
@@ -294,6 +329,12 @@ def operation(request: operation_pb2.Request) -> Operation:
             return Confirm(request.confirm.id, read_transfer(request.confirm.transfer))
         case "release":
             return Release(request.release.id)
+        case "offer":
+            return Offer(read_transfer(request.offer.transfer), request.offer.lifetime_ms)
+        case "accept":
+            return Accept(request.accept.payer, request.accept.payment_id)
+        case "reject":
+            return Reject(request.reject.payer, request.reject.payment_id, request.reject.reason)
         case "withdraw":
             it = request.withdraw
             return Withdraw(it.account, it.amount, it.reference)
@@ -337,7 +378,7 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
 def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:
     def entry(e: ledger_pb2.StatementEntry) -> Entry:
         place, other = Place(e.height, e.index), e.counterparty or None
-        return Entry(place, e.leg, e.time_us, other, e.change, e.balance, e.reference)
+        return Entry(place, e.leg, e.time_us, other, e.change, e.balance, e.reference, e.payment_id or None)
 
     following = Place(page.next.height, page.next.index) if page.HasField("next") else None
     entries = [entry(e) for e in page.entries]
@@ -363,7 +404,7 @@ def feed_entry(wire: ledger_pb2.FeedEntry) -> FeedEntry:
     place = Place(wire.height, wire.index)
     sent = _recorded(place, wire.sent) if wire.HasField("sent") else None
     received = [
-        Credit(c.leg, getattr(c, "from") or None, c.to, c.amount, c.reference)
+        Credit(c.leg, getattr(c, "from") or None, c.to, c.amount, c.reference, c.payment_id or None)
         for c in wire.received
     ]
     return FeedEntry(place, wire.time_us, sent, received)

@@ -5,6 +5,7 @@ This follows docs/receipts.md, and shares no code with the replicas.
 
 import re
 import struct
+import uuid
 from dataclasses import fields
 from typing import Any, Self
 
@@ -14,13 +15,22 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from . import events, jsonform, model
 from .errors import InvalidProof, KestrelError
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
-from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer, Withdraw
+from .fact import Administered, Fact, Held, Offered, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
+from .model import Accept, Confirm, Hold, Linked, Offer, Reject, Operation, Place, Release, Transfer, Withdraw
 from .profile import TIMELINE_TERMS, Profile
 from .v1 import operation_pb2, proof_pb2
 
 ARITY = 4
 DIGEST_BYTES, BLIND_BYTES, LEAF_BYTES = 32, 16, 128
+UUID = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+# For each event that ends a reservation, its tag and its optional fields.
+ENDINGS = {
+    "hold_expired": (55, {"hold"}),
+    "accepted": (57, {"payee", "payment_id"}),
+    "rejected": (58, {"payee", "payment_id", "reason"}),
+    "expired": (59, {"payee", "payment_id"}),
+    "cancelled": (60, {"payee", "payment_id"}),
+}
 
 
 class Receipt:
@@ -147,6 +157,8 @@ def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
             return Held(id, Payment(transfer, wire.currency), lifetime_ms)
         case Release(id):
             return Released(id)
+        case Offer(transfer, lifetime_ms):
+            return Offered(Payment(transfer, wire.currency), lifetime_ms)
         case Withdraw():
             return Withdrawn(operation, wire.currency)
     return Administered(operation, wire.currency or None)
@@ -171,6 +183,8 @@ def _leaf_head(wire: proof_pb2.Receipt) -> bytes:
 
 
 def _event_fact(event: events.Event) -> Fact:
+    if event.kind == "accepted":
+        return Settled((Payment(event.transfer, event.currency),))
     return Unpaid(event)
 
 
@@ -178,8 +192,17 @@ def _event_leaf(wire: proof_pb2.Receipt, event: events.Event) -> bytes:
     is_alone = not (wire.HasField("request") or wire.HasField("currency") or wire.legs)
     _require(is_alone, "the receipt of an event shows no request")
     stated = {field.name for field, _ in wire.event.ListFields() if field.containing_oneof}
-    _require(stated == {"hold"}, "the event's fields are not those of its kind")
-    leaf = _leaf_head(wire) + bytes([55]) + _numbers(event.payer, wire.event.hold)
+    tag, expected = ENDINGS.get(event.kind, (0, None))
+    _require(stated == expected, "the event ends nothing, or its fields are not those of its kind")
+    told = event.payer if event.payee is None else event.payee
+    _require(wire.member == told, "the receipt's member is not the event's")
+    leaf = _leaf_head(wire) + bytes([tag]) + _numbers(event.payer)
+    if event.hold is None:
+        _require(re.fullmatch(UUID, event.payment_id), "a payment id is a UUID in lower case")
+        leaf += bytes.fromhex(event.payment_id.replace("-", ""))
+    else:
+        leaf += _numbers(event.hold)
+    leaf += _sized(wire.event.reason.encode(), 4 if event.kind == "rejected" else 0)
     transfer, reference = event.transfer, event.transfer.reference.encode()
     _require(len(reference) <= 64, "a reference holds at most 64 bytes")
     leaf += _numbers(transfer.payer, transfer.payee, transfer.amount)
@@ -201,6 +224,12 @@ def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
             leaf += b"\3" + _numbers(id) + _transfer(transfer)
         case Release(id):
             leaf += b"\4" + _numbers(id)
+        case Offer(transfer, lifetime_ms):
+            leaf += bytes([56]) + _numbers(lifetime_ms) + _transfer(transfer)
+        case Accept(payer, payment_id):
+            leaf += bytes([57]) + _numbers(payer) + uuid.UUID(payment_id).bytes
+        case Reject(payer, payment_id, reason):
+            leaf += bytes([58]) + _numbers(payer) + uuid.UUID(payment_id).bytes + reason.encode()
         case Withdraw(account, amount, reference):
             leaf += bytes([62]) + _numbers(account, amount) + _text(reference)
         case _:

@@ -134,7 +134,9 @@ fn add_entries(
     for ((index, (_, request)), _) in
         requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled))
     {
-        for Movement { leg, from, to, amount, reference } in Movement::of(&request.operation) {
+        for Movement { leg, from, to, amount, reference, payment_id } in
+            Movement::at(block, index, &request.operation)
+        {
             let (counterparty, change) = if to == account {
                 (from, 0i64.saturating_add_unsigned(amount.0))
             } else if from == Some(account) {
@@ -148,7 +150,16 @@ fn add_entries(
             balance = Balance(balance.0.saturating_add(change));
             let (place, leg, change) = (Place { height, index }, leg.into(), Balance(change));
             let reference = reference.filter(|it| !it.is_empty()).map(String::from);
-            entries.push(Entry { place, leg, time, counterparty, change, balance, reference });
+            entries.push(Entry {
+                place,
+                leg,
+                time,
+                counterparty,
+                change,
+                balance,
+                reference,
+                payment_id,
+            });
         }
     }
 }

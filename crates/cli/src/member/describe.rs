@@ -3,8 +3,8 @@
 use kestrel_api::pb;
 use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent};
 use kestrel_types::{
-    Account, AccountStatus, Content, EventKind, Fact, Height, LedgerEvent, Leg, Numbers, Operation,
-    Payment, Place, Receipt, Request, Timestamp, Transfer, Withdrawal,
+    Account, AccountStatus, Content, EventKind, Fact, Height, LedgerEvent, Leg, Numbers, OfferEnd,
+    Operation, Payment, Place, Receipt, Request, Timestamp, Transfer, Withdrawal,
 };
 use serde_json::{Value, json};
 
@@ -58,10 +58,17 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
                 "currency": currency.to_string(),
             });
         }
+        Fact::Offered { payment, lifetime_ms } => {
+            lines.push(format!("offered {at}, NOTHING PAID"));
+            lines.push(format!("It reserved {} for {lifetime_ms} ms", in_words(payment)));
+            lines.push(
+                "It may have been accepted or rejected, or have expired, at any time since.".into(),
+            );
+            json["offer"] = json!({ "payment": as_json(payment), "lifetime_ms": lifetime_ms });
+        }
         Fact::Unpaid(event) => {
             lines.push(format!("{} {at}, NOTHING PAID", describe_kind(event)));
             lines.push(format!("It had reserved {}", in_words(&event.payment())));
-            json["event"] = kestrel_api::json::encode(&pb::Event::from(event));
         }
         Fact::Refused(_) => {
             let asked = pb::Receipt::from(receipt).request.expect("a receipt has a request");
@@ -71,6 +78,10 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
         }
     }
     lines.extend(paid.iter().map(in_words));
+    if let Content::Event(event) = &receipt.content {
+        json["event"] = kestrel_api::json::encode(&pb::Event::from(event));
+        lines.extend((!paid.is_empty()).then(|| describe_kind(event)));
+    }
     json["payments"] = paid.iter().map(as_json).collect();
 
     json["member"] = json!(receipt.member);
@@ -157,6 +168,11 @@ fn describe_operation(operation: &Operation) -> String {
         Operation::Identified(it) => {
             format!("{} with id {}", describe_operation(&it.operation), it.id)
         }
+        Operation::Offer { transfer, .. } => format!("offer {}", describe_transfer(transfer)),
+        Operation::Accept { payer, id } => format!("accept offer {id} of member {payer}"),
+        Operation::Reject { payer, id, reason } => {
+            format!("reject offer {id} of member {payer} for {reason}")
+        }
         Operation::Release(id) => format!("release hold {id}"),
         Operation::Admin(admin) => {
             kestrel_api::json::encode(&pb::Admin::from(&**admin)).to_string()
@@ -208,6 +224,15 @@ pub(super) fn describe_event(FeedEvent { place, time: at, event }: &FeedEvent) -
 fn describe_kind(event: &LedgerEvent) -> String {
     match event.kind {
         EventKind::HoldExpired(id) => format!("hold {id} expired"),
+        EventKind::Offered { id, lifetime_ms } => {
+            format!("offer {id} of member {} is open for {lifetime_ms} ms", event.payer)
+        }
+        EventKind::OfferEnded(id, OfferEnd::Rejected(reason)) => {
+            format!("offer {id} of member {} rejected for {reason}", event.payer)
+        }
+        EventKind::OfferEnded(id, _) => {
+            format!("offer {id} of member {} {}", event.payer, event.kind.code())
+        }
         EventKind::Withdrawn => format!("withdrawn by member {}", event.payer),
     }
 }

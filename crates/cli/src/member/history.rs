@@ -111,7 +111,10 @@ fn row(entry: &Entry) -> [String; COLUMNS.len()] {
             }),
         entry.change.to_string(),
         entry.balance.to_string(),
-        entry.reference.clone().unwrap_or_default(),
+        match (entry.payment_id, entry.reference.as_deref().unwrap_or_default()) {
+            (Some(id), reference) => format!("{reference:<36} {id}"),
+            (None, reference) => reference.into(),
+        },
     ]
 }
 

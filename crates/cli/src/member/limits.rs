@@ -24,6 +24,8 @@ pub(super) enum Command {
         #[command(flatten)]
         limits: LimitOptions,
     },
+    /// Set the most open offers that a member may have made.
+    OfferLimit { member: MemberId, offers_max: u32 },
     /// Record none of a member's requests. It can still read, and be paid.
     Suspend { member: MemberId },
     /// Lift a suspension.
@@ -61,6 +63,10 @@ pub(super) async fn run(
         Command::Limits { member, limits } => (member, limits.into()),
         Command::Suspend { member } => (member, set_suspended(true)),
         Command::Resume { member } => (member, set_suspended(false)),
+        Command::OfferLimit { member, offers_max } => {
+            let set = Operation::Admin(Box::new(Admin::SetOfferLimit { member, offers_max }));
+            return numbering.submit(session, set).await?.report(session, &[]);
+        }
         Command::RetireClients { member, first, last, keep } => {
             ensure!(
                 member != MemberId::OPERATOR || last < STEP_CLIENTS || first >= 2 * STEP_CLIENTS,
@@ -122,14 +128,16 @@ fn spans(first: u64, last: u64, mut keep: Vec<u64>) -> Vec<(u64, u64)> {
 }
 
 /// The lines of `member show` about limits.
-pub(super) fn describe(&Member { limits, ranges, holds, .. }: &Member) -> Vec<String> {
+pub(super) fn describe(&Member { limits, ranges, holds, offers_max, .. }: &Member) -> Vec<String> {
     if limits == MemberLimits::UNLIMITED {
         return vec![format!("{ranges} ranges, {holds} holds, no limits")];
     }
     let MemberLimits { ranges_max, holds_max, weight, .. } = limits;
     let (rate, bytes) = (limits.transfers_per_second, limits.history_bytes_per_day);
     let mut lines = vec![
-        format!("{ranges} of {ranges_max} ranges, {holds} of {holds_max} holds"),
+        format!(
+            "{ranges} of {ranges_max} ranges, {holds} of {holds_max} holds, up to {offers_max} open offers"
+        ),
         format!("{rate} transfers a second, {bytes} bytes of history a day, weight {weight}"),
     ];
     lines.extend(limits.suspended.then(|| "SUSPENDED".into()));

@@ -40,6 +40,7 @@ impl Rules<'_> {
                 Ok(())
             }
             Admin::SetLimits { member, change } => state.set_limits(member, change),
+            Admin::SetOfferLimit { member, offers_max } => self.set_offer_limit(member, offers_max),
             Admin::RetireClients { member, first, last } => self.retire(member, first, last),
             Admin::ReleaseHolds { member, lasting_until } => {
                 self.release_all(member, lasting_until)

@@ -94,9 +94,17 @@ fn the_traffic_meets_every_rule() {
             seen.extend(&executed.effects);
         }
     }
-    let refusals = Refusal::ALL
-        .iter()
-        .filter(|it| !matches!(it, Refusal::LedgerFull | Refusal::OverdraftInUse));
+    // Of these, one needs 2^30 rows, one the first rules, and the others are only told by gateways.
+    let refusals = Refusal::ALL.iter().filter(|it| {
+        !matches!(
+            it,
+            Refusal::LedgerFull
+                | Refusal::OverdraftInUse
+                | Refusal::OfferAccepted
+                | Refusal::OfferRejected
+                | Refusal::UnknownOffer
+        )
+    });
     let outcomes = refusals.map(|refusal| Outcome::Refused(*refusal)).chain([Outcome::Settled]);
     let unrecorded = [
         Effect::Duplicate,

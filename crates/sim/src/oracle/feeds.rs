@@ -2,8 +2,8 @@
 
 use kestrel_store::history::{FeedEntry, FeedEvent, Movement, Sent};
 use kestrel_types::{
-    Content, Effect, EventKind, Executed, Height, Leg, MemberId, Numbers, Operation, Outcome,
-    Place, Receipt, Refusal, ReplicaId,
+    Content, Effect, EventKind, Executed, Height, LedgerEvent, Leg, MemberId, Numbers, OfferEnd,
+    Operation, Outcome, Place, Receipt, Refusal, ReplicaId,
 };
 
 use crate::{
@@ -18,7 +18,7 @@ fn entries(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEntry
     let requests = (0..).zip(block.body.requests().zip(&block.effects));
     requests.filter_map(move |(index, ((client, request), effect))| {
         let Effect::Recorded(outcome) = *effect else { return None };
-        let mut received = movements(&request.operation);
+        let mut received = movements(&request.operation, block.event(index));
         received.retain(|it| outcome == Outcome::Settled && workload::owner(it.to) == member);
         let sent =
             (client.member == member).then(|| Sent { client, request: request.clone(), outcome });
@@ -37,12 +37,15 @@ fn events(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEvent>
     let (height, time) = (block.header.height, block.header.time);
     let own = block.events.iter().filter(move |event| match event.kind {
         EventKind::HoldExpired(_) => workload::owner(event.from) == member,
+        EventKind::Offered { .. } => workload::owner(event.to) == member,
+        EventKind::OfferEnded(..) => [event.from, event.to].map(workload::owner).contains(&member),
         EventKind::Withdrawn => [workload::owner(event.from), MemberId::OPERATOR].contains(&member),
     });
     own.map(move |&event| FeedEvent { height, time, event })
 }
 
-fn movements(operation: &Operation) -> Vec<Movement> {
+fn movements(operation: &Operation, event: Option<&LedgerEvent>) -> Vec<Movement> {
+    let payment_id = operation.payment_id().or(operation.answer().map(|(_, id, _)| id));
     if let Operation::Admin(admin) = operation.inner()
         && let Some((to, amount, reference)) = admin.issue()
     {
@@ -52,15 +55,20 @@ fn movements(operation: &Operation) -> Vec<Movement> {
             to,
             amount,
             reference: reference.map(Box::from),
+            payment_id,
         }];
     }
-    let payments = (0..).zip(operation.payments().iter().cloned());
+    let accepted =
+        event.filter(|it| matches!(it.kind, EventKind::OfferEnded(_, OfferEnd::Accepted)));
+    let payments = (0..)
+        .zip(operation.payments().iter().cloned().chain(accepted.map(|it| it.payment().transfer)));
     let movement = |(leg, it): (_, kestrel_types::Transfer)| Movement {
         leg,
         from: Some(it.from),
         to: it.to,
         amount: it.amount,
         reference: it.reference,
+        payment_id,
     };
     payments.map(movement).collect()
 }

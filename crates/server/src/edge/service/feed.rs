@@ -196,6 +196,7 @@ fn entry(entry: FeedEntry) -> pb::FeedEntry {
         to: movement.to.0,
         amount: movement.amount.0,
         reference: movement.reference.map(String::from).unwrap_or_default(),
+        payment_id: movement.payment_id.map(|id| id.to_string()),
     };
     pb::FeedEntry {
         height: entry.place.height.0,

@@ -96,6 +96,7 @@ impl Service {
             limits: Some(member.limits.into()),
             ranges: member.ranges,
             holds: member.holds,
+            offers_max: member.offers_max,
         };
         Ok(pb::GetMemberResponse { member: Some(member), height: height.0 })
     }

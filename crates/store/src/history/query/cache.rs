@@ -40,6 +40,7 @@ pub(in crate::history) struct Decoded {
 
 /// A request that used up its number.
 pub(in crate::history) struct Recorded<'a> {
+    block: &'a Executed,
     pub(in crate::history) place: Place,
     pub(in crate::history) client: ClientId,
     pub(in crate::history) request: &'a Request,
@@ -50,7 +51,7 @@ impl Recorded<'_> {
     /// The money that it moved.
     pub(in crate::history) fn movements(&self) -> impl Iterator<Item = Movement<&str>> {
         let settled = (self.outcome == Outcome::Settled).then_some(&self.request.operation);
-        settled.into_iter().flat_map(Movement::of)
+        settled.into_iter().flat_map(|it| Movement::at(self.block, self.place.index, it))
     }
 }
 
@@ -156,7 +157,7 @@ impl Decoded {
     }
 
     fn record<'a>(
-        &self,
+        &'a self,
         index: u32,
         client: ClientId,
         request: &'a Request,
@@ -164,7 +165,7 @@ impl Decoded {
         let executed = &self.block.executed;
         let Effect::Recorded(outcome) = executed.effects[index as usize] else { return None };
         let place = Place { height: executed.header.height, index };
-        Some(Recorded { place, client, request, outcome })
+        Some(Recorded { block: executed, place, client, request, outcome })
     }
 }
 

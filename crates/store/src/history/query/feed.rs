@@ -73,7 +73,7 @@ pub struct Feed {
 
 impl FeedEntry {
     fn new(member: MemberId, decoded: &Decoded, recorded: &Recorded<'_>) -> Self {
-        let Recorded { place, client, request, outcome } = *recorded;
+        let Recorded { place, client, request, outcome, .. } = *recorded;
         let received = recorded.movements().filter(|one| decoded.owner(one.to) == Some(member));
         Self {
             place,

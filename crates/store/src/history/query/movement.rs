@@ -1,6 +1,6 @@
 //! The payments that a settled request makes.
 
-use kestrel_types::{AccountId, Amount, Operation};
+use kestrel_types::{AccountId, Amount, Executed, Operation, PaymentId};
 
 /// Money that reached one account.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,40 +15,58 @@ pub struct Movement<Text = Box<str>> {
     pub amount: Amount,
     /// The payer's reference.
     pub reference: Option<Text>,
+    /// The payer's id for the payment.
+    pub payment_id: Option<PaymentId>,
 }
 
 impl<'a> Movement<&'a str> {
-    /// What an operation moves if it settles.
+    /// What an operation names as moving if it settles. An acceptance names nothing: see [`Self::at`].
     pub fn of(operation: &'a Operation) -> impl Iterator<Item = Self> {
-        let payments = (0..=u8::MAX).zip(operation.payments()).map(|(leg, transfer)| Self {
+        let payment_id = operation.payment_id();
+        let new = move |from, to, amount, reference| Self {
+            leg: 0,
+            from,
+            to,
+            amount,
+            reference,
+            payment_id,
+        };
+        let payments = (0..=u8::MAX).zip(operation.payments()).map(move |(leg, it)| Self {
             leg,
-            from: Some(transfer.from),
-            to: transfer.to,
-            amount: transfer.amount,
-            reference: transfer.reference.as_deref(),
+            ..new(Some(it.from), it.to, it.amount, it.reference.as_deref())
         });
         let funding = match operation.inner() {
-            Operation::Admin(admin) => admin.issue().map(|(to, amount, reference)| Self {
-                leg: 0,
-                from: None,
-                to,
-                amount,
-                reference,
-            }),
-            Operation::Withdraw(it) => Some(Self {
-                leg: 0,
-                from: Some(it.account),
-                to: AccountId::NONE,
-                amount: it.amount,
-                reference: Some(&*it.reference).filter(|text| !text.is_empty()),
-            }),
+            Operation::Admin(admin) => {
+                admin.issue().map(|(to, amount, text)| new(None, to, amount, text))
+            }
+            Operation::Withdraw(it) => {
+                let reference = Some(&*it.reference).filter(|text| !text.is_empty());
+                Some(new(Some(it.account), AccountId::NONE, it.amount, reference))
+            }
             _ => None,
         };
         payments.chain(funding)
     }
 
+    /// What was moved by `operation`, which settled at this index of a block.
+    pub fn at(
+        block: &'a Executed,
+        index: u32,
+        operation: &'a Operation,
+    ) -> impl Iterator<Item = Self> {
+        let accepted = matches!(operation, Operation::Accept { .. }).then(|| block.event(index));
+        Self::of(operation).chain(accepted.flatten().map(|event| Self {
+            leg: 0,
+            from: Some(event.from),
+            to: event.to,
+            amount: event.amount,
+            reference: event.reference.text(),
+            payment_id: event.kind.payment_id(),
+        }))
+    }
+
     pub(in crate::history) fn into_owned(self) -> Movement {
-        let Self { leg, from, to, amount, reference } = self;
-        Movement { leg, from, to, amount, reference: reference.map(Box::from) }
+        let Self { leg, from, to, amount, reference, payment_id } = self;
+        Movement { leg, from, to, amount, reference: reference.map(Box::from), payment_id }
     }
 }

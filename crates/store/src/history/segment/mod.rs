@@ -13,6 +13,7 @@
 //! chose. The salt is secret so that they cannot put a frame there. Its tag makes the first block a second
 //! copy of the salt.
 
+mod events;
 pub(super) mod piece;
 pub(super) mod results;
 pub(super) mod stored;

@@ -10,7 +10,7 @@
 //!   account             unless implied
 //!   owner               unless implied
 //!   balance
-//! events                to the end, so none if the block has none, as under the first rules
+//! events                see `events`; no bytes if the block has none, as under the first rules
 //! ```
 //!
 //! Execution lists openings about as payments first name them, so nearly every account is implied.
@@ -22,6 +22,7 @@ use kestrel_types::{
 };
 use serde::de::DeserializeOwned;
 
+use super::events;
 use crate::history::varint;
 
 const USUAL: Effect = Effect::Recorded(Outcome::Settled);
@@ -61,7 +62,7 @@ pub(in crate::history) fn encode(executed: &Executed) -> Vec<u8> {
         varint::put_signed(balance.0, &mut bytes);
         ahead = &ahead[found + 1..];
     }
-    executed.events.iter().for_each(|event| codec::encode_into(event, &mut bytes));
+    events::encode(executed, &mut bytes);
     bytes
 }
 
@@ -85,15 +86,12 @@ pub(in crate::history) fn decode(body: &Body, mut bytes: &[u8]) -> Result<Result
         };
         openings.push(Opening { account, owner, balance: take(bytes)? });
     }
-    let mut events = Vec::new();
-    while !bytes.is_empty() {
-        events.push(LedgerEvent { index: (effects.len() + events.len()) as u32, ..take(bytes)? });
-    }
+    let events = events::decode(body, &effects, &currencies, bytes)?;
     Ok((effects, currencies, openings, events))
 }
 
 #[inline]
-fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
+pub(super) fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
     let value;
     (value, *bytes) = codec::decode_prefix(bytes)?;
     Ok(value)

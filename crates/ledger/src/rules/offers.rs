@@ -1,0 +1,166 @@
+//! Offers. One reserves the payer's funds and cap as a hold does, and only its payee or its lifetime
+//! ends it.
+//!
+//! An offer's row is all that makes an answer count, so each offer ends once. An answer that finds no
+//! row changes nothing, and its gateway looks up how the offer ended.
+//!
+//! A block expires only so many offers. One that is overdue keeps its money reserved for a few blocks
+//! more, and an answer to it only makes it expire.
+
+use kestrel_types::{
+    Amount, BLOCK_OFFER_EXPIRIES_MAX, Body, Elapsed, EventKind, LedgerEvent, MemberId,
+    OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT, OfferEnd, Operation, Outcome, PaymentId, Reference,
+    Refusal, Transfer,
+};
+
+use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
+use crate::{offer_table::OfferRow, storage::Slot};
+
+/// Open offers take about 150 bytes each, so this many take 1.3 GB.
+const CROWDED_OFFERS: usize = 1 << 23;
+/// What each member may still have open beyond that, so that nobody can shut the others out.
+const CROWDED_OFFERS_EACH: u32 = 1024;
+
+impl Rules<'_> {
+    /// The payee sees the offer, so it may show the payer whether that account can be paid.
+    pub(super) fn offer(
+        &mut self,
+        sender: MemberId,
+        (id, lifetime_ms): (Option<PaymentId>, u32),
+        transfer: &Transfer,
+        guess: Guess,
+    ) -> Verdict {
+        let (offers, member) =
+            (&self.state.offers, self.state.member(sender).expect("it has a key"));
+        let id =
+            id.filter(|id| offers.find((member, *id)).is_none()).ok_or(Refusal::InvalidOffer)?;
+        require((1..=OFFER_LIFETIME_MS_MAX).contains(&lifetime_ms), Refusal::InvalidLifetime)?;
+        let Payment { from, to, amount } = self.check(sender, transfer, guess)?;
+        let limit = offers_allowed(self.state.members[member].offers_max, offers.rows().len());
+        require(offers.slots().count(member) < limit, Refusal::TooManyOffers)?;
+        require_room(offers)?;
+        let to = to.ok_or(Refusal::UnknownPayee)?;
+
+        let expires = Elapsed(self.globals.elapsed.0.saturating_add(u64::from(lifetime_ms) * 1000));
+        let (made_at, reference) = (self.height, Reference::new(transfer.reference.as_deref()));
+        let offer = OfferRow { name: (member, id), from, to, amount, expires, made_at, reference };
+        self.state.offers.push(offer);
+        let event = self.event_of(&offer, EventKind::Offered { id, lifetime_ms });
+        self.reserve(from, event.payer != event.payee, amount);
+        self.events.push(event);
+        Ok(())
+    }
+
+    /// The open offer that `answer` names, if it was made to `sender`.
+    #[inline]
+    pub(crate) fn answered_offer(&self, sender: MemberId, answer: &Operation) -> Option<Slot> {
+        let (payer, id, _) = answer.answer()?;
+        let slot = self.state.offers.find((self.state.member(payer)?, id))?;
+        (self.state.accounts[self.state.offers[slot].to].owner == sender).then_some(slot)
+    }
+
+    /// Ends the offer that `answer` names, even if it is refused. Were the offer left open, a late copy
+    /// of the answer could settle after its sender had been told that it had not.
+    pub(super) fn answer(&mut self, sender: MemberId, answer: &Operation) -> Verdict {
+        let (slot, (.., asked)) = self
+            .answered_offer(sender, answer)
+            .zip(answer.answer())
+            .ok_or(Refusal::UnknownOffer)?;
+        let OfferRow { from, to, amount, expires, .. } = self.state.offers[slot];
+        let can_settle = self.state.accounts[from].status.can_pay()
+            && self.state.accounts[to].status.can_be_paid();
+        let end = match asked {
+            _ if expires <= self.globals.elapsed => OfferEnd::Expired,
+            OfferEnd::Accepted if !can_settle => OfferEnd::Cancelled,
+            _ => asked,
+        };
+        let event = self.end_offer(slot, end);
+        self.events.push(event);
+        if end == OfferEnd::Accepted {
+            self.pay(Payment { from, to: Some(to), amount });
+        }
+        match end.outcome_of(asked) {
+            Outcome::Settled => Ok(()),
+            Outcome::Refused(refusal) => Err(refusal),
+        }
+    }
+
+    /// Ends offers whose time has come. A block does this before its first request.
+    pub(crate) fn expire_offers(&mut self, events: &mut Vec<LedgerEvent>) {
+        for name in self.state.offers.due(self.globals.elapsed, BLOCK_OFFER_EXPIRIES_MAX) {
+            let slot = self.state.offers.find(name).expect("it is open");
+            events.push(self.end_offer(slot, OfferEnd::Expired));
+        }
+    }
+
+    /// A limit below what the member has open ends no offer.
+    pub(super) fn set_offer_limit(&mut self, member: MemberId, offers_max: u32) -> Verdict {
+        let slot = self.state.member(member).ok_or(Refusal::UnknownMember)?;
+        self.state.members.edit(slot).offers_max = Some(offers_max);
+        Ok(())
+    }
+
+    /// An answer takes three trips to memory, one after another: to the index, the row and the accounts.
+    /// This makes each kind of trip for many answers at once, so that they overlap.
+    pub(crate) fn prefetch_offers(&mut self, body: &Body) {
+        let state = &*self.state;
+        if state.offers.rows().is_empty() {
+            return;
+        }
+        let (index, mut answered, mut offered) = (&state.offers.slots().by_name, Vec::new(), 0);
+        for (client, request) in body.requests() {
+            if let Some((payer, id, _)) = request.operation.answer() {
+                answered.extend(
+                    state.member(payer).map(|it| (it, id)).inspect(|it| index.prefetch(*it)),
+                );
+            } else if let Operation::Offer { .. } = request.operation.inner() {
+                state
+                    .member(client.member)
+                    .zip(request.operation.payment_id())
+                    .inspect(|it| index.prefetch(*it));
+                offered += 1;
+            }
+        }
+        self.events.reserve(answered.len() + offered);
+        let slots = Vec::from_iter(answered.iter().filter_map(|it| index.candidates(*it).next()));
+        slots.iter().for_each(|slot| state.offers.prefetch(*slot));
+        for account in
+            slots.iter().flat_map(|slot| [state.offers[*slot].from, state.offers[*slot].to])
+        {
+            state.accounts.prefetch(account);
+            self.openings.prefetch(account);
+        }
+    }
+
+    #[inline]
+    fn end_offer(&mut self, slot: Slot, end: OfferEnd) -> LedgerEvent {
+        let offer @ &OfferRow { name: (_, id), from, amount, .. } = &self.state.offers[slot];
+        let event = self.event_of(offer, EventKind::OfferEnded(id, end));
+        self.state.offers.swap_remove(slot);
+        self.reserve(from, event.payer != event.payee, -amount);
+        event
+    }
+
+    #[inline]
+    fn event_of(&self, offer: &OfferRow, kind: EventKind) -> LedgerEvent {
+        let (from, to) = (&self.state.accounts[offer.from], &self.state.accounts[offer.to]);
+        LedgerEvent {
+            index: self.index,
+            kind,
+            payer: from.owner,
+            payee: to.owner,
+            from: from.id,
+            to: to.id,
+            amount: Amount(offer.amount as u64),
+            currency: from.currency,
+            reference: offer.reference,
+        }
+    }
+}
+
+/// How many open offers a member with this limit may have, while all members together have `total`.
+#[inline]
+fn offers_allowed(limit: Option<u32>, total: usize) -> u32 {
+    let limit = limit.unwrap_or(OFFERS_MAX_DEFAULT);
+    if total < CROWDED_OFFERS { limit } else { limit.min(CROWDED_OFFERS_EACH) }
+}

@@ -1,0 +1,129 @@
+//! Offers, as a plain list.
+
+use kestrel_types::{
+    AccountStatus::{CreditsBlocked, Open},
+    EventKind, Height, LedgerEvent, MemberId, OfferEnd, Operation, PaymentId, Reference,
+    Refusal::*,
+    Transfer,
+};
+
+use crate::{
+    Model,
+    rules::{Verdict, refuse_if},
+};
+
+/// An open offer.
+#[derive(Clone)]
+pub(crate) struct Offer {
+    pub(crate) payer: MemberId,
+    pub(crate) payee: MemberId,
+    id: PaymentId,
+    pub(crate) transfer: Transfer,
+    expires: u64,
+    made_at: Height,
+}
+
+impl Model {
+    pub(crate) fn offer(
+        &mut self,
+        payer: MemberId,
+        id: Option<PaymentId>,
+        transfer: &Transfer,
+        lifetime_ms: u32,
+    ) -> Verdict {
+        let id = id.ok_or(InvalidOffer)?;
+        let own = Vec::from_iter(self.offers.iter().filter(|it| it.payer == payer).map(|it| it.id));
+        refuse_if([
+            (own.contains(&id), InvalidOffer),
+            (lifetime_ms == 0 || lifetime_ms > 3_600_000, InvalidLifetime),
+        ])?;
+        self.may_pay(payer, transfer)?;
+        // No ledger here is so crowded that the limit falls.
+        let limit = self.offer_limits.get(&payer).copied().unwrap_or(1_048_576);
+        refuse_if([
+            (own.len() >= limit as usize, TooManyOffers),
+            (!self.is_payable(transfer), UnknownPayee),
+        ])?;
+        let offer = Offer {
+            payer,
+            payee: self.edit(transfer.to).owner,
+            id,
+            transfer: transfer.clone(),
+            expires: self.globals.elapsed.0.saturating_add(u64::from(lifetime_ms) * 1000),
+            made_at: self.header.height.next(),
+        };
+        self.edit(transfer.from).held.0 += transfer.amount.0;
+        self.revise(transfer.from);
+        self.event = Some(self.event_of(&offer, EventKind::Offered { id, lifetime_ms }));
+        self.offers.push(offer);
+        Ok(())
+    }
+
+    /// The position of the open offer that `answer` names, if it was made to `sender`.
+    pub(crate) fn answered_offer(&self, sender: MemberId, answer: &Operation) -> Option<usize> {
+        let (payer, id, _) = answer.answer()?;
+        self.offers.iter().position(|it| (it.payer, it.id, it.payee) == (payer, id, sender))
+    }
+
+    pub(crate) fn answer(&mut self, sender: MemberId, answer: &Operation) -> Verdict {
+        let nth = self.answered_offer(sender, answer).expect("any other answer is a repeat");
+        let Offer { transfer, expires, .. } = self.offers[nth].clone();
+        let can_pay = matches!(self.edit(transfer.from).status, Open | CreditsBlocked);
+        let (end, verdict) = match *answer {
+            _ if expires <= self.globals.elapsed.0 => (OfferEnd::Expired, Err(OfferExpired)),
+            Operation::Reject { reason, .. } => (OfferEnd::Rejected(reason), Ok(())),
+            _ if can_pay && self.is_payable(&transfer) => (OfferEnd::Accepted, Ok(())),
+            _ => (OfferEnd::Cancelled, Err(OfferCancelled)),
+        };
+        self.event = Some(self.end_offer(nth, end));
+        if end == OfferEnd::Accepted {
+            self.pay(&transfer);
+        }
+        verdict
+    }
+
+    pub(crate) fn expire_offers(&mut self) -> Vec<LedgerEvent> {
+        let mut due = self.offers.clone();
+        due.retain(|offer| offer.expires <= self.globals.elapsed.0);
+        due.sort_by_key(|it| (it.expires, it.made_at, self.member_slot(it.payer), it.id));
+        let expire = |due: &Offer| {
+            let nth = self.offers.iter().position(|it| (it.payer, it.id) == (due.payer, due.id));
+            self.end_offer(nth.expect("it is open"), OfferEnd::Expired)
+        };
+        due.iter().take(4096).map(expire).collect()
+    }
+
+    /// The numbers and the bytes of each row.
+    pub(crate) fn offer_rows(&self) -> impl Iterator<Item = ([u64; 7], Vec<u8>)> {
+        let slot = |id| self.accounts.iter().take_while(|one| one.id != id).count() as u64;
+        self.offers.iter().map(move |offer @ Offer { transfer, id, .. }| {
+            let text = Reference::new(transfer.reference.as_deref()).as_bytes().to_vec();
+            let [low, high] = [0, 1].map(|half| u64::from_le_bytes(id.0.as_chunks().0[half]));
+            let name = self.member_slot(offer.payer) + ((text.len() as u64) << 32);
+            let accounts = slot(transfer.from) + (slot(transfer.to) << 32);
+            ([low, high, name, accounts, transfer.amount.0, offer.expires, offer.made_at.0], text)
+        })
+    }
+
+    fn member_slot(&self, member: MemberId) -> u64 {
+        self.members.iter().take_while(|one| one.0 != member).count() as u64
+    }
+
+    fn end_offer(&mut self, nth: usize, end: OfferEnd) -> LedgerEvent {
+        let offer = self.offers.swap_remove(nth);
+        self.edit(offer.transfer.from).held.0 -= offer.transfer.amount.0;
+        self.revise(offer.transfer.from);
+        self.event_of(&offer, EventKind::OfferEnded(offer.id, end))
+    }
+
+    fn event_of(
+        &self,
+        &Offer { payer, payee, ref transfer, .. }: &Offer,
+        kind: EventKind,
+    ) -> LedgerEvent {
+        let Transfer { from, to, amount, .. } = *transfer;
+        let currency = self.account(from).expect("it has reserved money").currency;
+        let reference = Reference::new(transfer.reference.as_deref());
+        LedgerEvent { index: 0, kind, payer, payee, from, to, amount, currency, reference }
+    }
+}
