@@ -84,11 +84,12 @@ impl Receipt {
             return Some(Self {
                 member: event.payee,
                 numbers: Numbers::Sealed(Digest(seal(&blind, 0, Seq(0)))),
-                payment_id: None,
+
                 content: Content::Event(event),
                 outcome: Outcome::Settled,
                 path: Path::of(index, tree.leaves()),
                 finality,
+                payment_id: None,
             });
         };
         let Effect::Recorded(outcome) = *block.effects.get(nth)? else { return None };
