@@ -54,12 +54,15 @@ impl From<(u64, u64, i64)> for Opening {
     }
 }
 
-/// Each account's owner and balance.
-pub(crate) struct Books(HashMap<AccountId, (MemberId, Balance)>);
+/// Each account's owner and balance, and what open offers reserve of those that have any.
+pub(crate) struct Books(HashMap<AccountId, (MemberId, Balance)>, HashMap<AccountId, u64>);
 
 impl FromIterator<Opening> for Books {
     fn from_iter<I: IntoIterator<Item = Opening>>(openings: I) -> Self {
-        Self(openings.into_iter().map(|one| (one.account, (one.member, one.balance))).collect())
+        Self(
+            openings.into_iter().map(|one| (one.account, (one.member, one.balance))).collect(),
+            HashMap::default(),
+        )
     }
 }
 
@@ -75,9 +78,32 @@ impl Books {
     /// Applies a payment unless it breaks a rule, and says whether the ledger agreed. Of several
     /// broken rules the ledger may name any.
     pub(crate) fn apply(&mut self, sender: MemberId, payment: Payment, claimed: Outcome) -> bool {
+        self.judge_refusal(sender, payment, claimed).unwrap_or_else(|| {
+            self.pay(payment);
+            claimed == Outcome::Settled
+        })
+    }
+
+    /// Likewise, but it only reserves the money.
+    pub(crate) fn reserve(&mut self, sender: MemberId, payment: Payment, claimed: Outcome) -> bool {
+        self.judge_refusal(sender, payment, claimed).unwrap_or_else(|| {
+            *self.1.entry(payment.from).or_default() += payment.amount.0;
+            claimed == Outcome::Settled
+        })
+    }
+
+    pub(crate) fn settle_reserved(&mut self, payment: Payment) {
+        let left = self.1.remove(&payment.from).unwrap_or(0).saturating_sub(payment.amount.0);
+        self.1.extend((left > 0).then_some((payment.from, left)));
+        self.pay(payment);
+    }
+
+    /// If the payment breaks a rule, whether the ledger refused it for one that it breaks.
+    fn judge_refusal(&self, sender: MemberId, payment: Payment, claimed: Outcome) -> Option<bool> {
         let Payment { from, to, amount } = payment;
         let payer = self.get(from);
-        let short = |(_, balance): (_, Balance)| i128::from(balance.0) < amount.0.into();
+        let reserved = i128::from(self.1.get(&from).copied().unwrap_or(0));
+        let short = |(_, balance): (_, Balance)| i128::from(balance.0) - reserved < amount.0.into();
         let rules = [
             (Refusal::ZeroAmount, amount.0 == 0),
             (Refusal::SameAccount, from == to),
@@ -85,13 +111,14 @@ impl Books {
             (Refusal::NotOwner, payer.is_none_or(|(owner, _)| owner != sender)),
             (Refusal::InsufficientFunds, payer.is_some_and(short)),
         ];
-        if rules.iter().any(|&(_, broken)| broken) {
-            return rules.iter().any(|&(rule, broken)| broken && claimed == Outcome::Refused(rule));
-        }
+        let mut broken = rules.iter().filter(|(_, is_broken)| *is_broken).peekable();
+        broken.peek().is_some().then(|| broken.any(|(rule, _)| claimed == Outcome::Refused(*rule)))
+    }
+
+    fn pay(&mut self, Payment { from, to, amount }: Payment) {
         let amount = amount.0.cast_signed();
         self.0.entry(from).and_modify(|(_, balance)| balance.0 -= amount);
         self.0.entry(to).and_modify(|(_, balance)| balance.0 += amount);
-        claimed == Outcome::Settled
     }
 
     /// Describes each way in which a list of all balances differs from the books.

@@ -17,6 +17,7 @@ use kestrel_types::{
 
 use super::{
     args::Args,
+    offers::Offers,
     record::{self, LogFile},
     replay::{Replay, Wrongs},
     traffic::Traffic,
@@ -60,6 +61,9 @@ impl Audit {
         let record_dir = args.record.clone();
         let mut replay = Replay::new(&*traffic);
         replay.first_outsider = args.attack.as_ref().map(|_| MemberId(args.load.members + 1));
+        if let Some(offers) = Offers::of(args, &*traffic) {
+            replay.expect(offers);
+        }
         replay.reference_bytes = args.load.reference_bytes;
         let (header, _) = operator.header(None).await?;
         if args.remote.cluster_dir.is_some() && header.requests_total > 0 {

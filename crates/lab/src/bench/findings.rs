@@ -15,6 +15,7 @@ use super::{
     audit::Audit,
     faults::Happened,
     observe::Observed,
+    offers::{Offers, Step},
     record,
     report::{FaultReport, HeavyReport, Report, SiteReport},
     traffic::{RowId, Traffic},
@@ -29,6 +30,8 @@ pub(super) struct Findings<'a> {
     audit: Audit,
     samples: Samples,
     timeline: Vec<Moment>,
+    /// With `--offers`, each payment from when it was due until both sides knew its outcome.
+    payments: Option<Samples>,
 }
 
 impl<'a> Findings<'a> {
@@ -57,8 +60,47 @@ impl<'a> Findings<'a> {
                 bystander: heavy_members.as_ref().is_none_or(|heavy| !heavy.contains(&member)),
             })
         };
+        let (offers, rows) = (audit.replay.offers, || (0..traffic.rows()).into_par_iter());
+        let told_us = |id, step| Some(answers.get(offers?.row(id, step))?.1);
+        let until = |from: Sample, end_us: Option<u64>| {
+            let wait_us = end_us.unwrap_or(observed.gave_up_us).saturating_sub(from.due_us);
+            Sample {
+                wait_us: wait_us.try_into().unwrap_or(u32::MAX),
+                answered: end_us.is_some(),
+                ..from
+            }
+        };
+        let acceptance = |id| {
+            let payee = offers?
+                .payee(&audit.replay, traffic, id)
+                .filter(|it| observed.stats.contains_key(it))?;
+            let due = Sample {
+                due_us: told_us(id, Step::Noticed).unwrap_or_else(|| traffic.heading(id).0),
+                site: site_of(payee, observed.sites) as u8,
+                heavy: traffic.is_heavy(id),
+                bystander: !traffic.is_heavy(id),
+                ..Sample::default()
+            };
+            // The last acceptances fall due after the run's end, and count with its last moment.
+            Some(Sample {
+                due_us: due.due_us.min(observed.end_us - 1),
+                ..until(due, told_us(id, Step::Accepted))
+            })
+        };
+        let payment = |id| {
+            let offer = sample(id)?;
+            let Some(payee) = offers?.payee(&audit.replay, traffic, id) else { return Some(offer) };
+            // Another load machine's payee is not waited for.
+            let step =
+                if observed.stats.contains_key(&payee) { Step::Accepted } else { Step::Ended };
+            Some(until(
+                offer,
+                told_us(id, Step::Ended).zip(told_us(id, step)).map(|(one, other)| one.max(other)),
+            ))
+        };
         let samples =
-            Samples::new((0..traffic.rows()).into_par_iter().filter_map(sample).collect());
+            Samples::new(rows().filter_map(sample).chain(rows().filter_map(acceptance)).collect());
+        let payments = offers.map(|_| Samples::new(rows().filter_map(payment).collect()));
         let timeline = samples.timeline();
         if let Some(dir) = &args.record {
             record::answers(dir, answers, (0..traffic.rows()).filter(|&id| sample(id).is_some()))?;
@@ -68,7 +110,9 @@ impl<'a> Findings<'a> {
         for path in args.timeline.iter().chain(&in_record) {
             record::timeline(path, &timeline, rss_mb)?;
         }
-        for id in (0..traffic.rows()).filter(|&id| is_wrong(id)).collect::<Vec<_>>() {
+        for id in
+            (0..Offers::answer_rows(args, traffic)).filter(|&id| is_wrong(id)).collect::<Vec<_>>()
+        {
             let (told, truth) = (answers.get(id), audit.replay.truth(id));
             audit.wrongs.add(format_args!("row {id} was told {told:?}; the log says {truth:?}"));
         }
@@ -76,7 +120,7 @@ impl<'a> Findings<'a> {
         for fed in observed.fed.iter().filter(|_| args.remote.sites.is_empty()) {
             audit.check_feeds(&fed.entries_by_member);
         }
-        Ok(Self { args, observed, audit, samples, timeline })
+        Ok(Self { args, observed, audit, samples, timeline, payments })
     }
 
     fn measured_from_us(&self) -> u64 {
@@ -106,6 +150,12 @@ impl<'a> Findings<'a> {
             stall_ms_max: self.samples.stall_ms(site as u8, self.measured_from_us()..all.end),
         };
         let sites: Vec<_> = (0..observed.sites).into_par_iter().map(site).collect();
+        let payments = self
+            .payments
+            .as_ref()
+            .map(|it| it.measured(all.clone(), self.measured_from_us(), |_| true));
+        let unfinished =
+            payments.as_ref().map(|it| it.offered - it.answered).filter(|count| *count > 0);
         let mut waits = self.waits(all, |_| true);
         waits.wrong = audit.wrongs.count;
         let errors = observed.tally.errors.lock();
@@ -136,6 +186,9 @@ impl<'a> Findings<'a> {
                 .flatten()
                 .cloned()
                 .chain(errors)
+                .chain(unfinished.map(|count| {
+                    format!("{count} payments have a side that was never told their end")
+                }))
                 .collect(),
             replicas_checked: audit.replicas_checked.clone(),
             height: audit.header.height,
@@ -150,6 +203,8 @@ impl<'a> Findings<'a> {
             history_bytes_per_transfer: (observed.history_bytes)
                 .filter(|_| logged > 0 && args.cluster.retention_mib.is_none())
                 .map(|bytes| (bytes * 10 / logged) as f64 / 10.0),
+            payment_p50_ms: payments.as_ref().map(|it| it.p50_ms),
+            payment_p99_ms: payments.map(|it| it.p99_ms),
             costs: observed.costs.clone(),
             waits,
             floor_ms: floor.wait.as_micros() as f64 / 1e3,

@@ -19,6 +19,7 @@ mod findings;
 mod load;
 mod monitor;
 mod observe;
+mod offers;
 mod read_flood;
 mod readers;
 pub mod rebuild;

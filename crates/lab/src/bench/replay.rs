@@ -8,6 +8,7 @@ use kestrel_types::{
 
 use super::{
     answers::{Packed, Verdict},
+    offers::Offers,
     read_flood::GAPPED_CLIENT,
     traffic::{RowId, Traffic, reference},
 };
@@ -41,7 +42,9 @@ pub(super) struct Replay {
     pub(super) books: Books,
     /// What each row should have been told, once its number is in the log.
     truths: Vec<Packed>,
-    rows_decided: RowId,
+    rows: RowId,
+    pub(super) rows_decided: RowId,
+    pub(super) offers: Option<Offers>,
     /// Members from this one on belong to an attack. They own nothing, and send no rows.
     pub(super) first_outsider: Option<MemberId>,
     /// The length of the reference that every row was sent with.
@@ -54,10 +57,22 @@ impl Replay {
         Self {
             books: traffic.openings().collect(),
             truths,
+            rows: traffic.rows(),
             rows_decided: 0,
+            offers: None,
             first_outsider: None,
             reference_bytes: 0,
         }
+    }
+
+    /// Expects each row to be offered and accepted.
+    pub(super) fn expect(&mut self, offers: Offers) {
+        self.offers = Some(offers);
+        self.truths.resize(self.rows as usize * Offers::STEPS as usize, Packed::default());
+    }
+
+    pub(super) fn decide(&mut self, id: RowId, truth: Verdict) {
+        self.truths[id as usize] = truth.into();
     }
 
     pub(super) fn truth(&self, id: RowId) -> Option<Verdict> {
@@ -65,7 +80,7 @@ impl Replay {
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.rows_decided as usize == self.truths.len()
+        self.rows_decided == self.rows
     }
 
     /// Holds the log's next entry against what was sent and against the rules.
@@ -73,7 +88,7 @@ impl Replay {
         &mut self,
         traffic: &dyn Traffic,
         place: Place,
-        (client, request, effect): &(ClientId, Request, Effect),
+        entry @ (client, request, effect): &(ClientId, Request, Effect),
         wrongs: &mut Wrongs,
     ) {
         let mut wrong = |why| wrongs.add(format_args!("{place:?}: {client:?} {request:?} {why}"));
@@ -89,6 +104,9 @@ impl Replay {
                 wrong("should have been refused");
             }
             return;
+        }
+        if let Some(offers) = self.offers {
+            return offers.replay(self, traffic, place, entry).unwrap_or_else(wrong);
         }
         let Some(payment) = Payment::of(&request.operation) else { return wrong("was never sent") };
         let attempts = traffic.attempts(*client, request.seq);
@@ -114,7 +132,7 @@ impl Replay {
         for &id in attempts {
             let same = attempts.len() == 1 || is_this(id);
             let verdict = if same { Verdict::Decided(outcome, place) } else { Verdict::Conflict };
-            self.truths[id as usize] = verdict.into();
+            self.decide(id, verdict);
             self.rows_decided += 1;
         }
     }

@@ -61,6 +61,11 @@ pub struct Report {
     pub(super) waits: Waits,
     pub(super) floor_ms: f64,
     pub(super) stall_ms_max: f64,
+    /// With `--offers`: from when an offer was due until both sides knew its outcome.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) payment_p50_ms: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) payment_p99_ms: Option<f64>,
     pub(super) worst_site_p99_ms: f64,
 }
 
@@ -172,6 +177,9 @@ impl Report {
                 f,
                 "flood    {answered:.0} reads/s answered, {refused:.0} refused, at site {site}"
             )?;
+        }
+        if let Some((p50, p99)) = self.payment_p50_ms.zip(self.payment_p99_ms) {
+            writeln!(f, "payments until both sides know: p50 {p50:.1} ms, p99 {p99:.1} ms")?;
         }
         if let Some(Fed { entries, lag_p50_ms: p50, lag_p99_ms: p99, .. }) = self.feeds {
             writeln!(f, "feeds    {entries} entries, lag p50 {p50:.0} ms, p99 {p99:.0} ms")?;

@@ -8,7 +8,7 @@ use serde::Serialize;
 const TIMELINE_STEP_US: u64 = 100_000;
 
 /// What became of one row that was offered.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
     pub(super) due_us: u64,
     /// Until its answer, or until the run gave up on it.
