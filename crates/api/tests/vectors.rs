@@ -83,6 +83,7 @@ fn vectors() -> Value {
         ("a transfer as its payee sees it", receipt(0, own(), payee)),
         ("final through a descendant", inherited.clone()),
         ("an expired hold", expiry(0)),
+        ("an expired offer", expiry(1)),
         ("a balance", balance.clone()),
     ]);
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));
@@ -151,6 +152,10 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
     let confirm = Box::new(Confirm { id: HoldId(8), transfer: pay(4, 20) });
     let admin = |name, admin| (name, 0, Operation::Admin(Box::new(admin)));
     let (member, key, account, currency) = (MemberId(3), KeyId(6), AccountId(9), Currency::EUR);
+    let (payer, id) = (MemberId(1), |nth| PaymentId([nth; 16]));
+    let invoice = Transfer { reference: Some("invoice-21".into()), ..pay(4, 5) };
+    let offer = |nth| Operation::offer(id(nth), invoice.clone(), 10_000);
+    let accept = |nth| Operation::Accept { payer, id: id(nth) };
     let without = [ReplicaId(1), ReplicaId(5)].into();
     let change = LimitsChange {
         ranges_max: Some(1),
@@ -194,6 +199,18 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
             "a block on debits",
             Admin::SetBlocked { account: AccountId(5), debits: true, credits: false },
         ),
+        ("an offer", 1, offer(1)),
+        ("an acceptance", 2, accept(1)),
+        ("an offer that is rejected", 1, offer(2)),
+        ("a rejection", 2, Operation::Reject { payer, id: id(2), reason: "AC04".parse().unwrap() }),
+        ("an offer that expires", 1, offer(3)),
+        ("an offer that is cancelled", 1, offer(4)),
+        admin(
+            "a block on credits",
+            Admin::SetBlocked { account: AccountId(4), debits: false, credits: true },
+        ),
+        ("an acceptance that cannot be paid", 2, accept(4)),
+        admin("a limit on offers", Admin::SetOfferLimit { member: payer, offers_max: 7 }),
         admin("a new member", Admin::AddMember { member, name: "Third Bank".into() }),
         admin("a new key", Admin::AddKey { member, key, hash: Digest([0xab; 32]) }),
         admin("a revocation", Admin::RevokeKey { member, key }),

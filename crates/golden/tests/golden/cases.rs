@@ -30,7 +30,7 @@ cases! {
         Operation::Transfer(_), Operation::Linked(_), Operation::Hold(_), Operation::Confirm(_),
         Operation::Release(_),
     ]
-    V2: [Operation::Identified(_), Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }];
+    V2: [Operation::Identified(_) | Operation::Offer { .. }, Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }];
     Operation::Admin(admin) => command_case(admin)
 }
 
@@ -41,7 +41,7 @@ cases! {
         CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
-    V2: [IssueWithReference { .. }, SetBlocked { .. }, SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }]
+    V2: [SetOfferLimit { .. }, IssueWithReference { .. }, SetBlocked { .. }, SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }]
 }
 
 cases! {
@@ -61,8 +61,9 @@ cases! {
         UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
-    V2: [FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster];
-    LedgerFull => "a table of 2^30 rows, which no golden file can hold"
+    V2: [InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster];
+    LedgerFull | OfferExpired | OfferAccepted | OfferRejected | UnknownOffer =>
+        "what needs more rows than a golden file can hold, or is told only by a gateway"
 }
 
 /// The case that a request shows: its operation if it settled, and otherwise its effect.

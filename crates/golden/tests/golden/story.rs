@@ -117,6 +117,25 @@ fn bounds(height: Height) -> Block {
         let (id, operation) = (PaymentId::from_name(&created_s.to_string()), pay(payer, payee));
         Operation::Identified(Box::new(Identified { id, created_s, operation }))
     }));
+    let id = |nth| PaymentId([nth; 16]);
+    let offer = |nth, lifetime_ms| Operation::offer(id(nth), transfer.clone(), lifetime_ms);
+    let accept = |nth| Operation::Accept { payer: owner, id: id(nth) };
+    let block_credits =
+        |credits| admin(Admin::SetBlocked { account: payee, debits: false, credits });
+    operations.extend([
+        admin(Admin::SetOfferLimit { member: owner, offers_max: 4 }),
+        Operation::Offer { transfer: transfer.clone(), lifetime_ms: 1 },
+        offer(1, OFFER_LIFETIME_MS_MAX + 1),
+        offer(2, OFFER_LIFETIME_MS_MAX),
+    ]);
+    operations.extend((3..=6).map(|nth| offer(nth, 1)));
+    operations.extend([
+        accept(2),
+        Operation::Reject { payer: owner, id: id(3), reason: "AC04".parse().unwrap() },
+        block_credits(true),
+        accept(4),
+        block_credits(false),
+    ]);
     for length in [TEXT_BYTES_MAX + 1, TEXT_BYTES_MAX] {
         let name = "n".repeat(length).into();
         operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));

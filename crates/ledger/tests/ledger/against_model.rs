@@ -94,7 +94,7 @@ fn the_traffic_meets_every_rule() {
             seen.extend(&executed.effects);
         }
     }
-    // Of these, one needs 2^30 rows, one the first rules, and the others are only told by gateways.
+    // These need 2^30 rows, the first rules or a mass expiry (see `offers`), or are only told by gateways.
     let refusals = Refusal::ALL.iter().filter(|it| {
         !matches!(
             it,
@@ -103,6 +103,7 @@ fn the_traffic_meets_every_rule() {
                 | Refusal::OfferAccepted
                 | Refusal::OfferRejected
                 | Refusal::UnknownOffer
+                | Refusal::OfferExpired
         )
     });
     let outcomes = refusals.map(|refusal| Outcome::Refused(*refusal)).chain([Outcome::Settled]);

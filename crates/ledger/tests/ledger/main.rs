@@ -5,6 +5,7 @@ mod checkpoints;
 mod genesis;
 mod groups;
 mod limits;
+mod offers;
 mod payment_ids;
 mod privacy;
 mod proofs;

@@ -1,0 +1,198 @@
+//! Offers, and expiries in bulk. The model executes every block too.
+
+use std::sync::Arc;
+
+use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger};
+use kestrel_model::{Model, block};
+use kestrel_types::{OfferEnd::*, Refusal::*, *};
+
+const FUNDS: i64 = 100_000;
+const SETTLED: Effect = Effect::Recorded(Outcome::Settled);
+
+/// Member `n` owns account `n`.
+fn genesis(members: u64) -> Genesis {
+    let keys = vec![(KeyId(0), Digest::default())];
+    let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
+    let rows = String::from_iter((1..=members).map(|id| format!("{id},{id},{FUNDS}\n")));
+    let accounts = GenesisAccount::from_csv(format!("account,member,balance\n{rows}").as_bytes());
+    Genesis {
+        members: (0..=members).map(member).collect(),
+        accounts: accounts.unwrap(),
+        ..Genesis::default()
+    }
+}
+
+struct Banks {
+    ledger: Ledger,
+    model: Option<Model>,
+    seq: u64,
+}
+
+impl Banks {
+    fn new() -> Self {
+        Self { model: Some(Model::new(&genesis(3))), ..Self::without_model(3) }
+    }
+
+    fn without_model(members: u64) -> Self {
+        Self {
+            ledger: Ledger::genesis(genesis(members), Default::default()).unwrap(),
+            model: None,
+            seq: 0,
+        }
+    }
+
+    /// Executes one block, so long after the last.
+    fn run(
+        &mut self,
+        after_ms: u64,
+        sent: impl IntoIterator<Item = (u64, Operation)>,
+    ) -> Arc<Executed> {
+        let batches = Vec::from_iter(sent.into_iter().map(|(member, operation)| {
+            self.seq += 1;
+            let seq = Seq(if operation.dedup() == Dedup::Number { self.seq } else { 0 });
+            Batch {
+                client: ClientId { member: MemberId(member), number: 0 },
+                key: KeyId(0),
+                timeline: TimelineId::FIRST,
+                requests: vec![Request { seq, operation }],
+                annex: Default::default(),
+            }
+        }));
+        let (height, elapsed_us) = (self.ledger.tip().height.next(), after_ms * 1000);
+        let times = BlockTime { time: Timestamp(0), elapsed_us };
+        let executed = self.ledger.execute(&[block(height, times, &batches)]).remove(0);
+        self.ledger.finalize(height);
+        self.model.iter_mut().for_each(|model| model.check(&executed));
+        executed
+    }
+
+    /// The effect of one request, and how it ended an offer, if it did.
+    fn send(&mut self, member: u64, operation: Operation) -> (Effect, Option<OfferEnd>) {
+        let executed = self.run(0, [(member, operation)]);
+        (executed.effects[0], ends(&executed).first().map(|(_, end)| *end))
+    }
+
+    /// The balance of an account, less what it began with, and what it holds.
+    fn account(&self, id: u64) -> (i64, u64) {
+        let account = self.ledger.final_state().account(AccountId(id)).unwrap();
+        (account.balance.0 - FUNDS, account.held.0)
+    }
+}
+
+fn ends(executed: &Executed) -> Vec<(PaymentId, OfferEnd)> {
+    let end = |event: &LedgerEvent| match event.kind {
+        EventKind::OfferEnded(id, end) => Some((id, end)),
+        _ => None,
+    };
+    executed.events.iter().filter_map(end).collect()
+}
+
+fn id(nth: usize) -> PaymentId {
+    PaymentId((nth as u128).to_be_bytes())
+}
+
+/// From member 1 to member 2.
+fn offer(nth: usize, amount: u64, lifetime_ms: u32) -> Operation {
+    Operation::offer(
+        id(nth),
+        Transfer::new(AccountId(1), AccountId(2), Amount(amount)),
+        lifetime_ms,
+    )
+}
+
+fn accept(nth: usize) -> Operation {
+    Operation::Accept { payer: MemberId(1), id: id(nth) }
+}
+
+fn admin(command: Admin) -> Operation {
+    Operation::Admin(command.into())
+}
+
+fn refused(refusal: Refusal) -> Effect {
+    Effect::Recorded(Outcome::Refused(refusal))
+}
+
+#[test]
+fn only_the_payees_first_answer_ends_an_offer() {
+    let (mut banks, reason) = (Banks::new(), "AC04".parse().unwrap());
+    let reject = |nth| Operation::Reject { payer: MemberId(1), id: id(nth), reason };
+    banks.run(0, [(1, offer(1, 30, 10)), (1, offer(2, 40, 10))]);
+    for stranger in [0, 1, 3] {
+        assert_eq!(banks.send(stranger, accept(1)), (Effect::Duplicate, None));
+        assert_eq!(banks.send(stranger, reject(1)), (Effect::Duplicate, None));
+    }
+    assert_eq!([1, 2].map(|id| banks.account(id)), [(0, 70), (0, 0)]);
+    assert_eq!(banks.send(2, accept(1)), (SETTLED, Some(Accepted)));
+    assert_eq!(banks.send(2, reject(2)), (SETTLED, Some(Rejected(reason))));
+    for late in [accept(1), reject(1), accept(2), reject(2)] {
+        assert_eq!(banks.send(2, late), (Effect::Duplicate, None));
+    }
+    assert_eq!(banks.send(1, offer(1, 30, 10)), (Effect::Duplicate, None));
+    assert_eq!(banks.run(10, []).events, []);
+    assert_eq!([1, 2].map(|id| banks.account(id)), [(-30, 0), (30, 0)]);
+}
+
+#[test]
+fn an_offer_lasts_exactly_its_lifetime() {
+    let mut banks = Banks::new();
+    banks.run(5, [(1, offer(1, 30, 10)), (1, offer(2, 40, 10))]);
+    assert_eq!(ends(&banks.run(9, [(2, accept(1))])), [(id(1), Accepted)]);
+    assert_eq!(ends(&banks.run(1, [(2, accept(2))])), [(id(2), Expired)]);
+    assert_eq!(banks.account(1), (-30, 0));
+}
+
+#[test]
+fn an_offer_reserves_funds_and_cap_so_that_its_acceptance_needs_neither() {
+    let mut banks = Banks::new();
+    let cap = |cap| {
+        admin(Admin::SetDebitCap {
+            member: MemberId(1),
+            currency: Currency::EUR,
+            cap: Some(Amount(cap)),
+        })
+    };
+    banks.run(0, [(0, cap(60_000)), (1, offer(1, 60_000, 10))]);
+    assert_eq!(banks.send(1, offer(2, 40_001, 10)).0, refused(InsufficientFunds));
+    assert_eq!(banks.send(1, offer(3, 1, 10)).0, refused(DebitCapExceeded));
+    banks.send(0, cap(0));
+    assert_eq!(banks.send(2, accept(1)), (SETTLED, Some(Accepted)));
+}
+
+#[test]
+fn an_acceptance_that_cannot_be_paid_ends_the_offer_for_good() {
+    for account in [1, 2].map(AccountId) {
+        let (mut banks, freeze) =
+            (Banks::new(), |frozen| admin(Admin::SetFrozen { account, frozen }));
+        banks.run(0, [(1, offer(1, 30, 10)), (0, freeze(true))]);
+        assert_eq!(banks.send(2, accept(1)), (refused(OfferCancelled), Some(Cancelled)));
+        banks.send(0, freeze(false));
+        assert_eq!(banks.send(2, accept(1)), (Effect::Duplicate, None));
+        assert_eq!(banks.account(1), (0, 0));
+    }
+}
+
+#[test]
+fn a_mass_expiry_takes_several_blocks_and_no_overdue_offer_is_accepted() {
+    let (mut banks, count) = (Banks::new(), BLOCK_OFFER_EXPIRIES_MAX + 10);
+    banks.run(0, (1..=count).rev().map(|nth| (1, offer(nth, 1, 10))));
+    let first = banks.run(10, [(2, accept(count))]);
+    assert_eq!(first.effects, [refused(OfferExpired)]);
+    assert_eq!((first.events.len(), banks.account(1)), (1 + BLOCK_OFFER_EXPIRIES_MAX, (0, 9)));
+    let mut all = [ends(&first), ends(&banks.run(0, []))].concat();
+    all.sort_by_key(|(id, _)| *id);
+    assert!(all.into_iter().eq((1..=count).map(|nth| (id(nth), Expired))));
+}
+
+#[test]
+fn many_members_whose_holds_expire_together_share_what_a_block_releases() {
+    let (members, each) = (128, 200);
+    let mut banks = Banks::without_model(members);
+    let hold = |member, id| {
+        let transfer = Transfer::new(AccountId(member), AccountId(999), Amount(1));
+        (member, Operation::Hold(Hold { id: HoldId(id), transfer, lifetime_ms: 1 }.into()))
+    };
+    banks.run(0, (1..=members).flat_map(|member| (0..each).map(move |id| hold(member, id))));
+    assert_eq!(banks.run(1, []).events.len(), BLOCK_HOLD_EXPIRIES_MAX);
+    assert!((1..=members).all(|id| banks.account(id) == (0, each - 128)));
+    assert_eq!(banks.run(0, []).events.len() as u64, members * (each - 128));
+}
