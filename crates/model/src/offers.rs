@@ -53,7 +53,6 @@ impl Model {
             made_at: self.header.height.next(),
         };
         self.edit(transfer.from).held.0 += transfer.amount.0;
-        self.revise(transfer.from);
         self.event = Some(self.event_of(&offer, EventKind::Offered { id, lifetime_ms }));
         self.offers.push(offer);
         Ok(())
@@ -112,7 +111,6 @@ impl Model {
     fn end_offer(&mut self, nth: usize, end: OfferEnd) -> LedgerEvent {
         let offer = self.offers.swap_remove(nth);
         self.edit(offer.transfer.from).held.0 -= offer.transfer.amount.0;
-        self.revise(offer.transfer.from);
         self.event_of(&offer, EventKind::OfferEnded(offer.id, end))
     }
 

@@ -150,7 +150,6 @@ impl Model {
         let reference = Reference::new(transfer.reference.as_deref());
         self.holds.push(Hold { member, id, from, to, is_external, amount, expires, reference });
         self.edit(from).held.0 += amount.0;
-        self.revise(from);
         Ok(())
     }
 
@@ -392,7 +391,6 @@ impl Model {
     fn end_hold(&mut self, nth: usize) {
         let hold = self.holds.swap_remove(nth);
         self.edit(hold.from).held.0 -= hold.amount.0;
-        self.revise(hold.from);
     }
 
     pub(crate) fn edit(&mut self, id: AccountId) -> &mut Account {

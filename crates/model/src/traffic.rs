@@ -6,8 +6,8 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, Confirm, Currency,
     Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId, MemberKey,
-    MemberLimits, Operation, Parcel, PaymentId, ReplicaId, Request, RulesSet, RulesVersion, Seq,
-    Support, Term, Ticket, TimelineId, Timestamp, Transfer, Withdrawal, codec,
+    MemberLimits, Operation, Parcel, PaymentId, Query, ReplicaId, Request, RulesSet, RulesVersion,
+    Seq, Support, Term, Ticket, TimelineId, Timestamp, Transfer, Withdrawal, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -98,7 +98,8 @@ impl Traffic {
         let accounts = accounts.collect();
         let member = MemberLimits { ranges_max: 12, holds_max: 3, ..MemberLimits::default() };
         let sweep_rows_max = NonZero::new(self.random.random_range(1..3)).expect("not 0");
-        let limits = Limits { member, sweep_rows_max };
+        let seal_interval_ms = NonZero::new(5).expect("not 0");
+        let limits = Limits { member, sweep_rows_max, seal_interval_ms };
         let secret = self.random.random();
         Genesis { secret, limits, members: members.collect(), accounts, ..Genesis::default() }
     }
@@ -113,7 +114,8 @@ impl Traffic {
             _ => self.now,
         };
         let batches = self.random.random_range(0..=self.shape.batches_max);
-        let batches: Vec<_> = (0..batches).map(|_| self.batch()).collect();
+        let queries = self.queries(height);
+        let batches: Vec<_> = (0..batches).map(|_| self.batch()).chain(queries).collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,
             draw => draw % 3 * 1000,
@@ -156,6 +158,18 @@ impl Traffic {
             requests,
             annex: Default::default(),
         }
+    }
+
+    /// They are drawn apart from the requests, which therefore do not depend on them.
+    fn queries(&self, height: Height) -> impl Iterator<Item = Batch> + use<> {
+        let mut random = ChaCha8Rng::seed_from_u64(self.now ^ height.0 << 32);
+        (0..[0, 0, 0, 0, 1, 1, 2, 7][random.random_range(0..8)]).map(move |_| {
+            let query = match random.random_range(0..10) {
+                0 => Query::Seal { at_least: Height(random.random_range(0..height.0 + 2)) },
+                _ => Query::Balance(AccountId(random.random_range(0..20))),
+            };
+            Batch::querying(MemberId(1), TimelineId::FIRST, query)
+        })
     }
 
     /// Most are within what an archiver key may send.

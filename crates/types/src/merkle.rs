@@ -1,4 +1,4 @@
-//! The one shape of Merkle tree, for requests and for state.
+//! The one shape of Merkle tree, for requests and for balances.
 //!
 //! A node is the hash of its four children, with zeros for those that are missing. A tree has as
 //! few levels as hold its leaves: one leaf is its own root, and the root of none is zero.
