@@ -84,7 +84,6 @@ impl Receipt {
             return Some(Self {
                 member: event.payee,
                 numbers: Numbers::Sealed(Digest(seal(&blind, 0, Seq(0)))),
-
                 content: Content::Event(event),
                 outcome: Outcome::Settled,
                 path: Path::of(index, tree.leaves()),
@@ -106,7 +105,10 @@ impl Receipt {
             }
             (operation, _) => Content::Whole(operation.clone(), currency(0)),
         };
-        let numbers = Numbers::Shown(client.number, request.seq, blind);
+        let numbers = match ending {
+            Some(_) => Numbers::Sealed(Digest(seal(&blind, client.number, request.seq))),
+            None => Numbers::Shown(client.number, request.seq, blind),
+        };
         let path = Path::of(index, tree.leaves());
         let payment_id = request.operation.identified().map(|it| (it.id, it.created_s));
         Some(Self { member: client.member, numbers, payment_id, content, outcome, path, finality })

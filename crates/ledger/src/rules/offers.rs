@@ -128,7 +128,6 @@ impl Rules<'_> {
             slots.iter().flat_map(|slot| [state.offers[*slot].from, state.offers[*slot].to])
         {
             state.accounts.prefetch(account);
-            self.openings.prefetch(account);
         }
     }
 
