@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, Identified, KeyId,
-    LimitsChange, MemberId, PaymentId, Reason, ReplicaId, Roster, RulesVersion, Seq, TimelineId,
-    Timestamp,
+    AccountId, Amount, Annex, ClientId, Credential, Currency, Digest, Height, HoldId, Identified,
+    KeyId, LimitsChange, MemberId, PaymentId, Policy, Reason, ReplicaId, Roster, RulesVersion, Seq,
+    TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -131,7 +131,7 @@ pub struct Withdrawal {
     pub reference: Box<str>,
 }
 
-/// What only the operator may do.
+/// What only the operator may do, save that a member may register and revoke its own keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Admin {
@@ -173,6 +173,10 @@ pub enum Admin {
     ConfirmDate { date: Timestamp },
     /// Replaces the roster, and so adds or removes observers.
     SetRoster { roster: Roster },
+    /// Gives a member a key that has a role, and may have a public half.
+    RegisterKey { member: MemberId, key: KeyId, credential: Credential },
+    /// Changes whether batches must be signed, and how many approvers an order needs.
+    SetPolicy { policy: Policy },
     /// As [`Self::Issue`], with a reference that is not empty.
     IssueWithReference { account: AccountId, amount: Amount, reference: Box<str> },
     /// Says whether an account may not pay, and whether it may not be paid. To block both is to freeze it.
@@ -267,6 +271,7 @@ impl Admin {
             | Self::SetBlocked { .. }
             | Self::SetOfferLimit { .. } => RulesVersion::V2,
             Self::SetRoster { .. } => RulesVersion::V2,
+            Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
         }
     }

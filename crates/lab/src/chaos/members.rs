@@ -266,7 +266,8 @@ impl Member {
                 | Answer::KeyRevoked
                 | Answer::Suspended
                 | Answer::Retired
-                | Answer::Mistimed),
+                | Answer::Mistimed
+                | Answer::Denied(_)),
             ) => {
                 self.recorder.add(begun_us, replica, Exchange::Failed(format!("{answer:?}")));
                 Reply::Unknown

@@ -1,0 +1,203 @@
+//! Signing keys, roles and orders, through the command line and the client.
+
+use std::{fs, time::Duration};
+
+use anyhow::Result;
+use kestrel_client::{Client, Error, Freshness, Obstacle, Options};
+use kestrel_lab::cluster::{Cluster, Genesis, Spec};
+use kestrel_types::{Height, KeyId, MemberId, MemberKey, Outcome, Policy, ReplicaId, Request, Seq};
+use serde_json::Value;
+
+use crate::{PAYEE, client, kestrel, kestrel_json, one_cent, received, spec, status_says, text};
+
+const PAY: &str = "transfer --from 10 --to 20 --amount 1";
+const POLICY: Policy = Policy { requires_signatures: true, approvals: 2 };
+
+async fn launch(replicas: usize) -> Result<Cluster> {
+    Cluster::launch(Spec { policy: POLICY, ..spec(replicas) }).await
+}
+
+fn run(cluster: &Cluster, command: &str) -> Result<Value> {
+    kestrel_json(&cluster.dir(), &format!("{command} --profile cluster.toml"))
+}
+
+#[track_caller]
+fn assert_fails(cluster: &Cluster, command: &str, words: &str) {
+    let output = kestrel(&cluster.dir(), &format!("{command} --profile cluster.toml")).unwrap();
+    assert!(
+        !output.status.success() && text(&output).contains(words),
+        "{command}: {}",
+        text(&output)
+    );
+}
+
+fn approve(cluster: &Cluster, file: &str, approver: u8) -> Result<Value> {
+    run(cluster, &format!("order approve {file} --key approvers/approver-{approver}.key"))
+}
+
+/// Proposes a command, has two approvers sign it, and submits it.
+fn order(cluster: &Cluster, command: &str) -> Result<Value> {
+    _ = fs::remove_file(cluster.dir().join("order.json"));
+    run(cluster, &format!("{command} --propose order.json"))?;
+    approve(cluster, "order.json", 1)?;
+    approve(cluster, "order.json", 2)?;
+    run(cluster, "order submit order.json")
+}
+
+fn registration(cluster: &Cluster, member: u64, id: u32, file: &str) -> Result<String> {
+    let made = kestrel_json(&cluster.dir(), &format!("key new {member} --id {id} --out {file}"))?;
+    Ok(made["registration"].as_str().expect("it is text").into())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn money_is_issued_once_and_only_by_the_very_order_that_two_approvers_signed() -> Result<()> {
+    let cluster = launch(1).await?;
+    assert_fails(&cluster, "account issue 20 --amount 5000", "takes 2 approvals");
+    let operator = cluster.client(MemberId::OPERATOR)?;
+    let issue = kestrel_types::Admin::Issue { account: PAYEE, amount: kestrel_types::Amount(1) };
+    let alone = operator.submit(1, Seq(1), kestrel_types::Operation::Admin(issue.into())).await;
+    assert!(matches!(alone, Err(Error::Forbidden(_))), "{alone:?}");
+
+    run(&cluster, "account issue 20 --amount 5000 --propose a.json --key keys/daily.key")?;
+    let shown = text(&kestrel(&cluster.dir(), "order show a.json")?);
+    assert!(shown.contains("CREATE MONEY: 5,000 minor units in account 20."), "{shown}");
+    fs::copy(cluster.dir().join("a.json"), cluster.dir().join("b.json"))?;
+    approve(&cluster, "a.json", 1)?;
+    approve(&cluster, "a.json", 1)?;
+    run(&cluster, "order approve a.json --key keys/operator.key")?;
+    assert_fails(&cluster, "order submit a.json a.json", "1 of 2 approvals");
+    approve(&cluster, "b.json", 3)?;
+    let raised = fs::read_to_string(cluster.dir().join("b.json"))?.replace("\"5000\"", "\"9000\"");
+    fs::write(cluster.dir().join("c.json"), raised)?;
+    approve(&cluster, "c.json", 2)?;
+    assert_fails(&cluster, "order submit c.json", "1 of 2 approvals");
+    assert_fails(&cluster, "order submit a.json c.json", "another order");
+
+    let settled = run(&cluster, "order submit a.json b.json --key keys/daily.key")?;
+    assert_eq!(run(&cluster, "order submit a.json b.json")?, settled);
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 5000);
+    let height = Height(settled["height"].as_u64().expect("it has a place"));
+    let batch = operator.log(height, Some(height)).await?.blocks[0].batches[0].clone();
+    assert_eq!((batch.key, batch.approvers), (KeyId(2), vec![KeyId(4), KeyId(6)]));
+
+    order(&cluster, "member keys revoke 0 6")?;
+    assert!(order(&cluster, "member keys revoke 0 5").is_err(), "two approvers must stay");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_role_does_its_own_work_and_no_other() -> Result<()> {
+    let cluster = launch(1).await?;
+    run(&cluster, "balance 10 --key keys/auditor.key")?;
+    assert_fails(&cluster, "account freeze 10 --key keys/auditor.key", "role `read`");
+    run(&cluster, "account open 40 --owner 1 --key keys/daily.key")?;
+    run(&cluster, "account freeze 40 --key keys/daily.key")?;
+    assert_fails(&cluster, "member keys revoke 1 1 --key keys/daily.key", "role `daily`");
+    assert_fails(&cluster, "account freeze 10 --key approvers/approver-1.key", "role `approver`");
+    assert_fails(&cluster, "member keys add 1 --out taken.key", "takes 2 approvals");
+
+    run(&cluster, "member keys add 1 --as 1 --role read --out reader.key")?;
+    run(&cluster, "member keys add 1 --as 1 --role daily --out payer.key")?;
+    run(&cluster, "balance 10 --key reader.key")?;
+    assert_fails(&cluster, &format!("{PAY} --key reader.key"), "role `read`");
+    run(&cluster, &format!("{PAY} --key payer.key"))?;
+    assert_fails(&cluster, "member keys add 1 --key payer.key --out more.key", "role `daily`");
+    assert_fails(&cluster, "member keys revoke 0 2 --as 1", "not_operator");
+
+    let joiner = registration(&cluster, 5, 1, "joiner.key")?;
+    order(&cluster, &format!("member add 5 --name Joiner --registration {joiner}"))?;
+    run(&cluster, "member keys add 5 --key joiner.key --out second.key")?;
+    run(&cluster, "member keys revoke 5 1 --key second.key")?;
+    assert_fails(&cluster, "member show 5 --key joiner.key", "revoked");
+
+    let archiver = fs::read_to_string(cluster.dir().join("keys/archiver.key"))?.trim().parse()?;
+    let archiver = Client::new(cluster.profile(), archiver, Options::default())?;
+    let parent = archiver.header(Some(Height(2))).await?.0.parent;
+    assert_eq!(archiver.set_floor(Height(2), parent).await?, Outcome::Settled);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_bearer_key_that_a_gateway_sees_reads_and_cannot_pay() -> Result<()> {
+    let cluster = launch(1).await?;
+    let key = cluster.key(MemberId(1))?;
+    let direct = cluster.direct(ReplicaId(0), &key)?;
+    direct.balance(PAYEE, None).await?;
+    let unsigned = direct.submit(7, &[Request { seq: Seq(1), operation: one_cent() }]).await;
+    assert!(unsigned.unwrap_err().message().contains("must sign"));
+
+    let signer = MemberKey::signing(key.identity, [1; 32]).signer;
+    let thief = Client::new(cluster.profile(), MemberKey { signer, ..key }, Options::default())?;
+    let forged = thief.submit(7, Seq(1), one_cent()).await;
+    assert!(matches!(forged, Err(Error::Unauthenticated(_))), "{forged:?}");
+    status_says(&cluster, "bad_signature").await;
+    let log = cluster.client(MemberId::OPERATOR)?.log(Height(1), None).await?;
+    assert_eq!(log.blocks, [], "nothing of it is ordered");
+    assert_eq!(client(&cluster)?.submit(7, Seq(1), one_cent()).await?.outcome, Outcome::Settled);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_was_held_back_expires_and_a_client_that_still_waits_signs_it_again()
+-> Result<()> {
+    let cluster = launch(1).await?;
+    let brief = |deadline| Options {
+        deadline,
+        signature_lifetime: Duration::from_secs(2),
+        ..Options::default()
+    };
+    let patient = cluster.client_at(0, MemberId(1), brief(kestrel_lab::cluster::TIMEOUT))?;
+    let hasty = cluster.client_at(0, MemberId(1), brief(Duration::from_secs(5)))?;
+    patient.ready().await?;
+    hasty.ready().await?;
+    cluster.pause(ReplicaId(0));
+    let waiting = patient.submit(7, Seq(1), one_cent());
+    let given_up = hasty.submit(8, Seq(1), one_cent()).await;
+    assert!(matches!(given_up, Err(Error::Unknown(it)) if it.obstacle != Obstacle::Recovered));
+    cluster.resume(ReplicaId(0));
+    assert_eq!(waiting.await?.outcome, Outcome::Settled);
+    assert_eq!(patient.status(8, Seq(1), Freshness::Linearizable).await?, None);
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_of_bearer_keys_goes_on_until_its_operator_requires_signatures() -> Result<()> {
+    let cluster = crate::launch(1).await?;
+    status_says(&cluster, "Signatures are not required").await;
+    assert_fails(&cluster, "policy require-signatures --approvals 0", "invalid_policy");
+    assert_fails(&cluster, "member keys add 1 --as 1 --signing --out own.key", "not_operator");
+    let members = registration(&cluster, 1, 2, "member.key")?;
+    run(&cluster, &format!("member keys add 1 --registration {members}"))?;
+    run(&cluster, "member keys add 0 --signing --out operator.key")?;
+    run(&cluster, PAY)?;
+    run(&cluster, &format!("{PAY} --key member.key"))?;
+
+    let require = "policy require-signatures --approvals 1 --key operator.key";
+    assert_fails(&cluster, require, "invalid_policy");
+    run(&cluster, "member keys add 0 --role approver --out approver.key")?;
+    run(&cluster, require)?;
+    status_says(&cluster, "Signatures are required, and an order needs 1").await;
+    assert_fails(&cluster, PAY, "requires a signing key");
+    run(&cluster, "balance 10")?;
+    run(&cluster, &format!("{PAY} --key member.key"))?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 3);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_ledger_keeps_its_approvers_and_voids_their_old_orders() -> Result<()> {
+    let old = launch(1).await?;
+    run(&old, PAY)?;
+    run(&old, "backup --out copy")?;
+    order(&old, "account issue 20 --amount 100")?;
+    let genesis = Genesis::Backup(vec![old.dir().join("copy")], old.dir());
+    let new = Cluster::launch(Spec { genesis, ..spec(1) }).await?;
+    crate::sh(&old.dir(), &format!("cp -r approvers order.json {}", new.dir().display()))?;
+    assert_fails(&new, "order submit order.json", "another cluster");
+    assert_fails(&new, "account issue 20 --amount 100", "takes 2 approvals");
+    order(&new, "account issue 20 --amount 10")?;
+    run(&new, PAY)?;
+    assert_eq!(received(&new, ReplicaId(0)).await?, 12);
+    Ok(())
+}
