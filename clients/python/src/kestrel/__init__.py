@@ -28,15 +28,18 @@ from .fact import (
     Administered,
     Fact,
     Held,
+    Offered,
     PartlyHidden,
     Payment,
     Refused,
     Released,
     Settled,
     Unpaid,
+    Withdrawn,
 )
 from .logbook import Logbook
 from .model import (
+    Accept,
     Account,
     BalancePage,
     Confirm,
@@ -49,19 +52,23 @@ from .model import (
     Linked,
     LogEntry,
     Member,
+    Offer,
     OpenHold,
     Operation,
     Place,
     Position,
     Recorded,
+    Reject,
     Release,
     Statement,
     Transfer,
+    Withdraw,
 )
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt, Signer
 
 __all__ = [
+    "Accept",
     "Account",
     "Administered",
     "BalancePage",
@@ -92,6 +99,8 @@ __all__ = [
     "LogbookError",
     "Member",
     "NotFound",
+    "Offer",
+    "Offered",
     "OpenHold",
     "Operation",
     "PartlyHidden",
@@ -103,6 +112,7 @@ __all__ = [
     "Recorded",
     "Recovered",
     "Refused",
+    "Reject",
     "Release",
     "Released",
     "Replica",
@@ -116,4 +126,6 @@ __all__ = [
     "Unauthenticated",
     "Unknown",
     "Unpaid",
+    "Withdraw",
+    "Withdrawn",
 ]

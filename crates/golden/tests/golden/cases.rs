@@ -30,7 +30,7 @@ cases! {
         Operation::Transfer(_), Operation::Linked(_), Operation::Hold(_), Operation::Confirm(_),
         Operation::Release(_),
     ]
-    V2: [Operation::Identified(_)];
+    V2: [Operation::Identified(_) | Operation::Offer { .. }, Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }];
     Operation::Admin(admin) => command_case(admin)
 }
 
@@ -41,7 +41,7 @@ cases! {
         CloseAccount { .. }, Issue { .. }, SetOverdraft { .. }, SetDebitCap { .. },
         SetLimits { .. }, RetireClients { .. }, ReleaseHolds { .. }, ActivateRules { .. },
     ]
-    V2: [SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }, RegisterKey { .. }, SetPolicy { .. }]
+    V2: [SetOfferLimit { .. }, IssueWithReference { .. }, SetBlocked { .. }, SetRoster { .. }, SetFloor { .. }, ConfirmDate { .. }, RegisterKey { .. }, SetPolicy { .. }]
 }
 
 cases! {
@@ -61,8 +61,9 @@ cases! {
         UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
-    V2: [FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy];
-    LedgerFull => "a table of 2^30 rows, which no golden file can hold"
+    V2: [InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy];
+    LedgerFull | OfferExpired | OfferAccepted | OfferRejected | UnknownOffer =>
+        "what needs more rows than a golden file can hold, or is told only by a gateway"
 }
 
 /// The case that a request shows: its operation if it settled, and otherwise its effect.
@@ -78,6 +79,10 @@ pub(crate) fn missing(history: &[Arc<Executed>]) -> Vec<&'static str> {
             shown.extend([case(&request.operation, effect), effect_case(effect)]);
         }
     }
+    // Only the first rules refuse this.
+    shown.extend(
+        (history[0].header.rules > RulesVersion::V1).then_some(refusal_case(&OverdraftInUse)),
+    );
     let all = [OPERATIONS, COMMANDS, EFFECTS, REFUSALS].concat().into_iter();
     let due = all.filter(|(_, since)| *since <= history[0].header.rules);
     due.map(|(name, _)| name).filter(|name| !shown.contains(name)).collect()
