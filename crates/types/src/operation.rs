@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, Annex, ClientId, Credential, Currency, Digest, Height, HoldId, Identified,
-    KeyId, LimitsChange, MemberId, Policy, ReplicaId, Roster, RulesVersion, Seq, TimelineId,
-    Timestamp,
+    KeyId, LimitsChange, MemberId, PaymentId, Policy, Reason, ReplicaId, Roster, RulesVersion, Seq,
+    TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -73,6 +73,31 @@ pub enum Operation {
     Admin(Box<Admin>),
     /// Another operation, under a payment id. Match on [`Operation::inner`] to see through it.
     Identified(Box<Identified>),
+    /// Takes money out of the ledger.
+    Withdraw(Box<Withdrawal>),
+    /// Reserves money until the payee accepts or rejects it. It needs a payment id: see [`Self::offer`].
+    Offer {
+        /// The payment.
+        transfer: Transfer,
+        /// How much elapsed time the payee has, from the offer's block on.
+        lifetime_ms: u32,
+    },
+    /// Settles an offer that was made to the sender. It needs no sequence number.
+    Accept {
+        /// The member that made the offer.
+        payer: MemberId,
+        /// That member's id for it.
+        id: PaymentId,
+    },
+    /// Ends an offer that was made to the sender, unpaid. It needs no sequence number.
+    Reject {
+        /// The member that made the offer.
+        payer: MemberId,
+        /// That member's id for it.
+        id: PaymentId,
+        /// What the payer is told.
+        reason: Reason,
+    },
 }
 
 /// A reservation of money.
@@ -93,6 +118,17 @@ pub struct Confirm {
     pub id: HoldId,
     /// The payment. It repeats the hold's accounts, so that its receipt stands alone.
     pub transfer: Transfer,
+}
+
+/// Money that leaves the ledger, for the operator to pay out elsewhere. It counts against no cap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// The account, which the sender must own.
+    pub account: AccountId,
+    /// How much. An overdraft cannot be withdrawn.
+    pub amount: Amount,
+    /// The bank's own reference. At most [`TEXT_BYTES_MAX`] bytes.
+    pub reference: Box<str>,
 }
 
 /// What only the operator may do, save that a member may register and revoke its own keys.
@@ -141,6 +177,12 @@ pub enum Admin {
     RegisterKey { member: MemberId, key: KeyId, credential: Credential },
     /// Changes whether batches must be signed, and how many approvers an order needs.
     SetPolicy { policy: Policy },
+    /// As [`Self::Issue`], with a reference that is not empty.
+    IssueWithReference { account: AccountId, amount: Amount, reference: Box<str> },
+    /// Says whether an account may not pay, and whether it may not be paid. To block both is to freeze it.
+    SetBlocked { account: AccountId, debits: bool, credits: bool },
+    /// Sets the most open offers that a member may have made.
+    SetOfferLimit { member: MemberId, offers_max: u32 },
 }
 
 impl Batch {
@@ -166,7 +208,8 @@ impl Batch {
     #[inline]
     pub fn needs_date(&self) -> bool {
         let moves_money = |request: &Request| match request.operation.inner() {
-            Operation::Admin(admin) => matches!(**admin, Admin::Issue { .. }),
+            Operation::Admin(admin) => admin.issue().is_some(),
+            Operation::Withdraw(_) | Operation::Accept { .. } => true,
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
         };
         self.client.member != MemberId::OPERATOR && self.annex.query.is_none()
@@ -189,7 +232,20 @@ impl Admin {
             | Self::SetFrozen { account, .. }
             | Self::CloseAccount { account }
             | Self::Issue { account, .. }
+            | Self::IssueWithReference { account, .. }
+            | Self::SetBlocked { account, .. }
             | Self::SetOverdraft { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
+    /// The account, the amount and the reference, if the command creates money.
+    pub fn issue(&self) -> Option<(AccountId, Amount, Option<&str>)> {
+        match *self {
+            Self::Issue { account, amount } => Some((account, amount, None)),
+            Self::IssueWithReference { account, amount, ref reference } => {
+                Some((account, amount, Some(reference)))
+            }
             _ => None,
         }
     }
@@ -211,6 +267,9 @@ impl Admin {
             | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
+            Self::IssueWithReference { .. }
+            | Self::SetBlocked { .. }
+            | Self::SetOfferLimit { .. } => RulesVersion::V2,
             Self::SetRoster { .. } => RulesVersion::V2,
             Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
@@ -229,6 +288,9 @@ impl Operation {
             | Self::Confirm(_)
             | Self::Release(_) => RulesVersion::V1,
             Self::Admin(admin) => admin.since(),
+            Self::Withdraw(_) | Self::Offer { .. } | Self::Accept { .. } | Self::Reject { .. } => {
+                RulesVersion::V2
+            }
             Self::Identified(_) => RulesVersion::V2,
         }
     }
@@ -240,14 +302,22 @@ impl Operation {
         Some((height, parent))
     }
 
-    /// The transfers that move money between accounts if this operation settles.
+    /// The transfers that move money between accounts if this operation settles. An acceptance names
+    /// none: its payment is in its [event](crate::LedgerEvent).
     #[inline]
     pub fn payments(&self) -> &[Transfer] {
         match self.inner() {
             Self::Transfer(transfer) => std::slice::from_ref(transfer),
             Self::Linked(transfers) => transfers,
             Self::Confirm(confirm) => std::slice::from_ref(&confirm.transfer),
-            Self::Hold(_) | Self::Release(_) | Self::Admin(_) | Self::Identified(_) => &[],
+            Self::Hold(_)
+            | Self::Release(_)
+            | Self::Admin(_)
+            | Self::Identified(_)
+            | Self::Withdraw(_)
+            | Self::Offer { .. }
+            | Self::Accept { .. }
+            | Self::Reject { .. } => &[],
         }
     }
 
@@ -256,9 +326,10 @@ impl Operation {
     pub fn denominating_accounts(&self) -> impl Iterator<Item = AccountId> {
         let administered = match self.inner() {
             Self::Admin(admin) => match **admin {
-                Admin::Issue { account, .. } | Admin::SetOverdraft { account, .. } => Some(account),
-                _ => None,
+                Admin::SetOverdraft { account, .. } => Some(account),
+                _ => admin.issue().map(|(account, ..)| account),
             },
+            Self::Withdraw(withdrawal) => Some(withdrawal.account),
             _ => None,
         };
         self.transfers().iter().map(|transfer| transfer.from).chain(administered)
@@ -276,6 +347,7 @@ impl Operation {
     pub fn transfers(&self) -> &[Transfer] {
         match self.inner() {
             Self::Hold(hold) => std::slice::from_ref(&hold.transfer),
+            Self::Offer { transfer, .. } => std::slice::from_ref(transfer),
             _ => self.payments(),
         }
     }

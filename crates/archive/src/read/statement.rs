@@ -134,18 +134,32 @@ fn add_entries(
     for ((index, (_, request)), _) in
         requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled))
     {
-        for Movement { leg, from, to, amount, reference } in Movement::of(&request.operation) {
+        for Movement { leg, from, to, amount, reference, payment_id } in
+            Movement::at(block, index, &request.operation)
+        {
             let (counterparty, change) = if to == account {
                 (from, 0i64.saturating_add_unsigned(amount.0))
             } else if from == Some(account) {
-                (Some(to), 0i64.saturating_sub_unsigned(amount.0))
+                (
+                    Some(to).filter(|to| *to != AccountId::NONE),
+                    0i64.saturating_sub_unsigned(amount.0),
+                )
             } else {
                 continue;
             };
             balance = Balance(balance.0.saturating_add(change));
             let (place, leg, change) = (Place { height, index }, leg.into(), Balance(change));
             let reference = reference.filter(|it| !it.is_empty()).map(String::from);
-            entries.push(Entry { place, leg, time, counterparty, change, balance, reference });
+            entries.push(Entry {
+                place,
+                leg,
+                time,
+                counterparty,
+                change,
+                balance,
+                reference,
+                payment_id,
+            });
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use kestrel_api::pb;
 use kestrel_types::{
-    Admin, Amount, Credential, Identity, MemberId, Policy, Role, Roster, RosterEntry,
+    Admin, Amount, Credential, Epoch, Identity, MemberId, Policy, Role, Roster, RosterEntry,
 };
 
 /// One sentence on what a command does.
@@ -51,7 +51,7 @@ pub(crate) fn policy(Policy { requires_signatures, approvals }: Policy) -> Strin
     }
 }
 
-fn roster(Roster { previous, epoch, replicas }: &Roster) -> String {
+fn roster(Roster { previous, epoch: Epoch(epoch), replicas }: &Roster) -> String {
     let entries = replicas.iter().map(|(id, RosterEntry { role, key, peer_address, client_address })| {
         let key = hex::encode(key.to_bytes());
         format!(" {role:?} {id} has the key {key}, and is at {peer_address:?} and {client_address:?}.")

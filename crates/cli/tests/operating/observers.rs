@@ -136,6 +136,11 @@ async fn an_observer_joins_above_the_floor_takes_no_payments_and_can_be_removed(
         "statement 20 --from-height 30 --profile reads.toml --prefer-observers --deadline-ms 120000",
     )?;
     assert_eq!(statement["closing_balance"], 40, "{statement}");
+    let backup = ask(
+        &cluster,
+        "backup --recent --out copy --profile reads.toml --prefer-observers --deadline-ms 120000",
+    )?;
+    assert!(backup["height"].as_u64() > Some(40), "{backup}");
 
     cluster.remove_observer(id)?;
     assert_eq!(cluster.profile().observers, Default::default());

@@ -157,9 +157,16 @@ impl Service {
             };
             own = self.view_from(key, Some(height.0), look).await?;
         }
+        let signer = match block.body.signer_of(index) {
+            Some(it) => {
+                self.view_from(key, Some(height.0), move |view| Ok(view.state.credential(it)))
+                    .await?
+            }
+            None => None,
+        };
         let is_shown = move |it: &Transfer| own.contains(&it.from) || own.contains(&it.to);
         let build = move |_: &History| {
-            let whole = Receipt::build(&block, index, finality);
+            let whole = Receipt::build_signed(&block, index, finality, signer);
             Ok(whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) }))
         };
         let receipt = self.look_up(key, height, build).await?;
@@ -280,7 +287,10 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
     let (counterparty, change) = if movement.to == account {
         (movement.from, 0i64.saturating_add_unsigned(movement.amount.0))
     } else {
-        (Some(movement.to), 0i64.saturating_sub_unsigned(movement.amount.0))
+        (
+            Some(movement.to).filter(|to| *to != AccountId::NONE),
+            0i64.saturating_sub_unsigned(movement.amount.0),
+        )
     };
     pb::StatementEntry {
         height: place.height.0,
@@ -291,6 +301,7 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
         change,
         balance: balance.0,
         reference: movement.reference.map(String::from).unwrap_or_default(),
+        payment_id: movement.payment_id.map(|id| id.to_string()),
     }
 }
 
