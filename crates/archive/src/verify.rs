@@ -261,10 +261,7 @@ impl Backup {
         bar: &ProgressBar,
         mut keep: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
     ) -> Result<Verified> {
-        let (Manifest { end, .. }, mut ledger) = (&self.manifest, None);
-        let chains = self.parts.iter().map(|part| self.pin(part, start, &mut ledger));
-        let chains: Vec<_> = chains.collect::<Result<_>>()?;
-        let ledger = ledger.context("it has no such snapshot")?;
+        let (Manifest { end, .. }, (chains, ledger)) = (&self.manifest, self.pin(start)?);
         if self.parts.iter().any(|part| !part.holes.is_empty()) {
             self.parts.iter().try_for_each(|part| self.require_kept(&part.manifest.end))?;
         }
@@ -299,27 +296,33 @@ impl Backup {
         Ok(verified)
     }
 
-    /// The headers that a part's chain must pass through. Those of its snapshots are checked
-    /// against their contents, and the one at `start` is kept in `chosen`.
-    fn pin(&self, part: &Part, start: Height, chosen: &mut Option<AnyLedger>) -> Result<Chain> {
-        let Manifest { snapshots, first, end } = &part.manifest;
-        let mut chain = Chain { next: *first, pinned: BTreeMap::new(), holes: part.holes.clone() };
-        for &height in snapshots {
-            let (ledger, finality) = part.contents.snapshot(height)?;
+    /// The headers that each part's chain must pass through, and the state at `start`. Every snapshot is
+    /// checked against its header. That one is loaded last, so that only one state is in memory at a time.
+    fn pin(&self, start: Height) -> Result<(Vec<Chain>, AnyLedger)> {
+        let (mut chains, mut snapshots, mut chosen) = (Vec::new(), Vec::new(), None);
+        for (nth, Part { manifest, holes, passes, .. }) in self.parts.iter().enumerate() {
+            let mut chain =
+                Chain { next: manifest.first, pinned: BTreeMap::new(), holes: holes.clone() };
+            for header in passes.iter().chain([&manifest.end.header]) {
+                chain.pin(header.height, header.hash())?;
+            }
+            chains.push(chain);
+            snapshots.extend(manifest.snapshots.iter().map(|height| (nth, *height)));
+        }
+        snapshots.sort_by_key(|(_, height)| *height == start);
+        for (nth, height) in snapshots {
+            let Part { contents, manifest: Manifest { first, end, .. }, .. } = &self.parts[nth];
+            drop(chosen);
+            let (ledger, finality) = contents.snapshot(height)?;
             let is_in_reach = (first.previous()..=end.header.height).contains(&height);
             ensure!(is_in_reach, "its history does not join its snapshot at height {height}");
             if let Some(finality) = finality {
                 finality.verify(&*self.verifier).with_context(|| format!("snapshot {height}"))?;
             }
-            chain.pin(height, ledger.final_header().hash())?;
-            if height == start {
-                *chosen = Some(ledger);
-            }
+            chains[nth].pin(height, ledger.final_header().hash())?;
+            chosen = (height == start).then_some(ledger);
         }
-        for header in part.passes.iter().chain([&end.header]) {
-            chain.pin(header.height, header.hash())?;
-        }
-        Ok(chain)
+        Ok((chains, chosen.context("it has no such snapshot")?))
     }
 
     /// Drops the blocks that nothing proves. Those below them must end at a certificate.

@@ -12,6 +12,9 @@ use kestrel_types::{Executed, FinalBlock, Finality, Header, Height, RulesSet, Ti
 
 use crate::{ArchiveWork, ExecutionWork, Fatal, Options, Schedule, SnapshotWork, Work, Worker};
 
+/// It looks for new jobs after executing this much.
+const ROUND_BYTES_MAX: usize = 512 << 10;
+
 /// Takes a result to the replica from any thread.
 pub type Outlet = Arc<dyn Fn(Event) + Send + Sync>;
 
@@ -178,6 +181,23 @@ impl ExecutionWorker {
         }
     }
 
+    /// A finalization overtakes the later blocks that wait. Otherwise a replica that is behind would keep the
+    /// results and undo records of its whole backlog.
+    fn enqueue(&mut self, job: ExecutionWork) {
+        let mut position = self.queue.len();
+        if let ExecutionWork::Job(ExecutionJob::Finalize(blocks)) = &job {
+            let last = blocks.last().map(|it| it.executed.header.height);
+            let is_later =
+                |it: &&Queued| matches!(it, Queued::Block(it) if Some(it.height()) > last);
+            position -= self.queue.iter().rev().take_while(is_later).count();
+        }
+        let queued = match job {
+            ExecutionWork::Job(ExecutionJob::Execute(block)) => Queued::Block(block.into()),
+            other => Queued::Other(other),
+        };
+        self.queue.insert(position, queued);
+    }
+
     /// Forgets the queued blocks that a rollback to this height would only undo.
     fn skip_above(&mut self, height: Height) {
         self.queue.retain(|queued| !matches!(queued, Queued::Block(it) if it.height() > height));
@@ -207,11 +227,9 @@ impl Worker for ExecutionWorker {
             if let ExecutionWork::Job(ExecutionJob::Rollback(height)) = job {
                 self.skip_above(height);
             }
-            self.queue.push_back(match job {
-                ExecutionWork::Job(ExecutionJob::Execute(block)) => Queued::Block(block.into()),
-                other => Queued::Other(other),
-            });
+            self.enqueue(job);
         }
+        let mut bytes = 0;
         while now >= self.busy_until {
             if let Some((executed, time_state)) = self.unreported.take() {
                 out(Work::Replica(Event::Executed(executed, time_state)));
@@ -219,7 +237,14 @@ impl Worker for ExecutionWorker {
             match self.queue.pop_front() {
                 None => return Ok(None),
                 Some(Queued::Other(work)) => self.handle(work, now, out),
-                Some(Queued::Block(block)) => self.execute(block, now),
+                Some(block @ Queued::Block(_)) if bytes >= ROUND_BYTES_MAX => {
+                    self.queue.push_front(block);
+                    return Ok(Some(now));
+                }
+                Some(Queued::Block(block)) => {
+                    bytes += block.bytes();
+                    self.execute(block, now);
+                }
             }
         }
         Ok(Some(self.busy_until))

@@ -8,29 +8,29 @@
 //! this replica signed. So a fetch begins only after the archive has been given all that the log
 //! holds above the final height, and nothing more is signed until it ends.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+mod pulls;
+
+use std::{collections::BTreeSet, time::Duration};
 
 use kestrel_types::{Block, Finality, Height, ReplicaId};
 
+use self::pulls::{Pull, Pulls};
 use crate::{
     certify::Certifier,
+    config::Tuning,
     context::Context,
-    flow::time_for,
     interface::{ArchiveJob, Command, ExecutionJob, Notice, SnapshotJob},
     log::Log,
     message::{FinalBlocks, Message},
-    uplink::RATE_MIN,
 };
 
-/// A peer that does not answer a pull in this time and twice that of the last answer is passed over.
-const PULL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time between two attempts to get a snapshot.
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
 /// Executing this many requests costs about as much as an empty block does.
 const REQUESTS_PER_BLOCK: u64 = 256;
+/// A block's results take some thirty times its size until the archive has taken them. So execution and the
+/// archive together are given only a window of blocks divided by this.
+const IN_PROGRESS_DIVISOR: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -39,39 +39,12 @@ pub(crate) struct CatchUp {
     /// Raft does not start again before this height is pulled, unless nobody can supply it.
     goal: Height,
     blocks_pulled: u64,
-    /// The average size of the blocks that came last.
-    block_bytes: usize,
-    waiting: Option<Waiting>,
-    /// Peers that had nothing, or did not answer, since the last success.
+    is_fetching: bool,
+    /// Peers that lacked the next block, or did not answer, since the last success.
     failed: BTreeSet<ReplicaId>,
     pulls: Pulls,
     snapshot_tried_at: Option<Duration>,
     gap: Gap,
-}
-
-/// Judges how long an answer may take. Asking the next peer sooner would only put a second copy on a
-/// thin link.
-#[derive(Default)]
-struct Pulls {
-    /// What each peer was last asked for, and when.
-    asked: BTreeMap<ReplicaId, (Height, Duration)>,
-    /// How long the last answer took, as far as its size explains that.
-    answer_time: Duration,
-}
-
-impl Pulls {
-    /// Returns when to give up on the answer.
-    fn ask(&mut self, peer: ReplicaId, after: Height, now: Duration) -> Duration {
-        self.asked.insert(peer, (after, now));
-        now + PULL_TIMEOUT + 2 * self.answer_time
-    }
-
-    /// An answer counts even if it comes too late to be of use.
-    fn on_answer(&mut self, peer: ReplicaId, after: Height, bytes: usize, now: Duration) {
-        if let Some((_, at)) = self.asked.get(&peer).filter(|(asked, _)| *asked == after) {
-            self.answer_time = (now - *at).min(time_for(bytes as u64, RATE_MIN));
-        }
-    }
 }
 
 /// Judges whether a snapshot would shorten the way to the tip.
@@ -94,12 +67,6 @@ impl Gap {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Waiting {
-    Blocks { from: ReplicaId, until: Duration },
-    Snapshot,
-}
-
 impl CatchUp {
     pub(crate) fn new(goal: Height) -> Self {
         Self { goal, ..Self::default() }
@@ -108,60 +75,89 @@ impl CatchUp {
     /// Asks for the next thing that is missing. If the replica `may_end` its catch-up, returns
     /// whether it should now.
     pub(crate) fn advance(&mut self, may_end: bool, log: &Log, cx: &mut Context<'_>) -> bool {
-        let now = cx.now;
-        if let Some(Waiting::Blocks { from, until }) = self.waiting
-            && until <= now
-        {
-            self.failed.insert(from);
-            self.waiting = None;
-        }
-        if self.waiting.is_some() || log.is_backlogged(cx.tuning) {
+        let (now, chain) = (cx.now, log.chain());
+        let late = self.pulls.expire(now).into_iter();
+        self.failed.extend(late.filter(|pull| pull.after == self.pulled).map(|pull| pull.peer));
+        if self.is_fetching || log.is_backlogged(cx.tuning) || has_enough(log, cx.tuning) {
             return false;
         }
-        self.pulled = self.pulled.max(log.chain().final_height());
-        let mut ahead = cx.peers.nearest_first(now);
-        ahead.retain(|id| {
-            cx.peers.last_heartbeat(*id).is_some_and(|it| it.final_height > self.pulled)
-        });
-        let source = ahead.iter().find(|id| !self.failed.contains(id)).copied();
+        if self.pulled < chain.final_height() {
+            self.rewind(chain.final_height());
+        }
+        let final_height = |id| Some((id, cx.peers.last_heartbeat(id)?.final_height));
+        let peers = cx.peers.nearest_first(now).into_iter().filter_map(final_height);
+        let mut sources = Vec::from_iter(peers.filter(|(_, height)| *height > self.pulled));
+        let is_behind = !sources.is_empty();
+        sources.retain(|(id, _)| !self.failed.contains(id));
+        // The last is the leader, whose link is the busiest.
+        sources.truncate(sources.len().saturating_sub(1).max(2));
+
         let tip = cx.peers.live(now).map(|(_, it)| (it.final_height, it.final_requests)).max();
         let (tip, tip_requests) = tip.unwrap_or_default();
         let blocks = tip.above(self.pulled);
-        let requests = tip_requests.saturating_sub(log.chain().final_header().requests_total);
-        let is_far = self.gap.avoidable(blocks + requests / REQUESTS_PER_BLOCK)
-            > cx.tuning.snapshot_gap_blocks;
+        let requests = tip_requests.saturating_sub(chain.final_header().requests_total);
+        let (cost, fetch_cost) =
+            (blocks.saturating_add(requests / REQUESTS_PER_BLOCK), cx.tuning.snapshot_gap_blocks);
+        let is_far = self.gap.avoidable(cost) > fetch_cost;
         let may_fetch = self.snapshot_tried_at.is_none_or(|at| now - at >= SNAPSHOT_RETRY);
         // Raft can take over once the leader is sure to hold the rest in memory.
         let is_near = self.pulled >= self.goal
             && blocks <= cx.tuning.retained_blocks_max / 8
-            && blocks as usize * self.block_bytes <= cx.tuning.retained_bytes_max / 2;
+            && blocks as usize * self.pulls.block_bytes() <= cx.tuning.retained_bytes_max / 2;
 
-        match source {
-            _ if may_end && is_near => {}
-            _ if may_fetch && !ahead.is_empty() && (is_far || source.is_none()) => {
-                let Some(tail) = log.chain().results() else { return false };
-                self.waiting = Some(Waiting::Snapshot);
-                cx.command(Command::Archive(ArchiveJob::KeepTail(tail)));
-                let timeline = cx.peers.timeline().clone();
-                cx.command(Command::Snapshot(SnapshotJob::Fetch(self.pulled, timeline)));
+        if may_end && is_near {
+            self.rewind(self.pulled);
+        } else if may_fetch && is_behind && (is_far || sources.is_empty()) {
+            // While the blocks can be had, a snapshot must save at least half of what it costs.
+            let share = u128::from(blocks) * u128::from(fetch_cost / 2) / u128::from(cost.max(1));
+            let saved_min = if sources.is_empty() { 0 } else { share as u64 };
+            self.fetch(Height(self.pulled.0 + saved_min), log, cx);
+            return false;
+        } else {
+            while let Some(Pull { peer, after, through }) =
+                self.pulls.ask(self.pulled, &sources, cx.tuning, now)
+            {
+                cx.send(peer, Message::Pull(after, through));
             }
-            Some(from) => {
-                let until = self.pulls.ask(from, self.pulled, now);
-                self.waiting = Some(Waiting::Blocks { from, until });
-                cx.send(from, Message::Pull(self.pulled));
-            }
-            // Nobody can help for now, and the others may need this replica's vote.
-            None => {}
         }
-        let is_over = may_end && self.waiting.is_none();
+        // It also ends if nobody can help for now, since the others may need this replica's vote.
+        let is_over = may_end && self.pulls.is_idle();
         if is_over {
             cx.notice(Notice::CaughtUp { blocks_pulled: self.blocks_pulled });
         }
         is_over
     }
 
+    /// Asks for a snapshot, once all that was pulled has come and has been executed.
+    fn fetch(&mut self, above: Height, log: &Log, cx: &mut Context<'_>) {
+        if self.pulls.is_idle()
+            && let Some(tail) = log.chain().results()
+        {
+            self.is_fetching = true;
+            cx.command(Command::Archive(ArchiveJob::KeepTail(tail)));
+            let timeline = cx.peers.timeline().clone();
+            cx.command(Command::Snapshot(SnapshotJob::Fetch(above, timeline)));
+        }
+    }
+
     pub(crate) fn is_fetching(&self) -> bool {
-        matches!(self.waiting, Some(Waiting::Snapshot))
+        self.is_fetching
+    }
+
+    /// Whether it has a use for all of the link, so that filling in old history should wait.
+    pub(crate) fn needs_link(&self) -> bool {
+        self.pulls.is_reading_ahead()
+    }
+
+    /// How far a replica that is catching up may execute now.
+    pub(crate) fn executable(log: &Log, tuning: &Tuning) -> Height {
+        let (chain, mut bytes) = (log.chain(), log.unarchived_bytes());
+        let allowed = chain.blocks_after(chain.executed()).take_while(|block| {
+            let has_room = bytes <= tuning.window_bytes_max / IN_PROGRESS_DIVISOR;
+            bytes += block.bytes.len();
+            has_room
+        });
+        allowed.last().map_or(chain.executed(), |block| block.id.height)
     }
 
     pub(crate) fn on_final_blocks(
@@ -172,29 +168,24 @@ impl CatchUp {
         certifier: &mut Certifier,
         cx: &mut Context<'_>,
     ) {
-        let bytes = run.blocks.iter().map(|it| it.bytes.len()).sum::<usize>();
-        self.pulls.on_answer(from, run.after, bytes, cx.now);
-        let Some(Waiting::Blocks { from: asked, .. }) = self.waiting else { return };
-        if run.after != self.pulled || (run.blocks.is_empty() && from != asked) {
-            return;
-        }
-        self.waiting = None;
-        let last = run.blocks.last().map(|block| block.id);
-        let (Some(parent), Some(last)) = (log.chain().id_at(run.after), last) else {
-            self.failed.extend(last.is_none().then_some(from));
-            return;
-        };
-        if !Block::form_chain(parent, &run.blocks, last.term) {
+        let is_next = run.after == self.pulled;
+        if self.pulls.on_answer(from, run, cx.tuning, cx.now) && is_next {
             self.failed.insert(from);
-            return;
         }
-        self.pulled = last.height;
-        self.blocks_pulled += run.blocks.len() as u64;
-        self.block_bytes = bytes / run.blocks.len();
-        self.failed.clear();
-        log.adopt(run.blocks, cx);
-        for certificate in run.certificates {
-            certifier.learn(certificate, log.chain().final_height());
+        while let Some((from, run)) = self.pulls.take(self.pulled) {
+            let last = run.blocks[run.blocks.len() - 1].id;
+            let Some(parent) = log.chain().id_at(run.after) else { return };
+            if !Block::form_chain(parent, &run.blocks, last.term) {
+                self.failed.insert(from);
+                return;
+            }
+            self.pulled = last.height;
+            self.blocks_pulled += run.blocks.len() as u64;
+            self.failed.clear();
+            log.adopt(run.blocks, cx);
+            for certificate in run.certificates {
+                certifier.learn(certificate, log.chain().final_height());
+            }
         }
     }
 
@@ -207,7 +198,7 @@ impl CatchUp {
         cx: &mut Context<'_>,
     ) -> bool {
         assert!(self.is_fetching(), "a snapshot comes when asked for");
-        (self.waiting, self.snapshot_tried_at) = (None, Some(cx.now));
+        (self.is_fetching, self.snapshot_tried_at) = (false, Some(cx.now));
         self.failed.clear();
         let Some(snapshot) = finality else { return false };
         let header = snapshot.header;
@@ -227,22 +218,23 @@ impl CatchUp {
     /// Takes note that the log above `final_height` may have been replaced by other blocks.
     pub(crate) fn rewind(&mut self, final_height: Height) {
         self.pulled = final_height;
+        self.pulls.forget_below(Height(u64::MAX));
     }
+}
+
+/// Whether so much waits for execution that more would only wait too.
+fn has_enough(log: &Log, tuning: &Tuning) -> bool {
+    let chain = log.chain();
+    let waiting = || chain.blocks_after(chain.executed());
+    chain.missing_rules().is_none()
+        && (chain.end().height.above(chain.executed()) > 2 * tuning.window_blocks_max
+            || waiting().map(|block| block.bytes.len()).sum::<usize>()
+                > tuning.window_bytes_max / 2)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_pull_waits_longer_after_a_large_answer_was_slow_but_not_after_a_small_one() {
-        let (mut pulls, peer, second) = (Pulls::default(), ReplicaId(1), Duration::from_secs(1));
-        assert_eq!(pulls.ask(peer, Height(1), second), 2 * second);
-        pulls.on_answer(peer, Height(1), 1 << 20, 4 * second);
-        assert_eq!(pulls.ask(peer, Height(9), 4 * second), 11 * second);
-        pulls.on_answer(peer, Height(9), 0, 10 * second);
-        assert_eq!(pulls.ask(peer, Height(9), 10 * second), 11 * second);
-    }
 
     #[test]
     fn the_gap_that_a_fetch_left_is_no_reason_for_another() {

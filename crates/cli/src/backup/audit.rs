@@ -25,7 +25,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "HEIGHT", conflicts_with = "from_snapshot")]
     to_height: Option<Height>,
     /// How many spans of an archive to check at once. Each has a whole ledger in memory.
-    #[arg(long, default_value = "2")]
+    #[arg(long, default_value = "1")]
     jobs: NonZero<usize>,
     #[command(flatten)]
     timeline: TimelineChoice,

@@ -44,7 +44,8 @@ impl QueuedBlock {
         self.block.id.height
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    /// The size of the block.
+    pub fn bytes(&self) -> usize {
         self.block.bytes.len()
     }
 

@@ -71,8 +71,10 @@ impl<D: Disk> ArchiveWorker<D> {
                 out(Work::Replica(Event::Archived(snapshot.header.height)));
             }
             ArchiveJob::Resolve(unresolved) => out(Work::Resolve(unresolved)),
-            ArchiveJob::Serve(route, after) => {
-                out(Work::Send(route.carry(Message::FinalBlocks(self.blocks_after(after)))));
+            ArchiveJob::Serve(route, after, through) => {
+                out(Work::Send(
+                    route.carry(Message::FinalBlocks(self.blocks_after(after, through))),
+                ));
             }
             ArchiveJob::Message(route, bytes) => {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
@@ -94,11 +96,12 @@ impl<D: Disk> ArchiveWorker<D> {
         Ok(())
     }
 
-    fn blocks_after(&self, after: Height) -> FinalBlocks {
+    fn blocks_after(&self, after: Height, through: Option<Height>) -> FinalBlocks {
         let bytes_max = self.history.options().message_bytes_max;
         let (mut blocks, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
         let (mut bytes, mut highest, mut began) = (0, None::<Certificate>, None);
-        for stored in self.reader.checked(after.0.saturating_add(1)..u64::MAX) {
+        let end = through.map_or(u64::MAX, |it| it.0.saturating_add(1));
+        for stored in self.reader.checked(after.0.saturating_add(1)..end) {
             let stored = match stored {
                 Ok(Some(stored)) => stored,
                 Ok(None) => {
@@ -126,7 +129,8 @@ impl<D: Disk> ArchiveWorker<D> {
                 }
             }
             let is_certified = highest.is_some() || !certificates.is_empty();
-            let is_enough = is_certified && span_us >= SPAN_US_MIN;
+            // A peer that names a range has asked for others too.
+            let is_enough = through.is_some() || is_certified && span_us >= SPAN_US_MIN;
             if bytes >= if is_enough { bytes_max } else { bytes_max * STRETCH_MAX } {
                 break;
             }

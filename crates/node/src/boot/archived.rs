@@ -37,7 +37,7 @@ pub(crate) fn continuation<D: Disk>(
         match stored {
             Ok(Some(stored)) if !blocks.is_empty() || stored.header.parent == joint.hash() => {
                 let (block, header) = (stored.block(), Some(stored.header));
-                blocks.push(Logged { block, header, certificate: stored.certificate });
+                blocks.push(Logged::new(block, header, stored.certificate));
             }
             Err(Unavailable::Unreadable(why)) => return Err(io::Error::other(why)),
             _ => break,

@@ -46,7 +46,7 @@ use crate::{
 };
 
 /// Fetching this many accounts takes about as long as pulling and executing one block.
-const ACCOUNTS_PER_BLOCK: u64 = 2048;
+const ACCOUNTS_PER_BLOCK: u64 = 512;
 const ANY_BLOCK: BlockId = BlockId { term: Term(u64::MAX), height: Height(u64::MAX) };
 
 /// Opens the disk, loads the newest sound snapshot or else the genesis, and replays what the log

@@ -11,36 +11,36 @@
 use std::sync::Arc;
 
 use kestrel_replica::Divergence;
-use kestrel_store::{Disk, History, Logged};
+use kestrel_store::{Disk, History, Log, Logged};
 use kestrel_types::{Block, Claim, Executed, FinalBlock};
 
 use crate::{ExecutionWorker, Fatal, SnapshotWork, divergence::Reporter};
 
-/// How much of the log is executed at once. The results take some ten times as much memory.
-const BYTES_MAX: usize = 4 << 20;
+/// How much of the log is executed at once. The results take some thirty times as much memory.
+const BYTES_MAX: usize = 1 << 20;
 
 /// Executes the blocks that the log certifies, checks them against their certificates, and finalises
 /// them. Returns the others, and the last snapshot that fell due on the way.
 pub(crate) fn replay<D: Disk>(
     reporter: &Reporter<D>,
-    log: Vec<Logged>,
+    (log, blocks): (&Log<D>, &[Logged]),
     execution: &mut ExecutionWorker,
     history: &mut History<D>,
 ) -> Result<(Vec<Logged>, Option<SnapshotWork>), Fatal> {
-    let (mut rest, mut save) = (&log[..], None);
+    let (mut rest, mut save) = (blocks, None);
     while let Some(first) = rest.iter().position(|logged| logged.certificate.is_some()) {
         let run = &rest[..run_length(rest, execution)];
         let done = if run.is_empty() {
-            let done = execute(reporter, &rest[..=first], execution)?;
+            let done = execute(reporter, &log.load(&rest[..=first])?, execution)?;
             save = execution.finalize(&done, true).or(save);
             done
         } else {
-            redo(reporter, run, execution)?
+            redo(reporter, &log.load(run)?, execution)?
         };
         done.iter().try_for_each(|block| history.append(block))?;
         rest = &rest[done.len()..];
     }
-    Ok((rest.to_vec(), save))
+    Ok((log.load(rest)?, save))
 }
 
 /// How many blocks at the start of `log` make a run.
@@ -51,7 +51,7 @@ fn run_length(log: &[Logged], execution: &ExecutionWorker) -> usize {
         if bytes >= BYTES_MAX || execution.is_snapshot_due(&parent, &header) {
             break;
         }
-        (parent, bytes) = (header, bytes + size_of::<Executed>() + logged.block.bytes.len());
+        (parent, bytes) = (header, bytes + size_of::<Executed>() + logged.block_bytes());
         match &logged.certificate {
             Some(certificate) if certificate.claim == Claim::of(&header) => length = nth + 1,
             Some(_) => break,

@@ -72,7 +72,7 @@ impl Archive {
     }
 
     pub(crate) fn serve(&mut self, after: u64) -> FinalBlocks {
-        match self.send(ArchiveJob::Serve(route(0, 1), Height(after))).remove(0).message {
+        match self.send(ArchiveJob::Serve(route(0, 1), Height(after), None)).remove(0).message {
             Message::FinalBlocks(blocks) => blocks,
             other => panic!("{other:?}"),
         }

@@ -252,6 +252,11 @@ impl Log {
         }
     }
 
+    /// The size of the final blocks that the archive has yet to take.
+    pub(crate) fn unarchived_bytes(&self) -> usize {
+        self.unarchived_bytes
+    }
+
     /// Runs at every heartbeat.
     pub(crate) fn review(&mut self, now: Duration) {
         self.chain.review(now);

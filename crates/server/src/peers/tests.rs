@@ -125,7 +125,7 @@ async fn messages_of_any_size_arrive_whole_and_in_order_within_their_lane() {
     let (sender, receiver) = (rig.run(0), rig.run(1));
     until_linked(&sender, 1).await;
     let sent = Vec::from_iter((0..200).map(|n: u64| match n % 2 {
-        0 => envelope(0, 1, Message::Pull(Height(n))),
+        0 => envelope(0, 1, Message::Pull(Height(n), None)),
         _ => envelope(0, 1, Message::Snapshot(vec![n as u8; (n * n * n / 20) as usize].into())),
     }));
     sent.chunks(1).for_each(|one| sender.send(one));
@@ -180,7 +180,7 @@ async fn a_ballot_passes_a_link_that_is_jammed() {
         end: Default::default(),
     });
     let election_vote = envelope(0, 1, Message::Raft(RaftMessage { term: Term(2), kind }));
-    sender.send(&[envelope(0, 1, Message::Pull(Height(1))), election_vote.clone()]);
+    sender.send(&[envelope(0, 1, Message::Pull(Height(1), None)), election_vote.clone()]);
     let mut received = Vec::new();
     while received.is_empty() {
         until(|| receiver.inbox.len() > 0).await;
@@ -218,8 +218,11 @@ async fn only_a_replica_of_the_cluster_gets_in_and_only_as_itself() {
         let before = target.turned_away();
         let intruder = rig.replica(id, certified_as, issuer);
         if let Ok(mut stream) = intruder.dial(ReplicaId(0), TrafficClass::Urgent).await {
-            _ = wire::write(&mut stream, &frame(0, &envelope(id, 0, Message::Pull(Height(1)))))
-                .await;
+            _ = wire::write(
+                &mut stream,
+                &frame(0, &envelope(id, 0, Message::Pull(Height(1), None))),
+            )
+            .await;
         }
         until(|| target.turned_away() > before).await;
     }
@@ -239,8 +242,8 @@ async fn a_dialer_takes_no_other_replica_for_the_one_it_wants() {
 async fn a_peer_that_breaks_the_rules_loses_its_link() {
     let rig = Rig::new();
     let (target, peer) = (rig.run(0), rig.replica(1, 1, &rig.authority));
-    let honest = envelope(1, 0, Message::Pull(Height(1)));
-    let forged = frame(1, &envelope(2, 0, Message::Pull(Height(1))));
+    let honest = envelope(1, 0, Message::Pull(Height(1), None));
+    let forged = frame(1, &envelope(2, 0, Message::Pull(Height(1), None)));
     let oversized = (ENVELOPE_BYTES_MAX as u32 + 1).to_le_bytes().to_vec();
     let malformed = [&[10, 0, 0, 0][..], &1u64.to_le_bytes(), &[0xff, 0xff]].concat();
     for offence in [forged, oversized, malformed, vec![2, 0, 0, 0, 0xff, 0xff], frame(2, &honest)] {

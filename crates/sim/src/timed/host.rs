@@ -190,8 +190,9 @@ impl Cluster {
                 self.members.port(ReplicaId(id as u8)).on_resolving(batch.call);
                 self.queue_lookup(id, batch);
             }
-            ArchiveJob::Serve(route, after) => {
-                let run = site.history.iter().skip(after.0 as usize);
+            ArchiveJob::Serve(route, after, through) => {
+                let end = through.map_or(usize::MAX, |it| it.0 as usize);
+                let run = site.history.iter().take(end).skip(after.0 as usize);
                 let blocks = run.clone().map(|block| block.executed.block.clone()).collect();
                 let certificates = run.filter_map(|block| block.certificate.clone()).collect();
                 let run = FinalBlocks { after, blocks, certificates };

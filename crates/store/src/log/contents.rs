@@ -4,6 +4,8 @@ use kestrel_types::{
     Block, BlockId, Certificate, Generations, HardState, Header, Height, Record, Timeline,
 };
 
+use super::bodies::Unloaded;
+
 /// The state that a log holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogContents {
@@ -27,18 +29,25 @@ pub struct LogContents {
 /// A block with what the log says about it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Logged {
-    /// The block.
+    /// The block. A scan leaves out the bytes of a final one: see [`Log::load`](super::Log::load).
     pub block: Block,
     /// What executing it gave.
     pub header: Option<Header>,
     /// What made it final.
     pub certificate: Option<Certificate>,
+    pub(super) unloaded: Option<Unloaded>,
 }
 
 impl Logged {
+    /// A block that is at hand.
+    pub fn new(block: Block, header: Option<Header>, certificate: Option<Certificate>) -> Self {
+        Self { block, header, certificate, unloaded: None }
+    }
+
     /// The records that put it into a log.
     pub fn records(&self) -> impl Iterator<Item = Record> + use<> {
-        let Self { block, header, certificate } = self.clone();
+        let Self { block, header, certificate, unloaded } = self.clone();
+        assert!(unloaded.is_none(), "a block is loaded before it is logged again");
         let records = [
             Some(Record::Block(block)),
             header.map(Record::Header),
@@ -66,7 +75,7 @@ impl LogContents {
                 } else {
                     self.withdrawn.clear();
                 }
-                self.blocks.push(Logged { block, header: None, certificate: None });
+                self.blocks.push(Logged::new(block, None, None));
             }
             Record::Header(header) => {
                 if let Some(index) = self.position(header.id()) {

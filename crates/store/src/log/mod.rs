@@ -6,6 +6,7 @@
 //! [`recovery`] for what opening does about damage, and [`boot_marker`] for how an old disk is told
 //! from a current one.
 
+mod bodies;
 mod boot_marker;
 mod contents;
 mod recovery;
@@ -152,7 +153,10 @@ impl<D: Disk> Log<D> {
         life: Life,
         options: LogOptions,
     ) -> io::Result<(Self, LogContents)> {
-        Self::open_scanned(Self::scan(&disk, &life)?, disk, boot_marker, life, options)
+        let (log, mut contents) =
+            Self::open_scanned(Self::scan(&disk, &life)?, disk, boot_marker, life, options)?;
+        contents.blocks = log.load(&contents.blocks)?;
+        Ok((log, contents))
     }
 
     /// The half of [`Log::open`] that only reads. It fails on a log that is another replica's, or that
@@ -166,7 +170,7 @@ impl<D: Disk> Log<D> {
         Ok(recovery::copy_of_timeline(disk, owner)?.unwrap_or_default())
     }
 
-    /// The half that writes.
+    /// The half that writes. The final blocks that it returns lack their bytes: see [`Log::load`].
     pub fn open_scanned(
         ScannedLog(mut scan): ScannedLog,
         disk: D,
@@ -197,7 +201,7 @@ impl<D: Disk> Log<D> {
                 file
             }
         };
-        let recovery::Scan { segments, carried, contents, .. } = scan;
+        let recovery::Scan { segments, carried, mut contents, .. } = scan;
         let (stamp, pending) = (Stamp { nonce: life.nonce, inherited }, Vec::new());
         let mut log = Self {
             disk,
@@ -211,6 +215,7 @@ impl<D: Disk> Log<D> {
             pending,
             entered: None,
         };
+        contents.withdrawn = log.load(&contents.withdrawn)?;
         log.push(&Entry::Stamp(stamp));
         // Either copy may be the stale one: the log's after damage, and the other after a crash.
         let copy = Self::timeline(&log.disk, log.life.owner)?;

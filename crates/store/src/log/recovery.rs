@@ -6,13 +6,19 @@
 //! If the log breaks before it reaches the snapshot, that part is of no use, and the scan begins again
 //! at the next sound segment.
 
-use std::{cell::Cell, collections::VecDeque, io};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use kestrel_types::{Digest, Record, Timeline, codec};
+use kestrel_types::{Digest, Height, Record, Timeline, codec};
 
 use super::{
     Life, LogContents, Logged, Owner, TIMELINE_FORMAT, TIMELINES,
+    bodies::WriteLocation,
     segment::{Carried, Entry, FORMAT, Head, Segment},
 };
 use crate::{
@@ -43,6 +49,8 @@ pub(super) struct Scan {
     pub(super) is_broken: bool,
     /// The segments that are cut off.
     orphans: Vec<String>,
+    /// Where each block of `contents` lies whose bytes are still in memory.
+    loaded: BTreeMap<Height, WriteLocation>,
 }
 
 pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
@@ -159,6 +167,7 @@ impl Scan {
         let mut offset = bytes.len() - rest.len();
         let mut segment = Segment::new(name.into(), &head, offset);
         (self.carried, self.last_write) = (head.carried, None);
+        let shared_name = Arc::<str>::from(name);
         while let Some((entries, end)) =
             segment.read(bytes, offset, |number| number == self.carried.writes + 1)
         {
@@ -167,7 +176,8 @@ impl Scan {
                 segment.note(&entry);
                 self.carried.note(&entry);
                 if let Entry::Record(record) = entry {
-                    self.contents.apply(record);
+                    let (tag, segment) = (segment.tag_at(offset), shared_name.clone());
+                    self.apply(record, WriteLocation { segment, tag, bytes: offset..end });
                 }
             }
             (self.last_write, offset) = (Some(offset as u64), end);
@@ -181,6 +191,22 @@ impl Scan {
         }
         self.segments.push_back(segment);
         Ok(true)
+    }
+
+    /// Takes in a record of this write. Blocks stay in memory only until a certificate follows them.
+    fn apply(&mut self, record: Record, write: WriteLocation) {
+        match &record {
+            Record::Block(block) => _ = self.loaded.insert(block.id.height, write),
+            Record::Certificate(certificate) => {
+                let count = self.contents.after(certificate.claim.block).unwrap_or(0);
+                for logged in self.contents.blocks[..count].iter_mut().rev() {
+                    let Some(write) = self.loaded.remove(&logged.block.id.height) else { break };
+                    logged.unload(write);
+                }
+            }
+            _ => {}
+        }
+        self.contents.apply(record);
     }
 
     /// Makes the disk hold exactly the sound part, durably. Returns the last segment's file.

@@ -186,6 +186,10 @@ impl Segment {
         Ok(())
     }
 
+    pub(super) fn tag_at(&self, offset: usize) -> u64 {
+        self.salt.wrapping_add(offset as u64)
+    }
+
     /// The encoded entries of the write at this offset of the file and where it ends, if it is sound and
     /// its number is `wanted`.
     pub(super) fn read<'a>(
@@ -194,8 +198,7 @@ impl Segment {
         offset: usize,
         wanted: impl Fn(u64) -> bool,
     ) -> Option<(&'a [u8], usize)> {
-        let tag = self.salt.wrapping_add(offset as u64);
-        let (payload, rest) = frame::split_tagged(&file[offset..], tag)?;
+        let (payload, rest) = frame::split_tagged(&file[offset..], self.tag_at(offset))?;
         let (number, entries) = payload.split_first_chunk()?;
         wanted(u64::from_le_bytes(*number)).then_some((entries, file.len() - rest.len()))
     }

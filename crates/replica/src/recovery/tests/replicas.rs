@@ -105,8 +105,9 @@ impl Machine {
                 Command::Archive(ArchiveJob::Append(blocks)) => {
                     self.history.extend(blocks.iter().cloned());
                 }
-                Command::Archive(ArchiveJob::Serve(back, after)) => {
-                    let run = self.history.iter().skip(after.0 as usize);
+                Command::Archive(ArchiveJob::Serve(back, after, through)) => {
+                    let end = through.map_or(usize::MAX, |it| it.0 as usize);
+                    let run = self.history.iter().take(end).skip(after.0 as usize);
                     let blocks = run.clone().map(|it| it.executed.block.clone()).collect();
                     // As the archive does for a run that is shorter than its stride.
                     let certificates =
@@ -144,7 +145,7 @@ impl Machine {
             Message::RecoveryRound(RecoveryRound::Raised { term, .. }) => {
                 self.synced.iter().any(|it| matches!(it, Record::HardState(it) if it.term >= *term))
             }
-            Message::Pull(_) => self
+            Message::Pull(..) => self
                 .synced
                 .iter()
                 .any(|it| matches!(it, Record::Timeline(it) if it.first_term == route.timeline)),
