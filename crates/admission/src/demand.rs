@@ -1,7 +1,7 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{Batch, Height, MemberId, Operation};
+use kestrel_types::{Admin, Batch, Height, MemberId, Operation};
 
 const BATCH_BYTES: usize = 32;
 const REQUEST_BYTES: usize = 32;
@@ -17,6 +17,8 @@ pub struct Cost {
     pub(crate) member: MemberId,
     pub(crate) transfers: u64,
     pub(crate) history_bytes: u64,
+    /// How many accounts it may open.
+    pub accounts: u64,
 }
 
 impl Cost {
@@ -31,11 +33,17 @@ impl Cost {
             count += u64::from(request.operation.cost());
             bytes += REQUEST_BYTES + transfers.len() * TRANSFER_BYTES;
             bytes += references.map(str::len).sum::<usize>();
-            if matches!(request.operation, Operation::Admin(_)) {
+            if let Operation::Admin(admin) = &request.operation {
+                accounts += u64::from(matches!(**admin, Admin::OpenAccount { .. }));
                 bytes += COMMAND_BYTES;
             }
         }
-        Self { member: batch.client.member, transfers: count, history_bytes: bytes as u64 }
+        Self {
+            member: batch.client.member,
+            transfers: count,
+            history_bytes: bytes as u64,
+            accounts,
+        }
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Refusal {
     Load(Duration),
     /// Too few replicas have room on their disks.
     DisksFull,
+    /// The batch would open accounts beyond this many, which is what fits in the replica's memory.
+    MemoryFull(u64),
     /// The member has as many of these open as it may.
     Quota(Quota),
 }
@@ -39,6 +41,7 @@ impl Refusal {
             Self::History(..) => "over_history",
             Self::Load(_) => "overloaded",
             Self::DisksFull => "disks_full",
+            Self::MemoryFull(_) => "memory_full",
             Self::Quota(_) => "too_many_calls",
         }
     }
@@ -63,6 +66,13 @@ impl From<Refusal> for Problem {
                 let detail = "the replicas' disks are nearly full, until the operator makes room. An earlier \
                               attempt may have settled: wait, and send the same again, under the same numbers";
                 (detail.into(), DISKS_FULL_WAIT)
+            }
+            Refusal::MemoryFull(accounts_max) => {
+                let detail = format!(
+                    "this replica has memory for only {accounts_max} accounts. Give the replicas more, or \
+                     raise `tuning.memory_mib`, and then send the same again, under the same numbers"
+                );
+                (detail, DISKS_FULL_WAIT)
             }
             Refusal::Load(wait) => return turned_away(Retry::Overloaded(wait)),
             Refusal::Rate(limit, wait) => (over(limit, "transfers a second"), wait),

@@ -5,6 +5,10 @@
 //! snapshot. From the chosen snapshot on the blocks are executed again too, which shows that the
 //! replicas kept the ledger's rules.
 //!
+//! A header holds only keyed sums of the state, and whoever has a backup can forge rows under them. So the
+//! blocks must also reach a header with a seal that was computed here, and any other snapshot that execution
+//! passes must equal the state there.
+//!
 //! An increment is a backup like any other, whose blocks reach back to the end of the one before.
 //! Several are checked as one, with each chain of headers passing through every end that it reaches.
 //!
@@ -12,11 +16,12 @@
 //! A recovery gives up blocks that have certificates, so that one must also be of the last header's timeline, or
 //! of a part of an earlier one that the profile says was kept.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path};
+use std::{cmp::Reverse, collections::BTreeMap, io, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use kestrel_format1::AnyLedger;
+use kestrel_ledger::Ledger;
 use kestrel_store::{
     Disk, RealDisk,
     backup::{Hole, Manifest},
@@ -24,7 +29,7 @@ use kestrel_store::{
     snapshot,
 };
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet, Timeline,
+    ClusterId, ClusterKeys, Digest, FinalBlock, Finality, Header, Height, RulesSet, Seal, Timeline,
     Verifier,
 };
 use rayon::prelude::*;
@@ -84,6 +89,8 @@ pub struct Verified {
     pub requests: u64,
     /// How many certificates in it were checked.
     pub certificates: u64,
+    /// Whether a seal, or else the trees of format 1, have proven the state.
+    pub(crate) is_sealed: bool,
 }
 
 impl Backup {
@@ -252,20 +259,28 @@ impl Backup {
             "verifying",
             self.manifest.end.header.height.next().above(self.manifest.first),
         );
-        self.walk(start, &bar, keep).context("the backup is not sound")
+        let verified = self.walk(start, &bar, keep).context("the backup is not sound")?;
+        ensure!(
+            verified.is_sealed,
+            "the backup is not sound: it ends before any seal that proves its snapshot at height {start}"
+        );
+        Ok(verified)
     }
 
+    /// As [`Self::verify`], but the state is proven only if it says that it is sealed.
     pub(crate) fn walk(
         &self,
         start: Height,
         bar: &ProgressBar,
         mut keep: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
     ) -> Result<Verified> {
-        let (Manifest { end, .. }, (chains, ledger)) = (&self.manifest, self.pin(start)?);
+        let (Manifest { end, .. }, Pinned { chains, ledger, mut later }) =
+            (&self.manifest, self.pin(start)?);
         if self.parts.iter().any(|part| !part.holes.is_empty()) {
             self.parts.iter().try_for_each(|part| self.require_kept(&part.manifest.end))?;
         }
-        let mut verified = Verified { ledger, requests: 0, certificates: 0 };
+        let is_sealed = ledger.current().is_none();
+        let mut verified = Verified { ledger, requests: 0, certificates: 0, is_sealed };
         let mut done = Vec::<RangeInclusive<Height>>::new();
         for (part, mut chain) in self.parts.iter().zip(chains) {
             let mut blocks = part.contents.blocks(&part.manifest)?;
@@ -277,7 +292,7 @@ impl Backup {
                 self.retain_proven(&part.holes, &mut batch)?;
                 // Backups may overlap.
                 batch.retain(|it| !done.iter().any(|run| run.contains(&it.executed.header.height)));
-                verified.ledger = verified.ledger.replay(&batch)?;
+                verified.ledger = replay_past(verified.ledger, &batch, &mut later)?;
                 for block in &batch {
                     verified.requests += block.executed.effects.len() as u64;
                     verified.certificates += u64::from(block.certificate.is_some());
@@ -293,12 +308,14 @@ impl Backup {
             }
         }
         ensure!(*verified.ledger.final_header() == end.header, "it does not reach its last header");
+        verified.is_sealed |= verified.ledger.current().and_then(sealed_height) >= Some(start);
         Ok(verified)
     }
 
     /// The headers that each part's chain must pass through, and the state at `start`. Every snapshot is
     /// checked against its header. That one is loaded last, so that only one state is in memory at a time.
-    fn pin(&self, start: Height) -> Result<(Vec<Chain>, AnyLedger)> {
+    fn pin(&self, start: Height) -> Result<Pinned> {
+        let mut later = Vec::new();
         let (mut chains, mut snapshots, mut chosen) = (Vec::new(), Vec::new(), None);
         for (nth, Part { manifest, holes, passes, .. }) in self.parts.iter().enumerate() {
             let mut chain =
@@ -320,9 +337,11 @@ impl Backup {
                 finality.verify(&*self.verifier).with_context(|| format!("snapshot {height}"))?;
             }
             chains[nth].pin(height, ledger.final_header().hash())?;
+            later.extend(ledger.current().filter(|_| height >= start).map(Ledger::compute_seal));
             chosen = (height == start).then_some(ledger);
         }
-        Ok((chains, chosen.context("it has no such snapshot")?))
+        later.sort_by_key(|seal| Reverse(seal.height));
+        Ok(Pinned { chains, ledger: chosen.context("it has no such snapshot")?, later })
     }
 
     /// Drops the blocks that nothing proves. Those below them must end at a certificate.
@@ -358,6 +377,39 @@ impl Backup {
         );
         Ok(())
     }
+}
+
+/// What a check begins with.
+struct Pinned {
+    /// One for each part.
+    chains: Vec<Chain>,
+    ledger: AnyLedger,
+    /// The seals of the snapshots that execution will pass, highest first.
+    later: Vec<Seal>,
+}
+
+/// The height of a ledger's newest complete seal. If it has executed every block since, that proves its state.
+pub(crate) fn sealed_height(ledger: &Ledger) -> Option<Height> {
+    ledger.final_state().globals().seal.map(|seal| seal.height)
+}
+
+/// Executes blocks, and compares the state with each of the `later` snapshots that they reach.
+fn replay_past(
+    mut ledger: AnyLedger,
+    blocks: &[FinalBlock],
+    later: &mut Vec<Seal>,
+) -> Result<AnyLedger> {
+    let end = blocks.last().map(|block| block.executed.header.height);
+    while let Some(seal) = later.pop_if(|seal| Some(seal.height) <= end) {
+        let count = blocks.partition_point(|block| block.executed.header.height <= seal.height);
+        ledger = ledger.replay(&blocks[..count])?;
+        ensure!(
+            ledger.current().map(Ledger::compute_seal) == Some(seal),
+            "its blocks do not lead to its snapshot at height {}, so a snapshot is forged",
+            seal.height
+        );
+    }
+    ledger.replay(blocks)
 }
 
 /// Decodes a block, if its header commits to it and any certificate that it has is valid.
@@ -413,7 +465,7 @@ fn take_batch(
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use kestrel_ledger::{Genesis, GenesisMember, Ledger};
+    use kestrel_ledger::{Genesis, GenesisMember};
     use kestrel_types::{Block, BlockId, Executed, KeyId, MemberId, Term, Timestamp};
 
     use super::*;

@@ -1,7 +1,7 @@
 //! `kestrel init`: makes a cluster's genesis, and the files that [`Layout`] lists.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     fs::{self, File},
     io::BufReader,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
@@ -47,6 +47,9 @@ pub(crate) struct Args {
     /// Admit members 1 to N, besides those that own an opening account. Each gets a key.
     #[arg(long, default_value_t = 0, value_name = "N")]
     members: u64,
+    /// Create nothing unless the ledger fits on machines with this much memory. It must always fit on this one.
+    #[arg(long, value_name = "GIB")]
+    memory_gib: Option<u64>,
     #[command(flatten)]
     sites: Sites,
     #[command(flatten, next_help_heading = "The limits that each member starts with")]
@@ -87,7 +90,17 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let accounts = args.genesis.as_deref().map(read_accounts).transpose()?.unwrap_or_default();
     let totals = Totals::of(&accounts);
     totals.check(&args.total)?;
-    let owners = accounts.iter().map(|account| account.owner);
+    let memory_gib = kestrel_server::machine_gib_for(accounts.len() as u64);
+    ensure!(
+        args.memory_gib.is_none_or(|gib| gib >= memory_gib),
+        "with {} accounts, each replica needs {memory_gib} GiB of memory, which is more than --memory-gib",
+        accounts.len()
+    );
+    kestrel_server::require_memory_for(accounts.len() as u64)?;
+    let owners = accounts.iter().fold(HashSet::new(), |mut owners, account| {
+        owners.insert(account.owner);
+        owners
+    });
     let members: BTreeSet<_> = (0..=args.members).map(MemberId).chain(owners).collect();
     let (member_count, account_count) = (members.len() - 1, accounts.len());
     let members = members.into_iter().map(|id| match id {
@@ -104,11 +117,12 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "replicas": Vec::from_iter(layout.configs()),
         "members": member_count,
         "accounts": account_count,
+        "memory_gib": memory_gib,
         "totals": totals.to_json(),
     });
     let text = format!(
         "Created cluster {cluster:.12}: {} replicas, {member_count} members, \
-         {account_count} accounts.\n\n{totals}  \
+         {account_count} accounts.\nEach replica needs {memory_gib} GiB of memory.\n\n{totals}  \
          {dir}/replica-N/     keep a copy, take each to its machine, and there run\n      \
          kestrel start --config replica-N/replica.toml\n  \
          {dir}/cluster.toml   give it to every member\n  \

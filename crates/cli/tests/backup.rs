@@ -757,3 +757,46 @@ async fn the_feed_command_starts_where_the_history_does() {
         .map(|words| command(&new, &old, &words).unwrap()["entries"].take());
     assert!(all == from_first && all[0].is_object(), "{all}\n{from_first}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_is_forged_under_the_same_sums_is_neither_sound_nor_restored() -> Result<()> {
+    let accounts = Vec::from_iter((PAYER.0..400).map(|id| (id, BANK.0, FUNDS)));
+    let cluster = Cluster::launch(Spec::with_accounts(1, &accounts).set("storage.snapshot_interval_blocks=25")).await?;
+    let bank = cluster.client(BANK)?;
+    for seq in 1..=PAYMENTS {
+        bank.submit(1, Seq(seq), payment(seq)).await?;
+    }
+    let backup = back_up(&cluster, &[]).await?;
+    let (disk, restored) = (RealDisk::new(&backup)?, cluster.dir().join("restored"));
+    let restore = ["restore", "--replicas", "1", "--dir", restored.to_str().unwrap()];
+    let manifest = Manifest::read(&disk)?;
+    let [genesis, newest] = manifest.snapshots[..] else { bail!("it lacks a snapshot") };
+    let forge = |height| {
+        let name = snapshot::name(height);
+        let sound = disk.read(&name)?.unwrap();
+        let (mut ledger, finality) = kestrel_node::load_snapshot(&disk, &name, Default::default())?;
+        kestrel_node::save_snapshot(&disk, &name, &kestrel_model::forge(&mut ledger), finality)?;
+        anyhow::Ok(sound)
+    };
+    let assert_refused = async |words: &[&str]| {
+        let error = kestrel(&cluster, words, &backup).await.unwrap_err().to_string();
+        assert!(error.contains("the backup is not sound"), "{words:?}: {error}");
+    };
+
+    let sound = forge(genesis)?;
+    assert_refused(&["audit"]).await;
+    disk.replace(&snapshot::name(genesis), &sound)?;
+    kestrel(&cluster, &["audit"], &backup).await?;
+
+    forge(newest)?;
+    let (_, end) = kestrel_node::load_snapshot(&disk, &snapshot::name(newest), Default::default())?;
+    // A forger would also cut off the blocks that hold the seal.
+    for manifest in [manifest.clone(), Manifest { end: end.unwrap(), ..manifest.clone() }] {
+        manifest.write(&disk)?;
+        for words in [&["audit"][..], &["audit", "--from-snapshot"], &restore] {
+            assert_refused(words).await;
+        }
+        assert!(!restored.join("cluster.toml").exists());
+    }
+    Ok(())
+}

@@ -1,5 +1,7 @@
 //! What only the operator can read: the whole log, every balance, and what a backup holds.
 
+use std::time::Duration;
+
 use kestrel_api::{Invalid, pb};
 use kestrel_types::{
     AccountId, Balance, ClientId, DateStatus, Effect, Height, Request, RulesSet, RulesVersion,
@@ -7,6 +9,9 @@ use kestrel_types::{
 };
 
 use crate::{Client, Error, Freshness, call::operator};
+
+/// The longest pause between two requests for a seal.
+const SEAL_PAUSE_MAX: Duration = Duration::from_millis(250);
 
 /// A stretch of the final log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,6 +123,23 @@ impl Client {
         let request = pb::ExportSnapshotRequest { height: height.0, chunk };
         let call = self.call(request, |to, it| async { operator(to).export_snapshot(it).await });
         Ok(call.await?.bytes)
+    }
+
+    /// For `kestrel backup`: has the cluster seal its state at this final height or later, unless it has.
+    /// Returns the height of a header that holds the seal. It takes a second for five million accounts.
+    pub async fn seal(&self, at_least: Height) -> Result<Height, Error> {
+        let (request, mut pause) =
+            (pb::RequestSealRequest { height: at_least.0 }, SEAL_PAUSE_MAX / 16);
+        loop {
+            let call = self.call(request, |to, it| async { operator(to).request_seal(it).await });
+            if let Some(height) = call.await?.certified_at {
+                return Ok(Height(height));
+            }
+            // This fails if the cluster has stalled, and no seal can come.
+            self.header(None).await?;
+            tokio::time::sleep(pause).await;
+            pause = SEAL_PAUSE_MAX.min(2 * pause);
+        }
     }
 
     /// For `kestrel backup`: the first page of stored blocks between two heights. It starts later

@@ -49,6 +49,11 @@ impl AnyLedger {
         }
     }
 
+    /// The ledger, unless it is of format 1.
+    pub fn current(&self) -> Option<&Ledger> {
+        if let Self::Current(ledger) = self { Some(ledger) } else { None }
+    }
+
     /// Executes those of the blocks that lie above the ledger, and demands the headers they record.
     pub fn replay(mut self, blocks: &[FinalBlock]) -> Result<Self> {
         let reached = self.final_header().height;

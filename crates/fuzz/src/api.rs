@@ -163,7 +163,7 @@ const GETS: &str = "accounts/1?token=1 accounts/1/proof?token=1 member?member=1&
 const RPCS: &str = "Ledger/Ping Ledger/SubmitTransfer Ledger/GetAccount Ledger/GetMember
     Ledger/GetHold Ledger/GetRequest Ledger/GetClient Ledger/GetHeader Ledger/GetReceipt
     Ledger/GetBalanceProof Ledger/GetStatement Ledger/Feed Ledger/ReadFeed Operator/GetStatus Operator/ReadLog
-    Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory";
+    Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory Operator/RequestSeal";
 
 pub(crate) fn config(bytes: &[u8]) {
     let path = scratch("toml");

@@ -6,11 +6,14 @@ use std::{
     time::Duration,
 };
 
-use kestrel_ledger::{FinalState, Ledger, QueuedBlock};
+use kestrel_ledger::{FinalState, Genesis, Ledger, QueuedBlock};
 use kestrel_replica::{ArchiveJob, Event, ExecutionJob};
+use kestrel_store::snapshot::SealProof;
 use kestrel_types::{Executed, FinalBlock, Finality, Header, Height, RulesSet, TimeState};
 
-use crate::{ArchiveWork, ExecutionWork, Fatal, Options, Schedule, SnapshotWork, Work, Worker};
+use crate::{
+    ArchiveWork, ExecutionWork, Fatal, Options, Schedule, SnapshotWork, Staged, Work, Worker,
+};
 
 /// It looks for new jobs after executing this much.
 const ROUND_BYTES_MAX: usize = 512 << 10;
@@ -26,9 +29,11 @@ pub struct ExecutionWorker {
     pub(crate) supported_rules: RulesSet,
     /// Proves the ledger's final header.
     finality: Option<Finality>,
-    staged: Option<Box<(Ledger, Finality)>>,
+    staged: Option<Box<Staged>>,
     schedule: Schedule,
     last_snapshot: Header,
+    /// Whether the last checkpoint that it took begins a seal.
+    is_checkpoint_sealed: bool,
     /// The floor that the archive worker was last told of.
     floor: Height,
     slowdown: Duration,
@@ -58,6 +63,7 @@ impl ExecutionWorker {
             supported_rules,
             finality,
             staged: None,
+            is_checkpoint_sealed: false,
             floor: Height(0),
             schedule: options.schedule,
             slowdown: options.slowdown,
@@ -88,29 +94,39 @@ impl ExecutionWorker {
         &mut self.ledger
     }
 
-    /// Makes executed blocks final. Returns a job for the snapshot worker if one of them is due.
-    pub(crate) fn finalize(
-        &mut self,
-        blocks: &[FinalBlock],
-        may_save: bool,
-    ) -> Option<SnapshotWork> {
-        let mut save = None;
+    /// Makes executed blocks final. Returns the jobs that they give the snapshot worker.
+    pub(crate) fn finalize(&mut self, blocks: &[FinalBlock]) -> Vec<SnapshotWork> {
+        let mut jobs = Vec::new();
         for (index, block) in blocks.iter().enumerate() {
             let (parent, header) = (*self.ledger.final_header(), &block.executed.header);
+            let before = self.final_state().globals();
             self.ledger.finalize(header.height);
-            let floor = self.final_state().globals().floor;
-            if self.is_snapshot_due(&parent, header)
-                || may_save && self.schedule.is_due_for_floor(&self.last_snapshot, floor)
-            {
+            let globals = self.final_state().globals_proof();
+            let finality = || prove_first(&blocks[index..]);
+            if (globals.globals.floor, globals.globals.seal) != (before.floor, before.seal) {
+                jobs.push(SnapshotWork::Seals(SealProof { finality: finality(), globals }.into()));
+            }
+            let (is_due, is_sealed) =
+                (self.is_snapshot_due(&parent, header), globals.globals.begins_seal(header.height));
+            if is_due {
                 self.last_snapshot = *header;
-                if may_save {
-                    let snapshot = (self.ledger.checkpoint(), prove_first(&blocks[index..]));
-                    save = Some(SnapshotWork::Save(Box::new(snapshot)));
-                }
+            }
+            // Each checkpoint grows while it lives, so none waits behind another. But a sealed one takes the
+            // place of one that is not.
+            let alive_max = usize::from(is_sealed && !self.is_checkpoint_sealed);
+            if (is_due || is_sealed) && self.ledger.checkpoints() <= alive_max {
+                self.is_checkpoint_sealed = is_sealed;
+                jobs.push(SnapshotWork::Save((self.ledger.checkpoint(), finality()).into()));
             }
         }
         self.note_final(blocks);
-        save
+        jobs
+    }
+
+    /// The final state's globals with their proof, unless that is the genesis.
+    pub(crate) fn seal_proof(&self) -> Option<SealProof> {
+        let globals = self.final_state().globals_proof();
+        Some(SealProof { finality: self.finality.clone()?, globals })
     }
 
     /// Whether `header` gets a snapshot.
@@ -143,26 +159,30 @@ impl ExecutionWorker {
         }
     }
 
-    fn handle(&mut self, work: ExecutionWork, now: Duration, out: &mut dyn FnMut(Work)) {
+    fn handle(
+        &mut self,
+        work: ExecutionWork,
+        now: Duration,
+        out: &mut dyn FnMut(Work),
+    ) -> Result<(), Fatal> {
         match work {
             ExecutionWork::Job(ExecutionJob::Execute(block)) => self.execute(block.into(), now),
             ExecutionWork::Job(ExecutionJob::Rollback(height)) => self.ledger.rollback(height),
             ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
-                // Each checkpoint grows while it lives, so none waits behind another.
-                let save = self.finalize(&blocks, self.ledger.checkpoints() == 0);
-                if let Some(save) = save {
+                for job in self.finalize(&blocks) {
                     let height = self.ledger.final_header().height;
-                    out(Work::Archive(ArchiveWork::SyncThen(height, save)));
+                    out(Work::Archive(ArchiveWork::SyncThen(height, job)));
                 }
                 self.report_floor(out);
             }
             ExecutionWork::Job(ExecutionJob::Install { wanted }) => {
-                self.install(wanted);
+                self.install(wanted)?;
                 self.report_floor(out);
             }
             ExecutionWork::Inspect(look) => look(&self.final_state(), self.finality()),
             ExecutionWork::Stage(staged) => self.staged = Some(staged),
         }
+        Ok(())
     }
 
     fn report_floor(&mut self, out: &mut dyn FnMut(Work)) {
@@ -172,13 +192,20 @@ impl ExecutionWorker {
         }
     }
 
-    fn install(&mut self, wanted: bool) {
+    fn install(&mut self, wanted: bool) -> Result<(), Fatal> {
         let staged = self.staged.take();
         if wanted {
-            let (ledger, finality) = *staged.expect("a snapshot is staged before it is reported");
-            self.last_snapshot = finality.header;
-            (self.ledger, self.finality) = (ledger, Some(finality));
+            let Staged { load, finality } =
+                *staged.expect("a snapshot is staged before it is reported");
+            // The machine need not have room for two states. No job sees the empty one: if the load fails, the
+            // node stops.
+            self.ledger =
+                Ledger::genesis(Genesis::default(), Default::default()).expect("it is empty");
+            self.ledger = load()?;
+            tracing::info!(height = %finality.header.height, "loaded the fetched snapshot");
+            (self.last_snapshot, self.finality) = (finality.header, Some(finality));
         }
+        Ok(())
     }
 
     /// A finalization overtakes the later blocks that wait. Otherwise a replica that is behind would keep the
@@ -236,7 +263,7 @@ impl Worker for ExecutionWorker {
             }
             match self.queue.pop_front() {
                 None => return Ok(None),
-                Some(Queued::Other(work)) => self.handle(work, now, out),
+                Some(Queued::Other(work)) => self.handle(work, now, out)?,
                 Some(block @ Queued::Block(_)) if bytes >= ROUND_BYTES_MAX => {
                     self.queue.push_front(block);
                     return Ok(Some(now));

@@ -38,9 +38,10 @@ pub use log::LogWorker;
 pub use salvage::{open_history, salvage};
 pub use snapshots::{
     Schedule, SnapshotOptions, SnapshotReader, SnapshotWorker, load_snapshot, save_snapshot,
+    stored_accounts,
 };
 pub use space::SpaceOptions;
-pub use work::{ArchiveWork, ExecutionWork, Inspection, LogWork, SnapshotWork, Work};
+pub use work::{ArchiveWork, ExecutionWork, Inspection, LogWork, SnapshotWork, Staged, Work};
 
 /// Does one kind of slow work.
 pub trait Worker: Send {

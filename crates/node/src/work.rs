@@ -5,6 +5,7 @@ use kestrel_replica::{
     ArchiveJob, Command, Envelope, Event, ExecutionJob, Halt, LogJob, Notice, Reply, SnapshotJob,
     Unresolved,
 };
+use kestrel_store::snapshot::SealProof;
 use kestrel_types::{Finality, Height, Timeline};
 
 /// What a replica or a worker hands on. Each kind has its own first-in, first-out queue.
@@ -80,8 +81,14 @@ pub enum ExecutionWork {
     Job(ExecutionJob),
     /// A read. It holds up execution, so it must take microseconds.
     Inspect(Inspection),
-    /// The state of a fetched snapshot, to hold until [`ExecutionJob::Install`].
-    Stage(Box<(Ledger, Finality)>),
+    /// A fetched snapshot, to hold until [`ExecutionJob::Install`].
+    Stage(Box<Staged>),
+}
+
+/// A snapshot that is proven and on disk, but not in memory.
+pub struct Staged {
+    pub(crate) load: Box<dyn FnOnce() -> std::io::Result<Ledger> + Send>,
+    pub(crate) finality: Finality,
 }
 
 /// What the archive worker's queue holds.
@@ -90,7 +97,7 @@ pub enum ArchiveWork {
     Job(ArchiveJob),
     /// Once the history reaches this height, sync it and pass the job on to the snapshot worker.
     SyncThen(Height, SnapshotWork),
-    /// A snapshot at this height is durable, so it needs no block below it.
+    /// A snapshot at this height is durable with the proof of its seal, so no replica needs a block below it.
     SnapshotSaved(Height),
     /// The oldest snapshot that is on loan. Its borrower will need the blocks above it next.
     SnapshotLent(Option<Height>),
@@ -102,6 +109,8 @@ pub enum SnapshotWork {
     Job(SnapshotJob),
     /// Save this state, unless the last is not done with. The history is durable up to it.
     Save(Box<(Checkpoint, Finality)>),
+    /// A final block has changed the floor or completed a seal.
+    Seals(Box<SealProof>),
     /// The snapshots have made them obsolete: durably remove these segments of the log.
     Discard(Vec<String>),
     /// The history is durable: the snapshot that was fetched may go into the store.

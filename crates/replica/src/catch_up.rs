@@ -19,7 +19,7 @@ use crate::{
     certify::Certifier,
     config::Tuning,
     context::Context,
-    interface::{ArchiveJob, Command, ExecutionJob, Notice, SnapshotJob},
+    interface::{ArchiveJob, Command, ExecutionJob, FetchOrder, Notice, SnapshotJob},
     log::Log,
     message::{FinalBlocks, Message},
 };
@@ -28,9 +28,8 @@ use crate::{
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
 /// Executing this many requests costs about as much as an empty block does.
 const REQUESTS_PER_BLOCK: u64 = 256;
-/// A block's results take some thirty times its size until the archive has taken them. So execution and the
-/// archive together are given only a window of blocks divided by this.
-const IN_PROGRESS_DIVISOR: usize = 16;
+/// Nothing more is pulled while this many times what execution may hold is waiting for it.
+const WAITING_FACTOR: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -44,6 +43,10 @@ pub(crate) struct CatchUp {
     failed: BTreeSet<ReplicaId>,
     pulls: Pulls,
     snapshot_tried_at: Option<Duration>,
+    /// Whether that attempt passed over the snapshots that would save little.
+    was_selective: bool,
+    /// Whether the operator has ordered a recovery from the disks that are left.
+    trusts_survivors: bool,
     gap: Gap,
 }
 
@@ -99,7 +102,8 @@ impl CatchUp {
         let (cost, fetch_cost) =
             (blocks.saturating_add(requests / REQUESTS_PER_BLOCK), cx.tuning.snapshot_gap_blocks);
         let is_far = self.gap.avoidable(cost) > fetch_cost;
-        let may_fetch = self.snapshot_tried_at.is_none_or(|at| now - at >= SNAPSHOT_RETRY);
+        let may_fetch = self.snapshot_tried_at.is_none_or(|at| now - at >= SNAPSHOT_RETRY)
+            || self.was_selective && sources.is_empty();
         // Raft can take over once the leader is sure to hold the rest in memory.
         let is_near = self.pulled >= self.goal
             && blocks <= cx.tuning.retained_blocks_max / 8
@@ -108,10 +112,19 @@ impl CatchUp {
         if may_end && is_near {
             self.rewind(self.pulled);
         } else if may_fetch && is_behind && (is_far || sources.is_empty()) {
-            // While the blocks can be had, a snapshot must save at least half of what it costs.
-            let share = u128::from(blocks) * u128::from(fetch_cost / 2) / u128::from(cost.max(1));
-            let saved_min = if sources.is_empty() { 0 } else { share as u64 };
-            self.fetch(Height(self.pulled.0 + saved_min), log, cx);
+            // So many blocks cost half as much as a snapshot. While the blocks can be had, one must save that.
+            let half =
+                (u128::from(blocks) * u128::from(fetch_cost / 2) / u128::from(cost.max(1))) as u64;
+            let is_selective = !sources.is_empty();
+            let can_seal =
+                cx.peers.trusted(now) >= cx.quorum() && cx.peers.claimed_leader(now).is_some();
+            let order = FetchOrder {
+                above: Height(self.pulled.0 + if is_selective { half } else { 0 }),
+                timeline: cx.peers.timeline().clone(),
+                fresh_above: can_seal.then_some(Height(tip.0.saturating_sub(half))),
+                may_be_unsealed: self.trusts_survivors && !is_selective && !can_seal,
+            };
+            self.fetch(order, is_selective, log, cx);
             return false;
         } else {
             while let Some(Pull { peer, after, through }) =
@@ -129,15 +142,20 @@ impl CatchUp {
     }
 
     /// Asks for a snapshot, once all that was pulled has come and has been executed.
-    fn fetch(&mut self, above: Height, log: &Log, cx: &mut Context<'_>) {
+    fn fetch(&mut self, order: FetchOrder, is_selective: bool, log: &Log, cx: &mut Context<'_>) {
         if self.pulls.is_idle()
             && let Some(tail) = log.chain().results()
         {
-            self.is_fetching = true;
+            (self.is_fetching, self.was_selective) = (true, is_selective);
             cx.command(Command::Archive(ArchiveJob::KeepTail(tail)));
-            let timeline = cx.peers.timeline().clone();
-            cx.command(Command::Snapshot(SnapshotJob::Fetch(above, timeline)));
+            cx.command(Command::Snapshot(SnapshotJob::Fetch(order)));
         }
+    }
+
+    /// Lets it take a snapshot without a certified seal, if nothing else leads on. No majority is left to
+    /// certify one, and the operator has chosen to go on from those disks.
+    pub(crate) fn trust_survivors(&mut self) {
+        self.trusts_survivors = true;
     }
 
     pub(crate) fn is_fetching(&self) -> bool {
@@ -153,7 +171,7 @@ impl CatchUp {
     pub(crate) fn executable(log: &Log, tuning: &Tuning) -> Height {
         let (chain, mut bytes) = (log.chain(), log.unarchived_bytes());
         let allowed = chain.blocks_after(chain.executed()).take_while(|block| {
-            let has_room = bytes <= tuning.window_bytes_max / IN_PROGRESS_DIVISOR;
+            let has_room = bytes <= tuning.catch_up_bytes();
             bytes += block.bytes.len();
             has_room
         });
@@ -169,7 +187,7 @@ impl CatchUp {
         cx: &mut Context<'_>,
     ) {
         let is_next = run.after == self.pulled;
-        if self.pulls.on_answer(from, run, cx.tuning, cx.now) && is_next {
+        if self.pulls.on_answer(from, run, cx.now) && is_next {
             self.failed.insert(from);
         }
         while let Some((from, run)) = self.pulls.take(self.pulled) {
@@ -229,7 +247,7 @@ fn has_enough(log: &Log, tuning: &Tuning) -> bool {
     chain.missing_rules().is_none()
         && (chain.end().height.above(chain.executed()) > 2 * tuning.window_blocks_max
             || waiting().map(|block| block.bytes.len()).sum::<usize>()
-                > tuning.window_bytes_max / 2)
+                > WAITING_FACTOR * tuning.catch_up_bytes())
 }
 
 #[cfg(test)]

@@ -116,6 +116,7 @@ impl World {
         let is_for_its_memory = self.may_stop_for_its_memory(replica, fatal);
         let machine = &mut self.machines[replica.index()];
         let miscomputes = machine.process.as_ref().is_some_and(|process| process.miscomputes);
+        let is_damaged = machine.process.as_ref().is_some_and(|it| !it.before_damage.is_empty());
         let death = match (fatal, machine.failing) {
             (Fatal::Disk(_), Some((fault, death))) => {
                 self.marks.hit(match (fault, thread) {
@@ -129,6 +130,8 @@ impl World {
                 self.marks.hit(Mark::StoppedByDivergence);
                 Death::Process
             }
+            // The disk has damaged a snapshot between its fetch and its load.
+            (Fatal::Disk(error), _) if is_damaged && thread == Some(WorkerThread::Execution) && error.kind() == std::io::ErrorKind::InvalidData => Death::Process,
             // It was believed on its former host, since it was never trusted on the one in between.
             (Fatal::Replaced, _) if machine.is_on_former_host() => Death::Process,
             _ if is_for_its_memory => Death::Process,

@@ -14,7 +14,7 @@ use kestrel_types::{Claim, Digest, Height, Term};
 use crate::{
     clients::Call,
     event_queue::{Moment, NEVER},
-    oracle::Sighting,
+    oracle::{Sighting, Unexecuted},
     rng::Rng,
 };
 
@@ -128,6 +128,7 @@ pub(crate) struct Process {
     pub(crate) led: Option<Term>,
     pub(crate) final_height: Height,
     pub(crate) transfer: Option<Transfer>,
+    pub(crate) unexecuted: Unexecuted,
     /// What was durable before each time that its disk was damaged under it.
     pub(crate) before_damage: Vec<SimDisk>,
 }
@@ -158,6 +159,7 @@ impl Process {
             led: None,
             final_height: status.final_header.height,
             transfer: None,
+ unexecuted: Unexecuted::new(),
             before_damage: Vec::new(),
         }
     }

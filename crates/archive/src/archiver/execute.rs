@@ -44,6 +44,8 @@ pub(super) struct Executor {
     ledger: Option<Ledger>,
     /// The cluster's snapshot that the ledger began with, until the blocks have reached it.
     imported: Option<SnapshotJob>,
+    /// Executing the block at this height proves that snapshot.
+    pub(super) sealed_at: Height,
     /// The time of the last snapshot, and the size of the blocks since.
     span_began: Timestamp,
     span_bytes: u64,
@@ -89,6 +91,7 @@ impl Executor {
             let header = summary.anchor.header();
             // What a ledger held before it was migrated is only hashed.
             if header.height >= height_min && header.next_rules >= RulesVersion::V2 {
+                self.sealed_at = session.source.seal(header.height)?;
                 let (mut ledger, anchor) = session.source.snapshot(summary)?;
                 self.imported = Some(SnapshotJob { checkpoint: ledger.checkpoint(), anchor });
                 self.ledger = Some(ledger);

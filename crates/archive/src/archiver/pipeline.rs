@@ -42,10 +42,11 @@ struct Write<'scope> {
 /// the reason.
 pub(super) fn run(session: &Session<'_>, executor: Executor) {
     let (after, tip) = (executor.height, executor.tip);
+    let end = session.head.header.height.max(executor.sealed_at);
     thread::scope(|scope| {
         let ((to_check, fetched), (to_execute, checked)) = (bounded(2), bounded(1));
         let ((to_confirm, writes), (to_save, snapshots)) = (bounded(QUEUED_WRITES_MAX), bounded(1));
-        scope.spawn(move || session.stage(|| fetch(session, after, tip, &to_check)));
+        scope.spawn(move || session.stage(|| fetch(session, (after, tip), end, &to_check)));
         scope.spawn(move || session.stage(|| check(session, &fetched, &to_execute)));
         scope.spawn(move || session.stage(|| confirm(session, &writes, &to_save)));
         scope.spawn(move || {
@@ -57,13 +58,13 @@ pub(super) fn run(session: &Session<'_>, executor: Executor) {
 
 fn fetch(
     session: &Session<'_>,
-    mut after: Height,
-    mut tip: Option<Header>,
+    (mut after, mut tip): (Height, Option<Header>),
+    end: Height,
     next: &Sender<Vec<StoredBlock>>,
 ) -> Result<()> {
     let (source, head) = (&session.source, &session.head.header);
     let mut has_failed = false;
-    while !session.options().once || after < head.height {
+    while !session.options().once || after < end {
         let attempt = || {
             if has_failed {
                 source.reconnect()?;

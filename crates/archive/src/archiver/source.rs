@@ -90,7 +90,12 @@ impl<'a> Source<'a> {
         decode(&RUNTIME.block_on(self.client().export_snapshot(height, None))?)
     }
 
-    /// Fetches a snapshot, and checks it.
+    /// The height of a header whose seal covers this one. The cluster makes such a seal if it has none.
+    pub(super) fn seal(&self, height: Height) -> Result<Height> {
+        Ok(RUNTIME.block_on(self.client().seal(height))?)
+    }
+
+    /// Fetches a snapshot, and checks its sums.
     pub(super) fn snapshot(&self, summary: Summary) -> Result<(Ledger, Anchor)> {
         let (client, height) = (self.client(), summary.anchor.header().height);
         summary.anchor.finality().map(|it| it.verify(&self.keys)).transpose()?;

@@ -4,6 +4,7 @@
 //! as one.
 
 mod fill;
+mod seals;
 mod statement;
 
 use std::{
@@ -103,11 +104,6 @@ impl Reader {
         self.snapshots.iter().map(|it| it.height).collect()
     }
 
-    /// The height of its last snapshot.
-    pub fn newest_snapshot(&self) -> Height {
-        self.snapshots[self.snapshots.len() - 1].height
-    }
-
     /// Whether the profile shows that a recovery has given up its last header.
     pub fn is_given_up(&self) -> bool {
         self.end.verify_kept(&self.keys).is_err()
@@ -118,25 +114,30 @@ impl Reader {
                 .is_some_and(|it| !self.archive.timeline.descends_from(it.first_term))
     }
 
-    /// The blocks at these heights, with a snapshot that lies among them or just below.
-    fn span(&self, snapshot: Height, heights: RangeInclusive<Height>) -> Result<Backup> {
+    /// The blocks at these heights, with snapshots that lie among them or just below.
+    fn span(&self, snapshots: Vec<Height>, heights: RangeInclusive<Height>) -> Result<Backup> {
         let end = finality_of(&self.archive.blocks_at(*heights.end())?)?;
-        let manifest = Manifest { snapshots: vec![snapshot], first: *heights.start(), end };
+        let manifest = Manifest { snapshots, first: *heights.start(), end };
         Backup::of_contents(self.archive.clone(), manifest, self.keys.clone())
     }
 
-    /// What a restore needs: the newest snapshot, and the history from `first` on. By default that is
-    /// what the replicas still held at that snapshot.
+    /// What a restore needs: the newest sealed snapshot, and the history from `first` on. By default that is
+    /// what the replicas still held at the newest snapshot of all.
     pub fn for_restore(&self, first: Option<Height>) -> Result<Backup> {
         let newest = &self.snapshots[self.snapshots.len() - 1];
         let first = first.unwrap_or(self.archive.head(newest)?.floor);
-        let first = first.min(newest.height.next()).max(self.first);
-        self.span(newest.height, first..=self.end.header.height)
+        let sealed = self.sealed_snapshots()?;
+        let start = sealed[sealed.len() - 1].height;
+        let first = first.min(start.next()).max(self.first);
+        self.span(vec![start], first..=self.end.header.height)
     }
 
     /// Checks every span that holds any of these heights, `jobs` at a time. Each has a ledger in memory.
     pub fn audit(&self, heights: RangeInclusive<Height>, jobs: usize) -> Result<Audit> {
-        let (starts, last) = (self.snapshots(), self.end.header.height);
+        // If the newest snapshot is at fault, the check of its span will say so, and the others still run.
+        let sealed = self.sealed_snapshots().unwrap_or(&self.snapshots);
+        let (starts, last) =
+            (Vec::from_iter(sealed.iter().map(|it| it.height)), self.end.header.height);
         let ends = starts.iter().skip(1).chain([&last]);
         let first_of = |start: Height| if start == starts[0] { self.first } else { start.next() };
         let spans = starts.iter().zip(ends).map(|(start, end)| (*start, first_of(*start)..=*end));
@@ -151,7 +152,8 @@ impl Reader {
             (progress("verifying", blocks), AtomicUsize::new(0), Mutex::new(Vec::new()));
         let work = || {
             while let Some((start, span)) = spans.get(next.fetch_add(1, Ordering::Relaxed)) {
-                let result = self.audit_span(*start, span.clone(), &bar);
+                let result =
+                    self.audit_span(*start, span.clone(), starts.last() == Some(start), &bar);
                 let name = || format!("blocks {} to {}", span.start(), span.end());
                 results.lock().push((*start, result.with_context(name)));
             }
@@ -177,16 +179,20 @@ impl Reader {
         &self,
         start: Height,
         heights: RangeInclusive<Height>,
+        is_last: bool,
         bar: &indicatif::ProgressBar,
     ) -> Result<Audit> {
         let first = *heights.start();
-        let mut span = self.span(start, heights)?;
+        let mut snapshots = self.snapshots();
+        snapshots.retain(|height| *height == start || is_last && *height > start);
+        let mut span = self.span(snapshots, heights)?;
         if first > self.first {
             // The span below ends at this header, so the two are one chain.
             span.follow(self.archive.blocks_at(start)?[0].header)?;
         }
         let verified = span.walk(start, bar, |_| Ok(()))?;
         let (requests, certificates) = (verified.requests, verified.certificates);
+        self.require_sealed(verified.ledger.into_current()?.0, start)?;
         let end = span.manifest.end.header;
         Ok(Audit { first, executed_after: start, end, requests, certificates })
     }

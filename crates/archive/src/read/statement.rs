@@ -8,7 +8,7 @@ use kestrel_types::{
 };
 
 use super::Reader;
-use crate::storage::finality_of;
+use crate::{progress, storage::finality_of};
 
 /// The whole statement of a period that has ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,12 +39,17 @@ impl Reader {
              profile from before the recovery"
         );
         // A period in which nothing moved has only the state to tell the balance.
-        let start = self.snapshots.iter().rfind(|it| it.height <= to_height);
+        let start = self
+            .sealed_snapshots()
+            .unwrap_or(&self.snapshots)
+            .iter()
+            .rfind(|it| it.height <= to_height);
         let start = start.unwrap_or(&self.snapshots[0]).height;
         let last = to_height.max(start).max(self.first);
         let (mut opening, mut entries) = (None, Vec::new());
-        let span = self.span(start, from_height.min(start.next())..=last)?;
-        let verified = span.verify(start, |blocks| {
+        let span = self.span(vec![start], from_height.min(start.next())..=last)?;
+        let bar = progress("verifying", last.next().above(span.manifest.first));
+        let verified = span.walk(start, &bar, |blocks| {
             for block in blocks.iter().map(|it| &*it.executed) {
                 let found = block.openings.iter().find(|it| it.account == account);
                 if let Some(found) = found.filter(|_| block.header.height >= from_height) {
@@ -55,8 +60,10 @@ impl Reader {
                 }
             }
             Ok(())
-        })?;
-        let row = verified.ledger.into_current()?.0.final_state().account(account);
+        });
+        let ledger = verified.context("the archive is not sound")?.ledger.into_current()?.0;
+        let row = ledger.final_state().account(account);
+        self.require_sealed(ledger, start)?;
         let row =
             row.with_context(|| format!("there was no account {account} at height {last}"))?;
         let (currency, opening_balance) = (row.currency, opening.unwrap_or(row.balance));

@@ -77,7 +77,10 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 fn audit_archive(args: &Args, archive: &Reader) -> Result<Findings> {
     let from = args.from_height.unwrap_or(archive.first);
     let audit = match args.from_snapshot {
-        true => execute(&archive.for_restore(Some(from))?, archive.newest_snapshot())?,
+        true => {
+            let span = archive.for_restore(Some(from))?;
+            execute(&span, span.newest_snapshot())?
+        }
         false => {
             archive.audit(from..=args.to_height.unwrap_or(Height(u64::MAX)), args.jobs.get())?
         }
@@ -100,7 +103,7 @@ fn audit_backup(args: &Args, keys: ClusterKeys) -> Result<Findings> {
 }
 
 fn execute(backup: &Backup, start: Height) -> Result<Audit> {
-    let Verified { ledger, requests, certificates } = backup.verify(start, |_| Ok(()))?;
+    let Verified { ledger, requests, certificates, .. } = backup.verify(start, |_| Ok(()))?;
     let (first, end) = (backup.manifest.first, *ledger.final_header());
     Ok(Audit { first, executed_after: start, end, requests, certificates })
 }

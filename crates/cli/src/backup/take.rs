@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all, stream};
 use kestrel_archive::{Backup, progress};
 use kestrel_client::{Client, Error};
 use kestrel_store::{
@@ -20,6 +20,7 @@ use crate::{init::ensure_empty, member::session::Connection};
 
 /// Replicas drop old snapshots, so a slow copy may have to start again with a newer one.
 const SNAPSHOT_ATTEMPTS: usize = 3;
+const CHUNKS_IN_FLIGHT: usize = 8;
 const SYNC_BYTES: usize = 16 << 20;
 
 #[derive(clap::Args)]
@@ -115,13 +116,16 @@ async fn summary(client: &Client, height_max: Height) -> Result<Summary> {
     summary.context("the cluster runs another release: back it up with that one")
 }
 
+/// Returns its height, once a final header holds a seal of that state or of a later one.
 async fn copy_newest_snapshot(client: &Client, disk: &RealDisk) -> Result<Height> {
     let mut attempts = 0;
     loop {
         let summary = summary(client, client.header(None).await?.0.height).await?;
         attempts += 1;
-        match copy_snapshot(client, disk, &summary).await {
-            Ok(()) => return Ok(summary.anchor.header().height),
+        let height = summary.anchor.header().height;
+        let seal = async { anyhow::Ok(client.seal(height).await?) };
+        match tokio::try_join!(copy_snapshot(client, disk, &summary), seal) {
+            Ok(_) => return Ok(height),
             Err(error) if !matches!(error.downcast_ref(), Some(Error::NotFound(_))) => {
                 return Err(error);
             }
@@ -137,8 +141,11 @@ async fn copy_snapshot(client: &Client, disk: &RealDisk, summary: &Summary) -> R
     let (height, bar) =
         (summary.anchor.header().height, progress("snapshot", summary.chunks.into()));
     let mut draft = Draft::create(disk, "snapshot.draft", summary)?;
-    for index in bar.wrap_iter(0..summary.chunks) {
-        draft.add(index, &client.export_snapshot(height, Some(index)).await?, SYNC_BYTES)?;
+    let fetch = async |index| (index, client.export_snapshot(height, Some(index)).await);
+    let mut chunks = stream::iter(0..summary.chunks).map(fetch).buffered(CHUNKS_IN_FLIGHT);
+    while let Some((index, chunk)) = chunks.next().await {
+        draft.add(index, &chunk?, SYNC_BYTES)?;
+        bar.inc(1);
     }
     Ok(draft.publish(&snapshot::name(height))?)
 }

@@ -55,3 +55,13 @@ fn settings_without_a_data_directory_get_the_documented_one() -> Result<()> {
     assert_eq!(Config::load(&path, &[])?.data_dir, path.with_file_name("data"));
     Ok(())
 }
+
+#[test]
+fn a_ledger_that_does_not_fit_the_replicas_memory_is_not_created() -> Result<()> {
+    let dir = with_accounts()?;
+    let output = kestrel(dir.path(), &format!("{INIT} --memory-gib 3"))?;
+    assert!(!output.status.success() && text(&output).contains("needs 4 GiB"), "{}", text(&output));
+    assert!(!dir.path().join("cluster").exists());
+    assert_eq!(kestrel_json(dir.path(), &format!("{INIT} --memory-gib 4"))?["memory_gib"], 4);
+    Ok(())
+}

@@ -22,6 +22,8 @@ mod left_out;
 mod lost_majority;
 mod lost_majority_mishaps;
 mod lost_revocations;
+#[cfg(target_os = "linux")]
+mod memory;
 mod overtaken_opening;
 #[cfg(target_os = "linux")]
 mod power;

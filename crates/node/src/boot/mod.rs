@@ -42,7 +42,7 @@ use self::{
 };
 use crate::{
     ArchiveWorker, ExecutionWorker, Fatal, LogWorker, Node, Options, Resolver, SnapshotWorker,
-    divergence::Reporter, space::Space,
+    divergence::Reporter, snapshots, space::Space,
 };
 
 /// Fetching this many accounts takes about as long as pulling and executing one block.
@@ -115,14 +115,17 @@ pub fn boot<D: Disk>(
     replica.handle(clock, Event::Room(room));
     // That snapshot may be what filled the disk.
     let save = save.filter(|_| room != Room::Exhausted);
+    let genesis = if store.kept().next().is_none() { start.height } else { Height(0) };
+    let needed_above = store.sealed_height().unwrap_or(genesis).min(start.height);
+    let first = snapshots::Start { genesis, save, seals: execution.seal_proof() };
     Ok(Node {
         replica,
         log: LogWorker::new(reporter, log, start.height, is_cut_off.then_some(start.id())),
         execution,
         resolver: Resolver::new(reader.clone()),
         history: reader,
-        archive: ArchiveWorker::new(history, verifier.clone(), start.height),
+        archive: ArchiveWorker::new(history, verifier.clone(), needed_above),
         snapshot_reader: store.reader(),
-        snapshots: SnapshotWorker::new(store, (space, room), verifier, rules, &options, save)?,
+        snapshots: SnapshotWorker::new(store, (space, room), verifier, rules, &options, first)?,
     })
 }

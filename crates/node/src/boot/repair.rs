@@ -2,8 +2,9 @@
 
 use std::io;
 
+use kestrel_ledger::Checkpoint;
 use kestrel_store::{Disk, History, Log, LogContents, Logged, Owner, history::Extent};
-use kestrel_types::{BlockId, Certificate, DiskState, Header, Height, Record, Verifier};
+use kestrel_types::{BlockId, Certificate, DiskState, Finality, Header, Height, Record, Verifier};
 
 use super::{
     ANY_BLOCK,
@@ -13,7 +14,7 @@ use super::{
     replay::replay,
 };
 use crate::{
-    ExecutionWorker, Fatal, Options, SnapshotWork, divergence::Reporter, snapshots::SnapshotStore,
+    ExecutionWorker, Fatal, Options, divergence::Reporter, snapshots::SnapshotStore,
     space::release_ballast,
 };
 
@@ -60,7 +61,7 @@ impl<D: Disk> Files<D> {
         execution: &mut ExecutionWorker,
         options: &Options,
         (verifier, reporter): (&dyn Verifier, &Reporter<D>),
-    ) -> Result<(Replayed, Option<SnapshotWork>), Fatal> {
+    ) -> Result<(Replayed, Option<(Checkpoint, Finality)>), Fatal> {
         let Self { log, contents, history, .. } = self;
         let start = *execution.final_state().header();
         history.skip_to(start);

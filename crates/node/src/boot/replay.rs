@@ -8,37 +8,54 @@
 //! A block gets a digest of its own if it gets a snapshot, or if the log lacks its certified header.
 //! Only certificates are believed: a logged header that none confirms may be a faulty build's.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
+use kestrel_ledger::Checkpoint;
 use kestrel_replica::Divergence;
 use kestrel_store::{Disk, History, Log, Logged};
-use kestrel_types::{Block, Claim, Executed, FinalBlock};
+use kestrel_types::{Block, Claim, Executed, FinalBlock, Finality};
 
-use crate::{ExecutionWorker, Fatal, SnapshotWork, divergence::Reporter};
+use crate::{ExecutionWorker, Fatal, SnapshotWork, divergence::Reporter, snapshots::is_costly};
 
 /// How much of the log is executed at once. The results take some thirty times as much memory.
 const BYTES_MAX: usize = 1 << 20;
 
 /// Executes the blocks that the log certifies, checks them against their certificates, and finalises
-/// them. Returns the others, and the last snapshot that fell due on the way.
+/// them. Returns the others, and the last snapshot that fell due on the way. If keeping that one
+/// would cost much memory, it returns the last state instead.
 pub(crate) fn replay<D: Disk>(
     reporter: &Reporter<D>,
     (log, blocks): (&Log<D>, &[Logged]),
     execution: &mut ExecutionWorker,
     history: &mut History<D>,
-) -> Result<(Vec<Logged>, Option<SnapshotWork>), Fatal> {
-    let (mut rest, mut save) = (blocks, None);
+) -> Result<(Vec<Logged>, Option<(Checkpoint, Finality)>), Fatal> {
+    let (mut rest, mut save, mut is_due) = (blocks, None, false);
     while let Some(first) = rest.iter().position(|logged| logged.certificate.is_some()) {
         let run = &rest[..run_length(rest, execution)];
         let done = if run.is_empty() {
             let done = execute(reporter, &log.load(&rest[..=first])?, execution)?;
-            save = execution.finalize(&done, true).or(save);
+            let mut parent = *execution.final_state().header();
+            for header in done.iter().map(|block| block.executed.header) {
+                if execution.is_snapshot_due(&mem::replace(&mut parent, header), &header) {
+                    (save, is_due) = (None, true);
+                }
+            }
+            for job in execution.finalize(&done) {
+                if let SnapshotWork::Save(snapshot) = job {
+                    save = Some(*snapshot);
+                }
+            }
             done
         } else {
             redo(reporter, &log.load(run)?, execution)?
         };
         done.iter().try_for_each(|block| history.append(block))?;
         rest = &rest[done.len()..];
+        let accounts = execution.final_state().account_count();
+        save.take_if(|(checkpoint, _)| is_costly(checkpoint, accounts));
+    }
+    if let Some(finality) = execution.finality().filter(|_| is_due && save.is_none()).cloned() {
+        save = Some((execution.ledger().checkpoint(), finality));
     }
     Ok((log.load(rest)?, save))
 }

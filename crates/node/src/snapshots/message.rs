@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kestrel_replica::Route;
-use kestrel_store::snapshot::Summary;
+use kestrel_store::snapshot::{SealProof, Summary};
 use kestrel_types::{Height, codec};
 use serde::{Deserialize, Serialize};
 
@@ -16,20 +16,44 @@ pub(super) enum Message {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Request {
-    /// Which snapshots do you hold?
-    Survey { above: Height },
+    /// Which snapshots do you hold, and which is the best of this kind above that height?
+    Survey { above: Height, kind: Kind },
     /// Send this chunk of that one.
     Chunk { height: Height, index: u32 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Reply {
-    /// The heights of all, and the summary of the newest if it is above the height asked about.
-    Offer { heights: Vec<Height>, newest: Option<Box<Summary>> },
+    /// Answers a survey.
+    Offer(Box<Offer>),
     /// What was asked for.
     Chunk { height: Height, index: u32, bytes: Bytes },
     /// That snapshot is no longer here.
     Gone { height: Height },
+}
+
+/// What a survey is after.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Kind {
+    /// One whose seal is pending, or a certified one above this height. A peer that has neither asks for a seal.
+    Fresh(Height),
+    /// No snapshot, but the proof of the pending seal at the survey's height.
+    ProofOnly,
+    /// One whose seal is certified.
+    Sealed,
+    /// The newest, with or without a seal.
+    Any,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Offer {
+    /// Those of all the snapshots that it can send.
+    pub(super) heights: Vec<Height>,
+    pub(super) best: Option<Summary>,
+    /// The proof of that one's seal, or else of the seal at the survey's height.
+    pub(super) proof: Option<SealProof>,
+    /// Whether it will soon have a sealed snapshot to offer.
+    pub(super) is_writing: bool,
 }
 
 impl Message {

@@ -1,13 +1,15 @@
 //! The snapshot worker: saves this replica's snapshots, lends them to peers, and fetches theirs.
 //!
-//! None of it is urgent, and all of it shares a disk with the log, whose syncs are. So it goes a
-//! slice at a time, at a set pace. The worker also watches the free space on the disk.
+//! All of it shares a disk with the log, whose syncs are urgent. So it goes a slice at a time, at a set pace,
+//! unless a peer waits or the ledger changes so fast that pauses would cost memory. The worker also watches the free space on the disk.
 
+mod download;
 mod fetch;
 mod file;
 mod message;
 mod plan;
 mod schedule;
+mod seals;
 mod shredder;
 mod sources;
 mod store;
@@ -16,21 +18,29 @@ use std::{io, mem, sync::Arc, time::Duration};
 
 use fetch::{Fetch, Fetched};
 use file::Saving;
-pub(crate) use file::{Flaw, restore};
-pub use file::{load_snapshot, save_snapshot};
+pub(crate) use file::{Flaw, is_costly, restore};
+pub use file::{load_snapshot, save_snapshot, stored_accounts};
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::{Event, Room, Route, SnapshotJob};
-use kestrel_store::{Disk, snapshot::Anchor};
+use kestrel_store::{
+    Disk,
+    snapshot::{Anchor, SealProof},
+};
 use kestrel_types::{Finality, Height, RulesSet, Verifier, codec};
-use message::Message;
+use message::{Kind, Message, Offer, Reply, Request};
 pub use schedule::Schedule;
+use seals::Seals;
 use shredder::Shredder;
 pub use store::SnapshotReader;
 pub(crate) use store::SnapshotStore;
 
 use crate::{
-    ArchiveWork, ExecutionWork, Fatal, LogWork, Options, SnapshotWork, Work, Worker, space::Space,
+    ArchiveWork, ExecutionWork, Fatal, LogWork, Options, SnapshotWork, Staged, Work, Worker,
+    space::Space,
 };
+
+/// An urgent snapshot is written in slices this many times as large.
+const URGENT_SLICES: usize = 8;
 
 /// The pace of the [`SnapshotWorker`].
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +72,8 @@ impl Default for SnapshotOptions {
 /// Saves, serves and fetches snapshots.
 pub struct SnapshotWorker<D: Disk> {
     options: SnapshotOptions,
-    ledger: kestrel_ledger::Options,
+    /// Those for loading a fetched snapshot, and those for running it.
+    ledger: [kestrel_ledger::Options; 2],
     verifier: Arc<dyn Verifier>,
     supported_rules: RulesSet,
     store: SnapshotStore<D>,
@@ -76,10 +87,23 @@ pub struct SnapshotWorker<D: Disk> {
     room: Room,
     /// What was last reported as [`ArchiveWork::SnapshotLent`].
     lent: Option<Height>,
+    seals: Seals,
+    /// Without a sealed snapshot, a peer needs the blocks above this height.
+    genesis: Height,
     fetch: Option<Fetch<D>>,
     /// What the last fetch brought, until the history is durable. Once it is in the store, a boot
     /// prefers it to the log, and can no longer replay the blocks that the history had not synced.
     fetched: Option<Fetched<D>>,
+}
+
+/// What the boot leaves for the worker.
+pub(crate) struct Start {
+    /// The height of the genesis, or zero if that is not known.
+    pub(crate) genesis: Height,
+    /// The snapshot that fell due in the replay.
+    pub(crate) save: Option<(Checkpoint, Finality)>,
+    /// The globals at its end.
+    pub(crate) seals: Option<SealProof>,
 }
 
 impl<D: Disk> SnapshotWorker<D> {
@@ -89,11 +113,11 @@ impl<D: Disk> SnapshotWorker<D> {
         verifier: Arc<dyn Verifier>,
         supported_rules: RulesSet,
         options: &Options,
-        save: Option<SnapshotWork>,
+        Start { genesis, save, seals }: Start,
     ) -> Result<Self, Fatal> {
         let mut worker = Self {
             options: options.snapshots,
-            ledger: options.ledger,
+            ledger: [options.ledger_at_boot, options.ledger],
             verifier,
             supported_rules,
             store,
@@ -104,16 +128,21 @@ impl<D: Disk> SnapshotWorker<D> {
             room,
             shredder: Shredder::new(),
             lent: None,
+            seals: Seals::default(),
+            genesis,
             fetch: None,
             fetched: None,
         };
-        if let Some(SnapshotWork::Save(snapshot)) = save {
-            worker.save(*snapshot)?;
-        }
+        save.map(|snapshot| worker.save(snapshot)).transpose()?;
+        seals.into_iter().for_each(|proof| worker.seals.learn(proof, None));
         Ok(worker)
     }
 
     fn save(&mut self, (checkpoint, finality): (Checkpoint, Finality)) -> Result<(), Fatal> {
+        if checkpoint.manifest().globals().begins_seal(finality.header.height) {
+            let unsealed = self.saving.take_if(|it| it.sealed_height().is_none());
+            unsealed.map(|it| it.draft.abandon()).transpose()?;
+        }
         if self.saving.is_none() {
             let (disk, parent) = (self.store.disk(), self.store.parent_for(finality.header.height));
             let anchor = Anchor::Certified(finality);
@@ -140,7 +169,9 @@ impl<D: Disk> SnapshotWorker<D> {
             |it: &mut Saving<D>| it.parent.as_ref().is_some_and(|it| !self.store.holds(it));
         self.saving.take_if(is_orphan).map(|saving| saving.draft.abandon()).transpose()?;
         let Some(saving) = &mut self.saving else { return Ok(Duration::ZERO) };
-        let (bytes, share) = saving.write_slice(self.options.slice_bytes)?;
+        let is_urgent = saving.is_urgent;
+        let slices = if is_urgent { URGENT_SLICES } else { 1 };
+        let (bytes, share) = saving.write_slice(self.options.slice_bytes.saturating_mul(slices))?;
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
             let height = saving.height();
             self.store.add(height, saving.draft, saving.parent.as_deref())?;
@@ -149,7 +180,9 @@ impl<D: Disk> SnapshotWorker<D> {
             }
             tracing::info!(%height, "saved a snapshot");
             out(Work::Log(LogWork::Compact(height)));
-            out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
+        }
+        if is_urgent {
+            return Ok(Duration::ZERO);
         }
         Ok(self.pause_after(bytes).min(self.options.writing_max.mul_f64(share)))
     }
@@ -162,11 +195,16 @@ impl<D: Disk> SnapshotWorker<D> {
         &mut self,
         route: Route,
         bytes: &[u8],
+        now: Duration,
         out: &mut dyn FnMut(Work),
     ) -> Result<(), Fatal> {
         match (codec::decode(bytes), &mut self.fetch) {
-            (Ok(Message::Request(request)), _) => {
-                out(Message::Reply(self.store.answer(request)?).send(route));
+            (Ok(Message::Request(Request::Survey { above, kind })), _) => {
+                let offer = self.answer_survey(above, kind, now, out);
+                out(Message::Reply(Reply::Offer(offer.into())).send(route));
+            }
+            (Ok(Message::Request(Request::Chunk { height, index })), _) => {
+                out(Message::Reply(self.store.chunk(height, index)?).send(route));
             }
             (Ok(Message::Reply(reply)), Some(fetch)) => {
                 fetch.hear(route.to.replica, reply, self.store.disk())?;
@@ -178,30 +216,94 @@ impl<D: Disk> SnapshotWorker<D> {
         Ok(())
     }
 
+    /// The height of the snapshot that is being written, if that begins a seal.
+    fn writing_sealed(&self) -> Option<Height> {
+        self.saving.as_ref().and_then(Saving::sealed_height)
+    }
+
+    /// Gives the snapshot that waits for a proof its own, or gives up once that can no longer come.
+    fn certify(&mut self, out: &mut dyn FnMut(Work)) -> io::Result<()> {
+        let decided = self.store.uncertified_height().filter(|it| Some(*it) <= self.seals.newest());
+        if let Some(height) = decided {
+            self.store.certify(self.seals.proof_of(height))?;
+            if self.store.sealed_height() == Some(height) {
+                out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the next step towards holding a snapshot with a certified seal at this height or above.
+    fn want_sealed(&mut self, wanted: Height, now: Duration, out: &mut dyn FnMut(Work)) {
+        let uncertified = self.writing_sealed().or(self.store.uncertified_height());
+        let asked =
+            self.seals.ask(wanted, uncertified, (now, self.options.timeout / fetch::SURVEYS));
+        asked.into_iter().for_each(|it| out(Work::Replica(Event::WantSeal(it))));
+    }
+
+    fn answer_survey(
+        &mut self,
+        above: Height,
+        kind: Kind,
+        now: Duration,
+        out: &mut dyn FnMut(Work),
+    ) -> Offer {
+        let best = self.store.offer(above, kind);
+        let height = best.as_ref().map_or(above, |it| it.anchor.header().height);
+        let proof = self.store.proof_of(height).or(self.seals.proof_of(height)).cloned();
+        let is_writing = self.writing_sealed().is_some();
+        match kind {
+            Kind::Fresh(fresh_above) if best.is_none() => {
+                self.saving.iter_mut().for_each(|saving| saving.is_urgent |= is_writing);
+                self.want_sealed(above.max(fresh_above), now, out);
+            }
+            Kind::ProofOnly if proof.is_none() => {
+                let asked = self.seals.pace(above, (now, self.options.timeout / fetch::SURVEYS));
+                asked.into_iter().for_each(|it| out(Work::Replica(Event::WantSeal(it))));
+            }
+            _ => {}
+        }
+        Offer { heights: self.store.heights(), best, proof, is_writing }
+    }
+
     fn drive_fetch(&mut self, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
         let Some(fetch) = &mut self.fetch else { return Ok(()) };
-        fetch.recover()?;
-        if !fetch.is_over(&self.peers) {
-            fetch.follow_up(&self.peers, out);
-            return Ok(());
+        if fetch.advance(&self.peers, out)? {
+            self.fetched = self.fetch.take().and_then(Fetch::finish);
+            out(match self.fetched {
+                Some(_) => {
+                    Work::Archive(ArchiveWork::SyncThen(Height(0), SnapshotWork::HistorySynced))
+                }
+                None => Work::Replica(Event::SnapshotFetched(None)),
+            });
         }
-        self.fetched = self.fetch.take().map(Fetch::finish).transpose()?.flatten();
-        out(match self.fetched {
-            Some(_) => Work::Archive(ArchiveWork::SyncThen(Height(0), SnapshotWork::HistorySynced)),
-            None => Work::Replica(Event::SnapshotFetched(None)),
-        });
         Ok(())
     }
 
     fn store_fetched(&mut self, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {
-        let Fetched { ledger, finality, draft } =
+        let Fetched { download, proof } =
             self.fetched.take().expect("only a fetch has the history synced");
-        self.store.add(finality.header.height, draft, None)?;
+        let (height, finality) = (download.height(), download.finality);
+        let Some(file) = self.store.add(height, download.draft, None)? else {
+            out(Work::Replica(Event::SnapshotFetched(None)));
+            return Ok(());
+        };
+        if proof.is_some() && self.store.uncertified_height() == Some(height) {
+            self.store.certify(proof.as_ref())?;
+            out(Work::Archive(ArchiveWork::SnapshotSaved(height)));
+        }
         // An older one would keep the whole of the replaced state in memory until it was done.
-        let older = self.saving.take_if(|saving| saving.height() <= finality.header.height);
+        let older = self.saving.take_if(|saving| saving.height() <= height);
         older.map(|saving| saving.draft.abandon()).transpose()?;
+        let [loading, running] = self.ledger;
+        let load = Box::new(move || {
+            let damaged = |_| io::Error::new(io::ErrorKind::InvalidData, "a snapshot was damaged as soon as it was fetched");
+            let mut ledger = restore(&file, loading)?.map_err(damaged)?;
+            ledger.set_options(running);
+            Ok(ledger)
+        });
         let report = Some(Box::new(finality.clone()));
-        out(Work::Execution(ExecutionWork::Stage(Box::new((ledger, finality)))));
+        out(Work::Execution(ExecutionWork::Stage(Box::new(Staged { load, finality }))));
         out(Work::Replica(Event::SnapshotFetched(report)));
         Ok(())
     }
@@ -227,22 +329,18 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                         out(Work::Replica(Event::Room(room)));
                     }
                 }
-                SnapshotWork::Job(SnapshotJob::Fetch(above, timeline)) => {
-                    let (verifier, ledger) = (self.verifier.clone(), self.ledger);
-                    let fetch = Fetch::new(
-                        now,
-                        (above, timeline),
-                        self.options,
-                        verifier,
-                        self.supported_rules,
-                        ledger,
-                    );
-                    self.fetch = Some(fetch);
+                SnapshotWork::Job(SnapshotJob::Fetch(order)) => {
+                    let (verifier, rules) = (self.verifier.clone(), self.supported_rules);
+                    self.fetch = Some(Fetch::new(now, order, self.options, verifier, rules));
                 }
                 SnapshotWork::Job(SnapshotJob::Message(route, bytes)) => {
-                    self.receive(route, &bytes, out)?;
+                    self.receive(route, &bytes, now, out)?;
                 }
                 SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
+                SnapshotWork::Seals(proof) => {
+                    self.seals.learn(*proof, self.writing_sealed());
+                    self.certify(out)?;
+                }
                 SnapshotWork::HistorySynced => self.store_fetched(out)?,
                 SnapshotWork::Entered(timeline) => self.store.timeline = timeline,
                 SnapshotWork::Discard(names) => {
@@ -260,6 +358,11 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
         }
         if now >= self.rest_until {
             self.rest_until = now + self.toil(out)?;
+        }
+        self.certify(out)?;
+        let wanted = self.seals.needed_by_floor();
+        if wanted > self.store.sealed_height().unwrap_or(self.genesis) {
+            self.want_sealed(wanted, now, out);
         }
         // Once it has read its draft, a fetch needs no timer: the replica's ticks drive it.
         let fetch_due = self.fetch.as_ref().is_some_and(Fetch::is_recovering).then_some(now);

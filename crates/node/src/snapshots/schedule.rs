@@ -1,11 +1,11 @@
 //! When to take a snapshot.
 //!
-//! The rule reads only final headers and the floor, so all replicas pick the same heights and a
-//! fetcher can draw one snapshot from several of them.
+//! The rule reads only final headers, so all replicas pick the same heights and a
+//! backup can draw one snapshot from several of them. A block that begins a seal gets a snapshot besides.
 
 use std::time::Duration;
 
-use kestrel_types::{Header, Height};
+use kestrel_types::Header;
 
 /// At most this many milestones go by without a snapshot, whatever the blocks' clock does.
 const MILESTONES_SKIPPED_MAX: u128 = 15;
@@ -21,31 +21,18 @@ pub struct Schedule {
     /// Only the first milestone in each such period of the blocks' clock gets a snapshot, which
     /// bounds their cost under extreme load. Zero takes them all.
     pub period: Duration,
-    /// Whether a floor above the last snapshot brings another. No block above a snapshot is deleted, and a
-    /// cluster that refuses members for want of space would take weeks to reach the next milestone.
-    pub follows_floor: bool,
 }
 
 impl Default for Schedule {
     fn default() -> Self {
-        Self {
-            requests: 1 << 20,
-            blocks: 1 << 16,
-            period: Duration::from_secs(15),
-            follows_floor: true,
-        }
+        Self { requests: 1 << 20, blocks: 1 << 16, period: Duration::from_secs(15) }
     }
 }
 
 impl Schedule {
     /// A snapshot about every so many blocks, whatever they hold.
     pub fn every_blocks(blocks: u64) -> Self {
-        Self { requests: u64::MAX, blocks, period: Duration::ZERO, follows_floor: false }
-    }
-
-    /// Whether a state with this floor gets a snapshot, when `last` got the last one.
-    pub(crate) fn is_due_for_floor(&self, last: &Header, floor: Height) -> bool {
-        self.follows_floor && floor > last.height
+        Self { requests: u64::MAX, blocks, period: Duration::ZERO }
     }
 
     /// Whether `header`, which follows `parent`, gets a snapshot, when `last` got the last one.
@@ -67,7 +54,7 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::Timestamp;
+    use kestrel_types::{Height, Timestamp};
 
     use super::*;
 

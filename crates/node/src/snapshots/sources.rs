@@ -51,8 +51,9 @@ impl Sources {
         self.missing.contains(&index)
     }
 
-    pub(super) fn is_done(&self) -> bool {
-        self.missing.is_empty()
+    /// How many chunks have not come.
+    pub(super) fn missing(&self) -> usize {
+        self.missing.len()
     }
 
     /// Notes that a sound chunk came.

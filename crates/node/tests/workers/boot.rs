@@ -572,3 +572,16 @@ fn a_start_writes_a_lost_copy_of_the_timeline_again() {
     });
     assert_eq!(repaired, [true; 2], "M2: a lost copy stays lost");
 }
+
+#[test]
+fn a_scan_keeps_in_memory_only_the_blocks_above_the_last_certificate() {
+    let mut host = Host::new(0);
+    host.options.schedule = kestrel_node::Schedule::every_blocks(1000);
+    host.trusted().settle(1..=98).unwrap();
+    let owner = kestrel_store::Owner { cluster: CLUSTER, replica: host.id };
+    let life = kestrel_store::Life { owner, ..Default::default() };
+    let scanned = kestrel_store::Log::scan(&host.disk, &life).unwrap();
+    let bytes = scanned.contents().blocks.iter().map(|it| it.block.bytes.len());
+    assert_eq!(bytes.sum::<usize>(), block(2, 97).bytes.len() + block(2, 98).bytes.len());
+    assert_eq!(host.boot().status().final_header, header(96));
+}

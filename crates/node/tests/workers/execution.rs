@@ -63,3 +63,17 @@ fn a_slowdown_holds_back_each_result_and_all_that_follows() {
     assert_eq!(run(&mut rig, 20, vec![]), (vec![header(2)], at(30)));
     assert_eq!(run(&mut rig, 30, vec![]), (vec![header(3)], None));
 }
+
+#[test]
+fn blocks_become_final_without_waiting_for_the_backlog_behind_them() {
+    let mut host = Host::new(0);
+    host.options.slowdown = Duration::from_millis(10);
+    let mut rig = host.boot();
+    run(&mut rig, 0, (1..=9).map(|height| execute(2, height)).collect());
+    for now_ms in [10, 20, 30] {
+        run(&mut rig, now_ms, Vec::new());
+    }
+    let finalize = ExecutionJob::Finalize((1..=3).map(chain).cloned().collect());
+    assert_eq!(run(&mut rig, 40, vec![ExecutionWork::Job(finalize)]).0, [header(4)]);
+    assert_eq!(*rig.node.execution.final_state().header(), header(3));
+}

@@ -10,6 +10,7 @@ mod forged;
 mod layers;
 mod repeats;
 mod rig;
+mod seals;
 mod sectors;
 mod stranded;
 mod strangers;

@@ -36,6 +36,10 @@ impl Verifier for Credulous {
 }
 
 pub(crate) fn genesis() -> Ledger {
+ genesis_of(8)
+}
+
+pub(crate) fn genesis_of(accounts: u64) -> Ledger {
     let member = |id| GenesisMember {
         id: MemberId(id),
         name: "Bank".into(),
@@ -53,12 +57,12 @@ pub(crate) fn genesis() -> Ledger {
         time: Timestamp(0),
         limits: Limits::default(),
         members: (0..2).map(member).collect(),
-        accounts: (1..=8).map(account).collect(),
+        accounts: (1..=accounts).map(account).collect(),
     };
     Ledger::genesis(genesis, kestrel_ledger::Options::default()).unwrap()
 }
 
-/// A block with one transfer, which differs by term.
+/// A block with one transfer, which differs by term. Each that gets a snapshot also begins a seal.
 pub(crate) fn block(term: u64, height: u64) -> Block {
     let (from, to) = (AccountId(height % 8 + 1), AccountId((height + 3) % 8 + 1));
     let operation = Operation::Transfer(Transfer::new(from, to, Amount(term + height)));
@@ -69,7 +73,16 @@ pub(crate) fn block(term: u64, height: u64) -> Block {
         requests: vec![Request { seq: Seq(height), operation }],
         annex: Default::default(),
     };
-    block_of(term, height, [batch])
+    let seal = Batch::querying(
+        MemberId::OPERATOR,
+        TimelineId::FIRST,
+        Query::Seal { at_least: Height(height) },
+    );
+    block_of(
+        term,
+        height,
+        [batch].into_iter().chain(height.is_multiple_of(INTERVAL).then_some(seal)),
+    )
 }
 
 pub(crate) fn block_of(term: u64, height: u64, batches: impl IntoIterator<Item = Batch>) -> Block {

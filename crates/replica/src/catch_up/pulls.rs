@@ -17,7 +17,9 @@ use crate::{config::Tuning, flow::time_for, message::FinalBlocks, uplink::RATE_M
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// A range that takes longer than this has waited in a queue, so more ranges would not help.
 const RANGE_TIME_MAX: Duration = Duration::from_millis(500);
-/// The most ranges that are open. Together they hold about a window of blocks.
+/// A range is of about this size,
+const RANGE_BYTES: usize = 1 << 20;
+/// and this many fill a link of 1 Gbit/s at a round trip of 130 ms.
 const RANGES_MAX: usize = 16;
 
 /// A request for the blocks above `after`.
@@ -91,7 +93,7 @@ impl Pulls {
         if !is_lowest && self.asked.len() + self.arrived.len() > self.read_ahead {
             return None;
         }
-        let blocks = (range_bytes(tuning) / self.block_bytes.max(1)) as u64;
+        let blocks = (RANGE_BYTES / self.block_bytes.max(1)) as u64;
         let full = Height(after.0.saturating_add(blocks.min(tuning.window_blocks_max).max(1)));
         let next = self.asked.keys().chain(self.arrived.keys()).filter(|it| **it > after).min();
         let through = next.map_or(full, |next| full.min(*next));
@@ -101,7 +103,8 @@ impl Pulls {
             sources.iter().filter(|(peer, end)| *end >= through && !self.unreliable.contains(peer));
         let least_busy = able.min_by_key(|(peer, _)| load(*peer));
         let (peer, _) = *least_busy.or(sources.first().filter(|_| is_lowest))?;
-        let through = (self.read_ahead > 0 || next.is_some()).then_some(through);
+        let may_read_ahead = self.read_ahead > 0 && least_busy.is_some();
+        let through = (may_read_ahead || next.is_some()).then_some(through);
         let pull = Pull { peer, after, through };
         self.asked.insert(after, (pull, now + TIMEOUT + 2 * self.answer_time));
         self.sent.push_front((pull, now));
@@ -110,13 +113,7 @@ impl Pulls {
     }
 
     /// Takes an answer. Returns whether it shows that the peer that was asked has nothing to send.
-    pub(super) fn on_answer(
-        &mut self,
-        peer: ReplicaId,
-        run: FinalBlocks,
-        tuning: &Tuning,
-        now: Duration,
-    ) -> bool {
+    pub(super) fn on_answer(&mut self, peer: ReplicaId, run: FinalBlocks, now: Duration) -> bool {
         let bytes = run.blocks.iter().map(|it| it.bytes.len()).sum::<usize>();
         let sent = self.sent.iter().find(|(pull, _)| (pull.peer, pull.after) == (peer, run.after));
         let Some(took) = sent.map(|(_, at)| now - *at) else { return false };
@@ -130,7 +127,7 @@ impl Pulls {
             self.unreliable.insert(peer);
             return true;
         }
-        let ranges = (bytes / range_bytes(tuning)).max(1) as u32;
+        let ranges = (bytes / RANGE_BYTES).max(1) as u32;
         self.read_ahead = match took <= RANGE_TIME_MAX * ranges {
             true => (self.read_ahead + ranges as usize).min(RANGES_MAX - 1),
             false => self.read_ahead / 2,
@@ -156,10 +153,6 @@ impl Pulls {
             };
         }
     }
-}
-
-fn range_bytes(tuning: &Tuning) -> usize {
-    tuning.window_bytes_max.div_ceil(RANGES_MAX).max(1)
 }
 
 #[cfg(test)]
@@ -188,7 +181,7 @@ mod tests {
         let blocks =
             (1..=blocks).map(|nth| Block { id: id(nth), bytes: vec![0; BLOCK_BYTES].into() });
         let run = FinalBlocks { after, blocks: blocks.collect(), certificates: Vec::new() };
-        pulls.on_answer(peer, run, &Tuning::default(), now)
+        pulls.on_answer(peer, run, now)
     }
 
     /// It has pulled 64 blocks, and has every range open.

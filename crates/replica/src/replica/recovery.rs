@@ -122,6 +122,9 @@ impl Replica {
             }
         }
         self.log.end_dispute();
+        if let Some(catch_up) = self.mode.catch_up_mut() {
+            catch_up.trust_survivors();
+        }
         if let Some(recovery) = self.mode.recovery_mut()
             && self.shell.peers.are_current(&order.incarnations)
         {

@@ -159,6 +159,10 @@ impl Gateway {
         self.dispatcher.tell_replica(Event::Recover(Box::new(order)));
     }
 
+    pub(crate) fn want_seal(&self, at_least: Height) {
+        self.dispatcher.tell_replica(Event::WantSeal(at_least));
+    }
+
     pub(crate) fn lockout(&self) -> &MemberLockout {
         &self.dispatcher.lockout
     }

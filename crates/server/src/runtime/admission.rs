@@ -51,9 +51,9 @@ impl SharedAdmission {
     pub(crate) fn refresh_after(&self, job: &ExecutionWork) -> Option<ExecutionWork> {
         let changed = match job {
             ExecutionWork::Job(ExecutionJob::Install { wanted: true }) => None,
-            ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => {
-                Some(Some(changed_by(blocks)).filter(|changed| !changed.is_empty())?)
-            }
+            ExecutionWork::Job(ExecutionJob::Finalize(blocks)) => Some(
+                Some(changed_by(blocks)).filter(|it| !it.is_empty() || open_accounts(blocks))?,
+            ),
             _ => return None,
         };
         let shared = self.clone();
@@ -64,6 +64,7 @@ impl SharedAdmission {
     }
 
     fn copy_limits(&self, state: &FinalState<'_>, members: impl IntoIterator<Item = MemberId>) {
+        self.lock().set_accounts(state.account_count() as u64);
         let limits = members.into_iter().filter_map(|id| Some((id, state.limits(id)?)));
         limits.for_each(|(id, limits)| self.lock().set_limits(id, limits));
     }
@@ -82,6 +83,12 @@ pub(crate) fn access_change(work: &Work) -> Option<Height> {
         }
         _ => None,
     }
+}
+
+/// Whether these blocks may have opened an account.
+fn open_accounts(blocks: &[FinalBlock]) -> bool {
+    let mut batches = blocks.iter().flat_map(|block| &block.executed.body.batches);
+    batches.any(|batch| batch.client.member == MemberId::OPERATOR && Cost::of(batch).accounts > 0)
 }
 
 /// The members whose limits these blocks may have set, or whose keys they may have revoked.

@@ -6,5 +6,6 @@ pub(crate) mod host;
 pub(crate) mod lockout;
 pub(crate) mod report;
 pub(crate) mod restored;
+pub(crate) mod sizing;
 pub(crate) mod stopped;
 pub(crate) mod vmclock;

@@ -17,11 +17,13 @@
 
 mod draft;
 mod layer;
+mod seal;
 mod stack;
 mod summary;
 
 pub use draft::Draft;
 pub use layer::{heights, name};
+pub use seal::SealProof;
 pub use stack::{Extent, SnapshotFile, keep_only};
 pub use summary::{Anchor, Summary};
 

@@ -34,10 +34,14 @@ impl<D: Disk> SnapshotFile<D> {
         Self::open_above(disk, name, None)
     }
 
-    /// The same, but shares the open files of its `parent`.
-    pub fn open_above(disk: &D, name: &str, parent: Option<&Self>) -> io::Result<Option<Self>> {
+    /// The same, but shares the open files of these earlier snapshots.
+    pub fn open_above<'a>(
+        disk: &D,
+        name: &str,
+        earlier: impl IntoIterator<Item = &'a Self>,
+    ) -> io::Result<Option<Self>> {
         let Some((top, summary)) = Layer::open(disk, name)? else { return Ok(None) };
-        let already_open = parent.map_or(&[][..], |parent| &parent.layers);
+        let already_open = Vec::from_iter(earlier.into_iter().flat_map(|it| &it.layers));
         let (mut layers, mut layer) = (Vec::new(), Arc::new(top));
         let mut indices: Vec<u32> = (0..summary.chunks).collect();
         loop {

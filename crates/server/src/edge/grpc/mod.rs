@@ -147,6 +147,7 @@ serve! {
         list_balances(ListBalancesRequest) -> ListBalancesResponse;
         get_status(GetStatusRequest) -> ReplicaStatus;
         export_snapshot(ExportSnapshotRequest) -> ExportSnapshotResponse;
+        request_seal(RequestSealRequest) -> RequestSealResponse;
         export_history(ExportHistoryRequest) -> ExportHistoryResponse;
     }
 

@@ -36,6 +36,24 @@ impl Service {
         Ok(pb::ExportSnapshotResponse { bytes })
     }
 
+    pub(crate) async fn request_seal(
+        &self,
+        key: &MemberKey,
+        request: pb::RequestSealRequest,
+    ) -> Result<pb::RequestSealResponse, Problem> {
+        let at_least = Height(request.height);
+        let look = move |view: View<'_>| {
+            view.caller.must_be_operator()?;
+            let seal = view.state.globals().seal.filter(|seal| seal.height >= at_least);
+            Ok(seal.map(|_| view.height().0))
+        };
+        let certified_at = self.view_for_archive(key, Some(request.height), look).await?;
+        if certified_at.is_none() {
+            self.gateway.want_seal(at_least);
+        }
+        Ok(pb::RequestSealResponse { certified_at })
+    }
+
     pub(crate) async fn export_history(
         &self,
         key: &MemberKey,

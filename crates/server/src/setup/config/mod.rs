@@ -310,10 +310,12 @@ impl Config {
         self.tuning.client_threads.map_or(1, NonZeroUsize::get)
     }
 
-    /// The size past which the replica closes connections. The rest is left for the kernel.
+    /// The size past which the replica closes connections.
     pub(crate) fn memory_bytes_max(&self) -> usize {
         let set = self.tuning.memory_mib.map(|mib| mib.get().saturating_mul(1 << 20));
-        set.unwrap_or_else(|| memory_size::memory_bytes() / 4 * 3)
+        set.unwrap_or_else(|| {
+            super::sizing::default_limit(memory_size::memory_bytes() as u64) as usize
+        })
     }
 
     pub(crate) fn link_mbit(&self) -> u32 {

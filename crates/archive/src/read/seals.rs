@@ -1,0 +1,58 @@
+//! Proving an archive's snapshots by the seals in later headers.
+//!
+//! A snapshot is proven once execution from it reaches a header with a seal of that state or a later one. The
+//! newest snapshots may have none above them yet. They are then reached from an earlier one.
+
+use anyhow::{Context, Result, ensure};
+use kestrel_ledger::Ledger;
+use kestrel_types::Height;
+use rayon::prelude::*;
+
+use super::Reader;
+use crate::{
+    storage::{Snapshot, finality_of},
+    verify::sealed_height,
+};
+
+/// So many blocks are executed at once.
+const RUN_BLOCKS: usize = 16;
+
+impl Reader {
+    /// The snapshots that a seal in the archive covers, lowest first. There is at least one.
+    pub(super) fn sealed_snapshots(&self) -> Result<&[Snapshot]> {
+        let newest = &self.snapshots[self.snapshots.len() - 1];
+        let ledger = self.archive.load(&self.archive.head(newest)?)?;
+        let sealed = self.execute_to_seal(ledger, newest.height)?;
+        let count = self.snapshots.partition_point(|it| Some(it.height) <= sealed);
+        ensure!(
+            count > 0,
+            "the archive holds no seal of a snapshot yet: let `kestrel archive` run"
+        );
+        Ok(&self.snapshots[..count])
+    }
+
+    /// Fails unless a seal proves this ledger, which has been executed from the snapshot at `start`.
+    pub(super) fn require_sealed(&self, ledger: Ledger, start: Height) -> Result<()> {
+        let sealed = self.execute_to_seal(ledger, start)?;
+        ensure!(sealed >= Some(start), "no seal proves the snapshot at height {start}");
+        Ok(())
+    }
+
+    /// Goes on until a seal covers `start`, or the archive ends. Returns the height of the last seal.
+    fn execute_to_seal(&self, mut ledger: Ledger, start: Height) -> Result<Option<Height>> {
+        let mut finder = self.archive.finder();
+        while let next = ledger.final_header().height.next()
+            && next <= self.end.header.height
+            && sealed_height(&ledger) < Some(start)
+        {
+            let pack = finder.holding(next)?.with_context(|| format!("block {next} is missing"))?;
+            let stored = self.archive.read_pack(&pack)?;
+            for run in stored[next.above(pack.first) as usize..].chunks(RUN_BLOCKS) {
+                let blocks = run.par_iter().map(|it| it.decode()).collect::<Option<Vec<_>>>();
+                ledger.replay(&blocks.with_context(|| format!("{} is damaged", pack.name))?)??;
+            }
+            finality_of(&stored[stored.len() - 1..])?.verify(&self.keys)?;
+        }
+        Ok(sealed_height(&ledger))
+    }
+}

@@ -1,0 +1,153 @@
+//! A peer's snapshot counts only with a certified seal, and every replica keeps one that has it.
+
+use std::{sync::Arc, time::Duration};
+
+use kestrel_ledger::Ledger;
+use kestrel_node::save_snapshot;
+use kestrel_replica::{ArchiveJob, Command, Event, ExecutionJob, SnapshotJob, Tick};
+use kestrel_store::{Disk, snapshot};
+use kestrel_types::*;
+
+use crate::{fetch::Network, rig::*};
+
+/// Sixty blocks, of which only these begin a seal. Block 45 raises the floor to 41.
+fn blocks(mut ledger: Ledger, sealed: &[u64]) -> Vec<FinalBlock> {
+    let block = |height| {
+        let mut batch = chain(height).executed.body.batches[0].clone();
+        if height == 45 {
+            let raise = Admin::SetFloor { height: Height(41), parent: Digest::default() };
+            batch.client.member = MemberId::OPERATOR;
+            batch.requests[0].operation = Operation::Admin(raise.into());
+        }
+        let query = Query::Seal { at_least: Height(height) };
+        let query = Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query);
+        block_of(2, height, [batch].into_iter().chain(sealed.contains(&height).then_some(query)))
+    };
+    let finalize = |executed: Arc<Executed>| FinalBlock { certificate: Some(certify(&executed.header)), executed };
+    ledger.execute(&Vec::from_iter((1..=60).map(block))).into_iter().map(finalize).collect()
+}
+
+fn source(blocks: &[FinalBlock]) -> Host {
+    let host = Host::new(1);
+    let mut rig = host.trusted();
+    rig.settle_blocks(blocks).unwrap();
+    rig.write([]).unwrap();
+    host
+}
+
+fn fetch(network: &mut Network) -> Option<u64> {
+    network.fetch(0, |_, _| {}).unwrap().map(|header| header.height.0)
+}
+
+fn wanted_seal(rig: &mut Rig) -> Option<u64> {
+    rig.events.drain(..).rev().find_map(|it| if let Event::WantSeal(at) = it { Some(at.0) } else { None })
+}
+
+#[test]
+fn a_snapshot_that_is_forged_under_the_same_sums_is_never_installed() {
+    let genesis = || genesis_of(300);
+    let (blocks, mut truth) = (blocks(genesis(), &[20]), genesis());
+    truth.replay(&blocks[..20]).unwrap().unwrap();
+    let (header, forged) = (*truth.final_header(), kestrel_model::forge(&mut truth));
+    let finality = Finality { header, descendants: Vec::new(), certificate: certify(&header) };
+    for (liars, expected) in [(&[1][..], Some(20)), (&[1, 2], Some(20)), (&[1, 2, 3], None)] {
+        let hosts = Vec::from_iter((0..4).map(Host::new));
+        for host in &hosts[1..] {
+            host.try_boot_on(genesis).unwrap().settle_blocks(&blocks[..24]).unwrap();
+            if liars.contains(&host.id.0) {
+                let name = snapshot::name(header.height);
+                save_snapshot(&host.disk, &name, &forged, Some(finality.clone())).unwrap();
+            }
+        }
+        let mut network = Network::of(Vec::new());
+        network.rigs = hosts.iter().map(|host| host.try_boot_on(genesis).unwrap()).collect();
+        assert_eq!(fetch(&mut network), expected, "{liars:?}");
+        assert_eq!(hosts[0].files("snapshot").len(), expected.iter().len());
+        if expected.is_some() {
+            let rig = &mut network.rigs[0];
+            rig.command(Command::Execute(ExecutionJob::Install { wanted: true })).unwrap();
+            assert!(rig.node.execution.final_state().accounts(0).eq(truth.final_state().accounts(0)));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_without_a_certified_seal_is_taken_only_in_a_recovery() {
+    for sealed in [&[][..], &[30]] {
+        let source = source(&blocks(genesis(), sealed)[..30]);
+        let mut network = Network::of(vec![Host::new(0), source]);
+        assert_eq!(fetch(&mut network), None);
+        network.order.fresh_above = Some(Height(0));
+        assert_eq!(fetch(&mut network), None, "no block completes the seal");
+        network.order.may_be_unsealed = true;
+        assert_eq!(fetch(&mut network), Some(30));
+    }
+}
+
+#[test]
+fn a_fetch_has_a_quiet_cluster_begin_a_seal_and_complete_it() {
+    let blocks = blocks(genesis(), &[5, 34]);
+    let mut network = Network::of(vec![Host::new(0), source(&blocks[..33])]);
+    network.order.fresh_above = Some(Height(30));
+    let mut later = blocks[33..].iter();
+    let found = network.fetch(0, |network, _| {
+        if wanted_seal(&mut network.rigs[1]).is_some() {
+            network.rigs[1].settle_blocks(later.next()).unwrap();
+        }
+    });
+    assert_eq!((found.unwrap().unwrap().height, later.len()), (Height(34), 60 - 35));
+}
+
+#[test]
+fn a_fetch_falls_back_on_an_old_seal_if_no_majority_makes_a_new_one() {
+    let mut network = Network::of(vec![Host::new(0), source(&blocks(genesis(), &[5, 44])[..44])]);
+    network.order.fresh_above = Some(Height(30));
+    assert_eq!(fetch(&mut network), Some(5));
+}
+
+#[test]
+fn a_sealed_snapshot_can_be_fetched_whichever_write_a_power_cut_interrupts() {
+    let blocks = blocks(genesis(), &[15, 37]);
+    let (base, mut found) = (source(&blocks[..24]), std::collections::BTreeSet::new());
+    for operations in 0.. {
+        let mut host = base.fork();
+        let mut rig = host.boot();
+        host.disk.fail_after(operations);
+        let is_over = rig.settle_blocks(&blocks[24..]).is_ok();
+        host.lose_power(operations);
+        found.insert(fetch(&mut Network::of(vec![Host::new(0), host])));
+        if is_over {
+            break;
+        }
+    }
+    assert_eq!(found, [Some(15), Some(37)].into());
+}
+
+#[test]
+fn no_block_above_the_newest_certified_seal_is_deleted_and_a_higher_floor_asks_for_another() {
+    let (mut host, blocks) = (Host::new(0), blocks(genesis(), &[10, 56]));
+    host.options.history.segment_blocks_max = 2;
+    let tick = |rig: &mut Rig| {
+        rig.events.clear();
+        for _ in 0..50 {
+            rig.now += Duration::from_millis(100);
+            let tick = Tick { now: rig.now, peers: Vec::new() };
+            rig.command(Command::Archive(ArchiveJob::Tick(tick.clone()))).unwrap();
+            rig.command(Command::Snapshot(SnapshotJob::Tick(tick))).unwrap();
+        }
+        let oldest = rig.node.history.stored(1..=60).flatten().next().unwrap().header.height;
+        (oldest.0, wanted_seal(rig))
+    };
+    let mut rig = host.trusted();
+    rig.settle_blocks(&blocks[..55]).unwrap();
+    rig.write([]).unwrap();
+    assert_eq!(tick(&mut rig), (11, Some(40)));
+    let mut rig = host.boot();
+    assert_eq!(tick(&mut rig), (11, Some(40)));
+    rig.settle_blocks(&blocks[55..]).unwrap();
+    rig.write([]).unwrap();
+    assert_eq!(tick(&mut rig), (41, None));
+
+    host.disk.remove(&snapshot::name(Height(56))).unwrap();
+    assert_eq!(tick(&mut host.boot()), (41, Some(57)), "it replaces a sealed snapshot that is lost");
+}
