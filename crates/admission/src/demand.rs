@@ -26,6 +26,7 @@ impl Cost {
     pub fn of(batch: &Batch) -> Self {
         // A query is charged as a request.
         let mut count = u64::from(batch.annex.query.is_some());
+        let mut accounts = 0;
         let mut bytes = BATCH_BYTES + count as usize * REQUEST_BYTES;
         for request in &batch.requests {
             let transfers = request.operation.transfers();

@@ -761,7 +761,10 @@ async fn the_feed_command_starts_where_the_history_does() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_that_is_forged_under_the_same_sums_is_neither_sound_nor_restored() -> Result<()> {
     let accounts = Vec::from_iter((PAYER.0..400).map(|id| (id, BANK.0, FUNDS)));
-    let cluster = Cluster::launch(Spec::with_accounts(1, &accounts).set("storage.snapshot_interval_blocks=25")).await?;
+    let cluster = Cluster::launch(
+        Spec::with_accounts(1, &accounts).set("storage.snapshot_interval_blocks=25"),
+    )
+    .await?;
     let bank = cluster.client(BANK)?;
     for seq in 1..=PAYMENTS {
         bank.submit(1, Seq(seq), payment(seq)).await?;

@@ -131,7 +131,13 @@ impl World {
                 Death::Process
             }
             // The disk has damaged a snapshot between its fetch and its load.
-            (Fatal::Disk(error), _) if is_damaged && thread == Some(WorkerThread::Execution) && error.kind() == std::io::ErrorKind::InvalidData => Death::Process,
+            (Fatal::Disk(error), _)
+                if is_damaged
+                    && thread == Some(WorkerThread::Execution)
+                    && error.kind() == std::io::ErrorKind::InvalidData =>
+            {
+                Death::Process
+            }
             // It was believed on its former host, since it was never trusted on the one in between.
             (Fatal::Replaced, _) if machine.is_on_former_host() => Death::Process,
             _ if is_for_its_memory => Death::Process,

@@ -159,7 +159,7 @@ impl Process {
             led: None,
             final_height: status.final_header.height,
             transfer: None,
- unexecuted: Unexecuted::new(),
+            unexecuted: Unexecuted::new(),
             before_damage: Vec::new(),
         }
     }

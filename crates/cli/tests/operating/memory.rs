@@ -10,7 +10,8 @@ const ACCOUNTS: u64 = 4_000_000;
 const BANK: MemberId = MemberId(1);
 
 fn status_kib(cluster: &Cluster, id: ReplicaId, field: &str) -> Result<u64> {
-    let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(id).context("it is down")?))?;
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", cluster.pid(id).context("it is down")?))?;
     let kib = status.lines().find_map(|it| it.strip_prefix(field)?.split_whitespace().next());
     Ok(kib.context("Linux reports it")?.parse()?)
 }
@@ -33,7 +34,9 @@ async fn a_rebuild_and_a_restart_take_little_more_memory_than_an_idle_replica() 
     }
     cluster.raise_floor(height).await?;
     let is_trimmed = |id| !cluster.data_dir(id).join("history-0000000001.blocks").exists();
-    eventually(|| async { cluster.ids().all(is_trimmed).then_some(()) }).await.context("no block is deleted")?;
+    eventually(|| async { cluster.ids().all(is_trimmed).then_some(()) })
+        .await
+        .context("no block is deleted")?;
 
     cluster.wipe(id)?;
     for installed in [1, 0] {
@@ -55,11 +58,21 @@ async fn an_account_for_which_there_is_no_memory_is_opened_only_once_there_is() 
         (1..FITTING).try_for_each(|id| writeln!(file, "{id},1,0"))
     }));
     let spec = Spec { genesis, ..Spec::with_accounts(1, &[]) };
-    let (cluster, id) = (Cluster::launch(spec.set(&format!("tuning.memory_mib={LIMIT_MIB}"))).await?, ReplicaId(0));
+    let (cluster, id) =
+        (Cluster::launch(spec.set(&format!("tuning.memory_mib={LIMIT_MIB}"))).await?, ReplicaId(0));
     let open = async |account| {
-        let admin = Admin::OpenAccount { account: AccountId(account), owner: BANK, currency: Currency::EUR };
-        let options = kestrel_client::Options { deadline: Duration::from_secs(10), ..Default::default() };
-        let operator = kestrel_client::Client::new(cluster.profile(), cluster.key(MemberId::OPERATOR)?, options)?;
+        let admin = Admin::OpenAccount {
+            account: AccountId(account),
+            owner: BANK,
+            currency: Currency::EUR,
+        };
+        let options =
+            kestrel_client::Options { deadline: Duration::from_secs(10), ..Default::default() };
+        let operator = kestrel_client::Client::new(
+            cluster.profile(),
+            cluster.key(MemberId::OPERATOR)?,
+            options,
+        )?;
         anyhow::Ok(operator.submit(1, Seq(account), Operation::Admin(admin.into())).await?.outcome)
     };
     assert_eq!(open(FITTING).await?, Outcome::Settled);

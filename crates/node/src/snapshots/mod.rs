@@ -297,7 +297,12 @@ impl<D: Disk> SnapshotWorker<D> {
         older.map(|saving| saving.draft.abandon()).transpose()?;
         let [loading, running] = self.ledger;
         let load = Box::new(move || {
-            let damaged = |_| io::Error::new(io::ErrorKind::InvalidData, "a snapshot was damaged as soon as it was fetched");
+            let damaged = |_| {
+                io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "a snapshot was damaged as soon as it was fetched",
+                )
+            };
             let mut ledger = restore(&file, loading)?.map_err(damaged)?;
             ledger.set_options(running);
             Ok(ledger)

@@ -36,7 +36,7 @@ impl Verifier for Credulous {
 }
 
 pub(crate) fn genesis() -> Ledger {
- genesis_of(8)
+    genesis_of(8)
 }
 
 pub(crate) fn genesis_of(accounts: u64) -> Ledger {

@@ -23,7 +23,10 @@ fn blocks(mut ledger: Ledger, sealed: &[u64]) -> Vec<FinalBlock> {
         let query = Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query);
         block_of(2, height, [batch].into_iter().chain(sealed.contains(&height).then_some(query)))
     };
-    let finalize = |executed: Arc<Executed>| FinalBlock { certificate: Some(certify(&executed.header)), executed };
+    let finalize = |executed: Arc<Executed>| FinalBlock {
+        certificate: Some(certify(&executed.header)),
+        executed,
+    };
     ledger.execute(&Vec::from_iter((1..=60).map(block))).into_iter().map(finalize).collect()
 }
 
@@ -40,7 +43,10 @@ fn fetch(network: &mut Network) -> Option<u64> {
 }
 
 fn wanted_seal(rig: &mut Rig) -> Option<u64> {
-    rig.events.drain(..).rev().find_map(|it| if let Event::WantSeal(at) = it { Some(at.0) } else { None })
+    rig.events
+        .drain(..)
+        .rev()
+        .find_map(|it| if let Event::WantSeal(at) = it { Some(at.0) } else { None })
 }
 
 #[test]
@@ -66,7 +72,9 @@ fn a_snapshot_that_is_forged_under_the_same_sums_is_never_installed() {
         if expected.is_some() {
             let rig = &mut network.rigs[0];
             rig.command(Command::Execute(ExecutionJob::Install { wanted: true })).unwrap();
-            assert!(rig.node.execution.final_state().accounts(0).eq(truth.final_state().accounts(0)));
+            assert!(
+                rig.node.execution.final_state().accounts(0).eq(truth.final_state().accounts(0))
+            );
         }
     }
 }
@@ -149,5 +157,9 @@ fn no_block_above_the_newest_certified_seal_is_deleted_and_a_higher_floor_asks_f
     assert_eq!(tick(&mut rig), (41, None));
 
     host.disk.remove(&snapshot::name(Height(56))).unwrap();
-    assert_eq!(tick(&mut host.boot()), (41, Some(57)), "it replaces a sealed snapshot that is lost");
+    assert_eq!(
+        tick(&mut host.boot()),
+        (41, Some(57)),
+        "it replaces a sealed snapshot that is lost"
+    );
 }

@@ -19,8 +19,14 @@ impl Replica {
         if has_leader && self.standing() == Standing::Active && !self.is_asking_for_seal {
             let timeline = TimelineId::of(self.log.chain().final_header().cluster, self.log.term());
             let batch = Batch::querying(MemberId::OPERATOR, timeline, Query::Seal { at_least });
-            let (last, certified) = (self.log.chain().final_header(), self.certifier.certified().term);
- self.gateway.submit(Submission::new(OWN_CALL, &batch), last, certified, &mut self.shell.context());
+            let (last, certified) =
+                (self.log.chain().final_header(), self.certifier.certified().term);
+            self.gateway.submit(
+                Submission::new(OWN_CALL, &batch),
+                last,
+                certified,
+                &mut self.shell.context(),
+            );
             self.is_asking_for_seal = true;
         }
     }

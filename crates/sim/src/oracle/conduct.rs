@@ -101,7 +101,7 @@ impl World {
 
     /// Checks one thing that a replica or its worker hands on.
     pub(crate) fn observe(&mut self, replica: ReplicaId, work: &Work) -> Checked {
- self.check_catch_up_bytes(replica, work)?;
+        self.check_catch_up_bytes(replica, work)?;
         match work {
             Work::Send(envelope) => self.check_message(replica, envelope)?,
             Work::Notice(notice) => self.take_notice(replica, *notice)?,

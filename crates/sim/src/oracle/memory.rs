@@ -35,7 +35,9 @@ impl World {
                         NeverLost,
                         "replica {replica} catches up with {bytes} bytes of blocks in execution"
                     );
-                    self.process(replica).unexecuted.push_back((block.id.height, block.bytes.len()));
+                    self.process(replica)
+                        .unexecuted
+                        .push_back((block.id.height, block.bytes.len()));
                 }
             }
             _ => {}

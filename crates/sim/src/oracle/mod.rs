@@ -23,6 +23,6 @@ pub(crate) use answers::Answers;
 pub(crate) use chain::Chain;
 pub(crate) use conduct::Word;
 pub(crate) use custody::Custody;
+pub(crate) use memory::Unexecuted;
 pub(crate) use reads::Sighting;
 pub(crate) use time::Lifetimes;
-pub(crate) use memory::Unexecuted;
