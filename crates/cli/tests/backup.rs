@@ -767,7 +767,7 @@ async fn a_backup_that_is_forged_under_the_same_sums_is_neither_sound_nor_restor
     .await?;
     let bank = cluster.client(BANK)?;
     for seq in 1..=PAYMENTS {
-        bank.submit(1, Seq(seq), payment(seq)).await?;
+        assert_eq!(bank.submit(1, Seq(seq), payment(seq)).await?.outcome, Outcome::Settled);
     }
     let backup = back_up(&cluster, &[]).await?;
     let (disk, restored) = (RealDisk::new(&backup)?, cluster.dir().join("restored"));

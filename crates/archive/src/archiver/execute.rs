@@ -12,6 +12,7 @@ use super::{
 use crate::{
     Alarm, AlarmKind, Archive,
     storage::{Loss, Lost, finality_of},
+    verify::sealed_height,
 };
 
 /// A restart executes the blocks since the last snapshot, so a snapshot follows this many bytes of them.
@@ -44,7 +45,9 @@ pub(super) struct Executor {
     ledger: Option<Ledger>,
     /// The cluster's snapshot that the ledger began with, until the blocks have reached it.
     imported: Option<SnapshotJob>,
-    /// Executing the block at this height proves that snapshot.
+    /// The height of the state that the ledger descends from, if that needs a seal.
+    unproven: Option<Height>,
+    /// The header at this height holds that seal.
     pub(super) sealed_at: Height,
     /// The time of the last snapshot, and the size of the blocks since.
     span_began: Timestamp,
@@ -76,10 +79,23 @@ impl Executor {
 
         let Some(height_min) = start_min(archive)? else { return Ok(executor) };
         match newest.filter(|(ledger, _)| ledger.final_header().height >= height_min) {
-            Some((ledger, _)) => executor.ledger = Some(ledger),
+            Some((ledger, _)) => {
+                // A recovery may have given up the seal that proved the first snapshot.
+                let oldest =
+                    archive.snapshots()?.iter().map(|it| it.height).find(|it| *it >= height_min);
+                if let Some(oldest) = oldest.filter(|it| Some(*it) > sealed_height(&ledger)) {
+                    executor.unproven = Some(oldest);
+                }
+                executor.ledger = Some(ledger);
+            }
             None => executor.import(session, height_min)?,
         }
         executor.catch_up(session)?;
+        if let Some(height) =
+            executor.unproven.filter(|_| !executor.is_idle() && !executor.is_proven())
+        {
+            executor.sealed_at = session.source.seal(height)?;
+        }
         session.progress().note_executed(executor.floor().map(|floor| (executor.height, floor)));
         Ok(executor)
     }
@@ -91,7 +107,7 @@ impl Executor {
             let header = summary.anchor.header();
             // What a ledger held before it was migrated is only hashed.
             if header.height >= height_min && header.next_rules >= RulesVersion::V2 {
-                self.sealed_at = session.source.seal(header.height)?;
+                self.unproven = Some(header.height);
                 let (mut ledger, anchor) = session.source.snapshot(summary)?;
                 self.imported = Some(SnapshotJob { checkpoint: ledger.checkpoint(), anchor });
                 self.ledger = Some(ledger);
@@ -162,10 +178,14 @@ impl Executor {
         session.raise(&alarm)
     }
 
-    /// The ledger's floor, unless the blocks so far have not all been executed.
+    /// The ledger's floor, unless the blocks so far have not all been executed, or no seal proves it yet.
     pub(super) fn floor(&self) -> Option<Height> {
         let ledger = self.ledger.as_ref().filter(|it| it.final_header().height == self.height);
-        ledger.map(|it| it.final_state().globals().floor)
+        ledger.filter(|_| self.is_proven()).map(|it| it.final_state().globals().floor)
+    }
+
+    fn is_proven(&self) -> bool {
+        self.ledger.as_ref().and_then(sealed_height) >= self.unproven
     }
 
     /// Whether it stores blocks without executing them.

@@ -104,6 +104,11 @@ impl Reader {
         self.snapshots.iter().map(|it| it.height).collect()
     }
 
+    /// The height of its last snapshot.
+    pub fn newest_snapshot(&self) -> Height {
+        self.snapshots[self.snapshots.len() - 1].height
+    }
+
     /// Whether the profile shows that a recovery has given up its last header.
     pub fn is_given_up(&self) -> bool {
         self.end.verify_kept(&self.keys).is_err()
@@ -134,10 +139,7 @@ impl Reader {
 
     /// Checks every span that holds any of these heights, `jobs` at a time. Each has a ledger in memory.
     pub fn audit(&self, heights: RangeInclusive<Height>, jobs: usize) -> Result<Audit> {
-        // If the newest snapshot is at fault, the check of its span will say so, and the others still run.
-        let sealed = self.sealed_snapshots().unwrap_or(&self.snapshots);
-        let (starts, last) =
-            (Vec::from_iter(sealed.iter().map(|it| it.height)), self.end.header.height);
+        let (starts, last) = (self.snapshots(), self.end.header.height);
         let ends = starts.iter().skip(1).chain([&last]);
         let first_of = |start: Height| if start == starts[0] { self.first } else { start.next() };
         let spans = starts.iter().zip(ends).map(|(start, end)| (*start, first_of(*start)..=*end));
@@ -147,13 +149,15 @@ impl Reader {
         }));
         ensure!(!spans.is_empty(), "the archive holds only blocks {} to {last}", self.first);
 
+        // If the newest snapshot is at fault, the check of its span will say so, and the others still run.
+        let sealed = self.sealed_snapshots().unwrap_or(&self.snapshots);
+        let sealed = sealed[sealed.len() - 1].height;
         let blocks = spans.iter().map(|(_, span)| span.end().next().above(*span.start())).sum();
         let (bar, next, results) =
             (progress("verifying", blocks), AtomicUsize::new(0), Mutex::new(Vec::new()));
         let work = || {
             while let Some((start, span)) = spans.get(next.fetch_add(1, Ordering::Relaxed)) {
-                let result =
-                    self.audit_span(*start, span.clone(), starts.last() == Some(start), &bar);
+                let result = self.audit_span(*start, span.clone(), *start <= sealed, &bar);
                 let name = || format!("blocks {} to {}", span.start(), span.end());
                 results.lock().push((*start, result.with_context(name)));
             }
@@ -170,7 +174,11 @@ impl Reader {
             ..sum
         });
         match sum {
-            Some(sum) if flaws.is_empty() => Ok(sum),
+            Some(sum) if flaws.is_empty() => {
+                let unsealed = spans.iter().map(|(start, _)| *start).filter(|it| *it > sealed);
+                self.require_reached(sealed, unsealed).context("the archive is not sound")?;
+                Ok(sum)
+            }
             _ => bail!("the archive is not sound:{flaws}"),
         }
     }
@@ -179,20 +187,20 @@ impl Reader {
         &self,
         start: Height,
         heights: RangeInclusive<Height>,
-        is_last: bool,
+        has_seal_above: bool,
         bar: &indicatif::ProgressBar,
     ) -> Result<Audit> {
         let first = *heights.start();
-        let mut snapshots = self.snapshots();
-        snapshots.retain(|height| *height == start || is_last && *height > start);
-        let mut span = self.span(snapshots, heights)?;
+        let mut span = self.span(vec![start], heights)?;
         if first > self.first {
             // The span below ends at this header, so the two are one chain.
             span.follow(self.archive.blocks_at(start)?[0].header)?;
         }
         let verified = span.walk(start, bar, |_| Ok(()))?;
         let (requests, certificates) = (verified.requests, verified.certificates);
-        self.require_sealed(verified.ledger.into_current()?.0, start)?;
+        if has_seal_above {
+            self.require_sealed(verified.ledger.into_current()?.0, start)?;
+        }
         let end = span.manifest.end.header;
         Ok(Audit { first, executed_after: start, end, requests, certificates })
     }

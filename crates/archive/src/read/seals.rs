@@ -38,6 +38,20 @@ impl Reader {
         Ok(())
     }
 
+    /// Fails unless execution from the `sealed` snapshot passes through each of the `later` ones.
+    pub(super) fn require_reached(
+        &self,
+        sealed: Height,
+        later: impl Iterator<Item = Height>,
+    ) -> Result<()> {
+        let snapshots = Vec::from_iter([sealed].into_iter().chain(later));
+        if snapshots.len() > 1 {
+            let span = self.span(snapshots, sealed.next()..=self.end.header.height)?;
+            span.verify(sealed, |_| Ok(()))?;
+        }
+        Ok(())
+    }
+
     /// Goes on until a seal covers `start`, or the archive ends. Returns the height of the last seal.
     fn execute_to_seal(&self, mut ledger: Ledger, start: Height) -> Result<Option<Height>> {
         let mut finder = self.archive.finder();

@@ -2,16 +2,15 @@
 
 use std::io;
 
-use kestrel_ledger::Checkpoint;
 use kestrel_store::{Disk, History, Log, LogContents, Logged, Owner, history::Extent};
-use kestrel_types::{BlockId, Certificate, DiskState, Finality, Header, Height, Record, Verifier};
+use kestrel_types::{BlockId, Certificate, DiskState, Header, Height, Record, Verifier};
 
 use super::{
     ANY_BLOCK,
     archived::{continuation, last_archived},
     decide::{Replayed, Verdict, begins_above},
     inspect::Inspected,
-    replay::replay,
+    replay::{Unsaved, replay},
 };
 use crate::{
     ExecutionWorker, Fatal, Options, divergence::Reporter, snapshots::SnapshotStore,
@@ -61,7 +60,7 @@ impl<D: Disk> Files<D> {
         execution: &mut ExecutionWorker,
         options: &Options,
         (verifier, reporter): (&dyn Verifier, &Reporter<D>),
-    ) -> Result<(Replayed, Option<(Checkpoint, Finality)>), Fatal> {
+    ) -> Result<(Replayed, Option<Unsaved>), Fatal> {
         let Self { log, contents, history, .. } = self;
         let start = *execution.final_state().header();
         history.skip_to(start);

@@ -20,15 +20,18 @@ use crate::{ExecutionWorker, Fatal, SnapshotWork, divergence::Reporter, snapshot
 /// How much of the log is executed at once. The results take some thirty times as much memory.
 const BYTES_MAX: usize = 1 << 20;
 
+/// A state that is to be saved, with the proof of its header.
+pub(super) type Unsaved = (Checkpoint, Finality);
+
 /// Executes the blocks that the log certifies, checks them against their certificates, and finalises
 /// them. Returns the others, and the last snapshot that fell due on the way. If keeping that one
 /// would cost much memory, it returns the last state instead.
-pub(crate) fn replay<D: Disk>(
+pub(super) fn replay<D: Disk>(
     reporter: &Reporter<D>,
     (log, blocks): (&Log<D>, &[Logged]),
     execution: &mut ExecutionWorker,
     history: &mut History<D>,
-) -> Result<(Vec<Logged>, Option<(Checkpoint, Finality)>), Fatal> {
+) -> Result<(Vec<Logged>, Option<Unsaved>), Fatal> {
     let (mut rest, mut save, mut is_due) = (blocks, None, false);
     while let Some(first) = rest.iter().position(|logged| logged.certificate.is_some()) {
         let run = &rest[..run_length(rest, execution)];

@@ -55,6 +55,8 @@ struct Lease<D: Disk> {
     /// Borrowers have no clock, so the worker renews the lease for them.
     is_wanted: bool,
     until: Duration,
+    /// Whether that time lay ahead when the worker last looked.
+    is_lent: bool,
 }
 
 impl<D: Disk> SnapshotReader<D> {
@@ -63,8 +65,20 @@ impl<D: Disk> SnapshotReader<D> {
         self.0.lock().range_mut(..=height).next_back().map(|(_, lease)| lease.lend())
     }
 
+    /// A backup needs the blocks above this height: that of the oldest snapshot on loan, or else of the newest.
+    pub fn lowest_in_use(&self) -> Height {
+        let leases = self.0.lock();
+        let lent = leases.iter().find(|(_, lease)| lease.is_wanted || lease.is_lent);
+        lent.or(leases.last_key_value()).map_or(Height(0), |(height, _)| *height)
+    }
+
     fn insert(&self, file: &Arc<SnapshotFile<D>>) {
-        let lease = Lease { file: Arc::clone(file), is_wanted: false, until: Duration::ZERO };
+        let lease = Lease {
+            file: Arc::clone(file),
+            is_wanted: false,
+            until: Duration::ZERO,
+            is_lent: false,
+        };
         self.0.lock().insert(file.height(), lease);
     }
 
@@ -297,6 +311,7 @@ impl<D: Disk> SnapshotStore<D> {
             if mem::take(&mut lease.is_wanted) {
                 lease.until = now + term;
             }
+            lease.is_lent = lease.until > now;
             lease.until <= now
                 && !self.holds(&lease.file)
                 && !self.for_peers().any(|it| Arc::ptr_eq(it, &lease.file))

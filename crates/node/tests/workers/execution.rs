@@ -38,7 +38,8 @@ fn no_checkpoints_pile_up_behind_a_stalled_snapshot_worker() {
             let mut jobs: Vec<_> = (first..first + 3).map(|height| execute(2, height)).collect();
             jobs.push(ExecutionWork::Job(ExecutionJob::Finalize(blocks)));
             let out = &mut |work| {
-                if let Work::Archive(ArchiveWork::SyncThen(_, save)) = work {
+                if let Work::Archive(ArchiveWork::SyncThen(_, save @ SnapshotWork::Save(_))) = work
+                {
                     saves.push(save);
                 }
             };

@@ -36,6 +36,9 @@ fn restart_and_settle(host: &Host, height: u64) {
 fn assert_no_file_is_shared_or_left_over(host: &Host) {
     let layers = layers(host).concat();
     assert_eq!(layers.iter().collect::<BTreeSet<_>>().len(), layers.len(), "{layers:?}");
+    let sealed = snapshot::SealProof::read(&host.disk).unwrap().unwrap().height().unwrap();
+    let sealed = SnapshotFile::open(&host.disk, &snapshot::name(sealed)).unwrap().unwrap();
+    let layers = BTreeSet::from_iter(layers.into_iter().chain(sealed.layers().map(|it| it.0)));
     assert_eq!(host.files("snapshot").len(), layers.len(), "{:?}", host.files("snapshot"));
 }
 

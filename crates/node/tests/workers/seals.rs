@@ -59,7 +59,7 @@ fn a_snapshot_that_is_forged_under_the_same_sums_is_never_installed() {
     for (liars, expected) in [(&[1][..], Some(20)), (&[1, 2], Some(20)), (&[1, 2, 3], None)] {
         let hosts = Vec::from_iter((0..4).map(Host::new));
         for host in &hosts[1..] {
-            host.try_boot_on(genesis).unwrap().settle_blocks(&blocks[..24]).unwrap();
+            host.try_boot_on(genesis).unwrap().settle_blocks(&blocks[..34]).unwrap();
             if liars.contains(&host.id.0) {
                 let name = snapshot::name(header.height);
                 save_snapshot(&host.disk, &name, &forged, Some(finality.clone())).unwrap();

@@ -26,10 +26,12 @@ fn gaps(rig: &Rig) -> Vec<RangeInclusive<u64>> {
 fn after_a_fetch(tail: Vec<Arc<Executed>>, seed: u64) -> Host {
     let mut host = Host::settled(0, 9);
     archive(&mut host.boot(), ArchiveJob::KeepTail(tail));
-    let (name, mut source) = (snapshot::name(Height(30)), Host::new(1));
-    source.options.schedule = kestrel_node::Schedule::every_blocks(30);
-    source.trusted().settle(1..=30).unwrap();
-    host.disk.replace(&name, &source.disk.read(&name).unwrap().unwrap()).unwrap();
+    let mut ledger = genesis();
+    ledger.replay(&Vec::from_iter((1..=30).map(chain).cloned())).unwrap().unwrap();
+    let (header, name) = (header(30), snapshot::name(Height(30)));
+    let finality =
+        kestrel_types::Finality { header, descendants: Vec::new(), certificate: certify(&header) };
+    kestrel_node::save_snapshot(&host.disk, &name, &ledger.checkpoint(), Some(finality)).unwrap();
     host.lose_power(seed);
     host
 }

@@ -61,8 +61,11 @@ impl Service {
     ) -> Result<pb::ExportHistoryResponse, Problem> {
         let pb::ExportHistoryRequest { from_height, to_height, skip_missing, to_newest } = request;
         self.view_for_archive(key, Some(to_height), |view| view.caller.must_be_operator()).await?;
+        let snapshot = self.gateway.snapshot_files().saved.lowest_in_use();
         self.look_up(key, Height(to_height), move |history| {
-            let (mut from, mut bytes) = (from_height.max(history.oldest_needed().0), 0);
+            // What a replica keeps below that is only for its peers.
+            let oldest = history.oldest_needed().max(history.extent().oldest.min(snapshot.next()));
+            let (mut from, mut bytes) = (from_height.max(oldest.0), 0);
             if skip_missing == Some(true) {
                 let gap = history.gaps().into_iter().find(|gap| gap.contains(&Height(from)));
                 from = gap.map_or(from, |gap| gap.end().next().0);
