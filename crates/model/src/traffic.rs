@@ -111,7 +111,8 @@ impl Traffic {
             _ => self.now,
         };
         let batches = self.random.random_range(0..=self.shape.batches_max);
-        let batches: Vec<_> = (0..batches).map(|_| self.batch()).collect();
+        let queries = self.queries(height);
+        let batches: Vec<_> = (0..batches).map(|_| self.batch()).chain(queries).collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,
             draw => draw % 3 * 1000,
@@ -140,8 +141,6 @@ impl Traffic {
     fn batch(&mut self) -> Batch {
         if self.random.random_bool(0.02) {
             return self.archivers_batch();
-        } else if self.random.random_bool(0.08) {
-            return Batch::querying(self.member(), TimelineId::FIRST, self.query());
         }
         let (member, number) = (self.member(), self.random.random_range(0..CLIENTS));
         let requests = (0..self.random.random_range(0..=6))
@@ -158,11 +157,16 @@ impl Traffic {
         }
     }
 
-    fn query(&mut self) -> Query {
-        match self.random.random_range(0..5) {
-            0 => Query::Seal { at_least: Height(self.random.random_range(0..100)) },
-            _ => Query::Balance(AccountId(self.random.random_range(0..20))),
-        }
+    /// They are drawn apart from the requests, which therefore do not depend on them.
+    fn queries(&self, height: Height) -> impl Iterator<Item = Batch> + use<> {
+        let mut random = ChaCha8Rng::seed_from_u64(self.now ^ height.0 << 32);
+        (0..[0, 0, 0, 0, 1, 1, 2, 7][random.random_range(0..8)]).map(move |_| {
+            let query = match random.random_range(0..10) {
+                0 => Query::Seal { at_least: Height(random.random_range(0..height.0 + 2)) },
+                _ => Query::Balance(AccountId(random.random_range(0..20))),
+            };
+            Batch::querying(MemberId(1), TimelineId::FIRST, query)
+        })
     }
 
     /// Most are within what an archiver key may send.

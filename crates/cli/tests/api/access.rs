@@ -67,7 +67,8 @@ async fn a_payee_finds_no_trace_of_a_refusal() {
         let mut seen = Vec::new();
         for (path, part) in [
             ("/v1/accounts/20", "account"),
-            ("/v1/accounts/20/proof", "blind"),
+            ("/v1/accounts/20/proof", "account"),
+            ("/v1/accounts/20/proof", "path"),
             ("/v1/accounts/20/statement", "entries"),
             ("/v1/feed?cursor.height=1", "entries"),
             ("/v1/member", "member"),
