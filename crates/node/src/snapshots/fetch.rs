@@ -190,19 +190,22 @@ impl<D: Disk> Fetch<D> {
     }
 
     fn hear_offer(&mut self, peer: ReplicaId, offer: Offer, disk: &D) -> Result<(), Fatal> {
-        let Offer { heights, best, proof, is_writing } = offer;
+        let Offer { asked: (above, kind), heights, best, proof, is_writing } = offer;
         if let Some(download) = self.download_from(peer, &heights) {
             download.sources.add(peer);
         }
         let may_wait =
             self.download.is_none() && self.waited < self.options.writing_max * WRITINGS_MAX;
         match (best.filter(|it| it.anchor.header().height > self.order.above), self.kinds[0]) {
+            (Some(_), wanted) if ![wanted, Kind::Sealed].contains(&kind) => {}
             (Some(summary), _) => self.consider(peer, &summary, disk)?,
             (None, Kind::Fresh(_)) if is_writing && may_wait => {
                 self.give_up = self.waited + self.options.timeout;
             }
             (None, Kind::Fresh(_)) => {}
-            (None, _) => _ = self.empty_handed.insert(peer),
+            (None, wanted) => self
+                .empty_handed
+                .extend(((above, kind) == (self.order.above, wanted)).then_some(peer)),
         }
         if let Some(download) = self.download.as_mut().filter(|it| it.seal.is_none())
             && let Some(proof) = proof.filter(|it| it.height() == Some(download.height()))

@@ -47,6 +47,8 @@ pub(super) enum Kind {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Offer {
+    /// What the survey asked, since the answer may come after the next survey has gone out.
+    pub(super) asked: (Height, Kind),
     /// Those of all the snapshots that it can send.
     pub(super) heights: Vec<Height>,
     pub(super) best: Option<Summary>,

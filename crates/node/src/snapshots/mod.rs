@@ -263,7 +263,7 @@ impl<D: Disk> SnapshotWorker<D> {
             }
             _ => {}
         }
-        Offer { heights: self.store.heights(), best, proof, is_writing }
+        Offer { asked: (above, kind), heights: self.store.heights(), best, proof, is_writing }
     }
 
     fn drive_fetch(&mut self, out: &mut dyn FnMut(Work)) -> Result<(), Fatal> {

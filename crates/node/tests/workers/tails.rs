@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kestrel_replica::{ArchiveJob, Command, ExecutionJob, Tick};
-use kestrel_store::{Disk, snapshot};
+use kestrel_store::snapshot;
 use kestrel_types::*;
 
 use crate::rig::*;

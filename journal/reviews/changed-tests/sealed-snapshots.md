@@ -1,0 +1,14 @@
+# Tests changed for sealed snapshots
+
+**Status:** open
+
+Nobody but their author has checked these changes yet. A peer now takes only a snapshot whose seal is certified, and loads it from its own disk.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The chain of `node/tests/workers/rig.rs` | Every tenth block, which had a snapshot already, also begins a seal. | The tests of fetching and of the floor keep their assertions. `seals.rs` covers chains with few seals or none. |
+| `layers::assert_no_file_is_shared_or_left_over` | The files of the sealed snapshot are expected too. | The count is still exact, and the two newest snapshots still may share nothing. |
+| `tails::after_a_fetch` | It writes the snapshot at 30 directly. | It copied one file from a replica, where that snapshot is now a layer on an earlier one. No assertion changed. |
+| `no_checkpoints_pile_up_behind_a_stalled_snapshot_worker` | It counts only the jobs that hold a checkpoint. | Proofs of seals now take the same queue, and hold no state. |
+| `a_pull_waits_longer_after_a_large_answer_was_slow_but_not_after_a_small_one` | It moved to `catch_up/pulls.rs`. | The times are the same, and it also demands that a slow link gets one request at a time. |
+| The simulator's rule that a replica stops only for a reason | One more reason: execution cannot load a fetched snapshot, and the simulator has damaged that disk under that process. | **This is weaker.** The state used to be built in memory, so such damage was found only at the next start. The replica must still come back, and every other check applies. |
