@@ -273,6 +273,7 @@ impl World {
                     if is_late { TimelineId::FIRST } else { self.port(replica).timeline() };
                 let batch =
                     Batch { client: id, key, timeline, requests, annex: Default::default() };
+                let batch = crate::signed::vary(batch, call.0);
                 let now = self.now();
                 let Some(Ok(submission)) = self.port(replica).admit(now, call, &batch) else {
                     return self.marks.hit(Mark::Overloaded);
@@ -361,7 +362,9 @@ impl World {
                 Answer::OverBound => {}
                 // The operator may never lift the one, and cannot undo the other.
                 Answer::Suspended | Answer::Retired => {}
-                Answer::KeyRevoked => continue,
+                // These clients never date a payment anew.
+                Answer::Mistimed => {}
+                Answer::KeyRevoked | Answer::Denied(_) => continue,
             }
             open.retain(|other| other != request);
         }

@@ -8,7 +8,7 @@ use kestrel_node::{Options, Schedule, SnapshotOptions};
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::{HistoryOptions, LogOptions};
 use kestrel_types::{
-    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Timestamp,
+    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Role, Timestamp,
 };
 
 use crate::{
@@ -165,6 +165,7 @@ impl Scenario {
             currency: Currency::EUR,
             balance: Amount(GENESIS_BALANCE),
         };
+        let signing_keys = (0..=MEMBERS).map(MemberId).map(crate::signed::signing_key);
         let genesis = Genesis {
             cluster: CLUSTER,
             secret: [9; 32],
@@ -172,6 +173,10 @@ impl Scenario {
             limits: self.limits,
             members: (0..=MEMBERS).map(MemberId).map(member).collect(),
             accounts: (1..=GENESIS_ACCOUNTS).map(AccountId).map(account).collect(),
+            policy: Default::default(),
+            credentials: signing_keys
+                .map(|key| (key.identity, key.credential(Role::Full)))
+                .collect(),
         };
         Ledger::genesis(genesis, self.options.ledger).expect("it is sound")
     }

@@ -24,6 +24,7 @@ const COUNT_BITS: u32 = 16;
 const HAS_SIGNATURE: u32 = 1;
 const HAS_ABSENT_THROUGH: u32 = 2;
 const HAS_APPROVAL: u32 = 4;
+const HAS_REPEATS: u32 = 8;
 const HAS_QUERY: u32 = 16;
 
 /// What a batch may carry besides its requests.
@@ -35,6 +36,8 @@ pub struct Annex {
     pub absent_through: Height,
     /// The approvers' signatures, if the batch is an order of the operator's.
     pub approval: Option<Box<Approval>>,
+    /// The positions of the requests that `absent_through` does not cover, since their ids may have been used.
+    pub repeats: Box<[u16]>,
     /// What its gateway asks of the block. A batch with a query holds no request.
     pub query: Option<Query>,
 }
@@ -81,6 +84,7 @@ impl Annex {
         flag(self.signature.is_some(), HAS_SIGNATURE)
             | flag(self.absent_through != Height(0), HAS_ABSENT_THROUGH)
             | flag(self.approval.is_some(), HAS_APPROVAL)
+            | flag(!self.repeats.is_empty(), HAS_REPEATS)
             | flag(self.query.is_some(), HAS_QUERY)
     }
 }
@@ -100,6 +104,9 @@ impl Serialize for Batch {
             parts.serialize_element(&annex.absent_through)?;
         }
         annex.approval.iter().try_for_each(|it| parts.serialize_element(it))?;
+        if !annex.repeats.is_empty() {
+            parts.serialize_element(&annex.repeats)?;
+        }
         annex.query.iter().try_for_each(|it| parts.serialize_element(it))?;
         parts.end()
     }
@@ -134,6 +141,7 @@ impl<'de> de::Visitor<'de> for BatchVisitor {
             signature: has(HAS_SIGNATURE).then(|| next(&mut parts)).transpose()?,
             absent_through: if has(HAS_ABSENT_THROUGH) { next(&mut parts)? } else { Height(0) },
             approval: has(HAS_APPROVAL).then(|| next(&mut parts)).transpose()?,
+            repeats: if has(HAS_REPEATS) { next(&mut parts)? } else { Box::default() },
             query: has(HAS_QUERY).then(|| next(&mut parts)).transpose()?,
         };
         if annex.flags() != flags {
@@ -176,6 +184,7 @@ mod tests {
                 signature: (flags & 1 != 0).then(|| BatchSignature { expires, signature }.into()),
                 absent_through: Height(flags & 2),
                 approval: (flags & 4 != 0).then(|| Approval { expires, signatures }.into()),
+                repeats: vec![0; flags as usize / 8 % 2].into(),
                 query: (flags & 16 != 0).then_some(Query::Seal { at_least: Height(9) }),
             });
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));

@@ -1,7 +1,5 @@
 # Tests changed for sealed snapshots
 
-**Status:** open
-
 Nobody but their author has checked these changes yet. A peer now takes only a snapshot whose seal is certified, and loads it from its own disk.
 
 | Test | Change | Why it is as strict |

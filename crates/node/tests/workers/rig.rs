@@ -58,6 +58,8 @@ pub(crate) fn genesis_of(accounts: u64) -> Ledger {
         limits: Limits::default(),
         members: (0..2).map(member).collect(),
         accounts: (1..=accounts).map(account).collect(),
+        policy: Default::default(),
+        credentials: Vec::new(),
     };
     Ledger::genesis(genesis, kestrel_ledger::Options::default()).unwrap()
 }

@@ -51,27 +51,38 @@ impl Service {
         request: pb::SubmitTransferRequest,
     ) -> Result<pb::Answer, Problem> {
         let pb::SubmitTransferRequest {
-            client, seq, from, to, amount, reference, timeline, ..
+            payment_id,
+            created_s,
+            since,
+            client,
+            seq,
+            from,
+            to,
+            amount,
+            reference,
+            timeline,
+            signature,
         } = request;
         let transfer =
             pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
-        let request = pb::Request { seq, operation: Some(transfer) };
+        let request = pb::Request { seq, payment_id, created_s, operation: Some(transfer) };
         let batch = pb::SubmitBatchRequest {
             client,
             requests: vec![request],
+            since,
             timeline,
-            signature: None,
+            signature,
             approval: None,
         };
         match self.settle(key, batch).await?[0] {
             answer @ Answer::Final(..) => Ok(answer.into()),
             Answer::Conflict => Err(Problem::new(
                 ProblemCode::Conflict,
-                "the sequence number was already used for a different operation",
+                "the sequence number or the payment id was already used for a different operation",
             )),
             Answer::TooOld => Err(Problem::new(
                 ProblemCode::TooOld,
-                "the history that would hold this number is past retention: it may have settled",
+                "the history that would hold this request is past retention: it may have settled",
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
@@ -87,7 +98,12 @@ impl Service {
             )),
             Answer::KeyRevoked => Err(bad_key()),
             Answer::Suspended => Err(Refusal::Suspended.into()),
+            Answer::Denied(denial) => Err(Problem::new(
+                ProblemCode::Forbidden,
+                format!("{denial}. Another attempt may have settled"),
+            )),
             Answer::Retired => Err(retired()),
+            Answer::Mistimed => Err(Problem::new(ProblemCode::Invalid, kestrel_api::MISTIMED)),
         }
     }
 
@@ -103,7 +119,7 @@ impl Service {
             key,
             timeline,
             requests,
-            annex: Default::default(),
+            annex: kestrel_api::annex(request.signature, request.approval)?,
         })
     }
 
@@ -115,12 +131,12 @@ impl Service {
         // First, because an invalid batch can take thirty times the memory that it was charged.
         let batch = self.batch(key.identity, request);
         // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
-        if batch.is_ok() {
-            self.authenticate(key).await?;
-        } else {
-            self.screen(key).await?;
-        }
+        let _in_use = self.screen(key).await?;
         let batch = batch?;
+        let checked =
+            self.keys_in_use.signature_check(key.identity).ok_or_else(bad_key)?.check(&batch);
+        checked.map_err(|refusal| self.gateway.refuse(key.identity.member, refusal))?;
+        self.authenticate(key).await?;
         self.check_floors(key, &batch).await?;
         // The replica may have been closed while the key was checked.
         self.gateway.lockout().admit(key.identity)?;
@@ -142,6 +158,7 @@ impl Service {
         meter: Option<Arc<Meter>>,
     ) -> Result<SubmitStream<I>, Problem> {
         let pass = self.issue_pass(key).await?;
+        let check = self.keys_in_use.signature_check(key.identity).ok_or_else(bad_key)?;
         let (done, finished) = mpsc::unbounded_channel();
         let mut routing = self.stream_watcher.routing();
         if !self.stream_watcher.is_serving() {
@@ -149,7 +166,7 @@ impl Service {
         }
         Ok(SubmitStream {
             sender: key.identity,
-            session: Session::new(key.identity, self.timeline()),
+            session: Session::new(key.identity, self.timeline()).checking(check),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
             arrived_at: arrival::current(),
