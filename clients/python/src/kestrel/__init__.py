@@ -24,7 +24,19 @@ from .errors import (
     Unknown,
 )
 from .events import Event, FeedPage
-from .fact import Administered, Fact, Held, Offered, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    Offered,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+    Withdrawn,
+)
 from .logbook import Logbook
 from .model import (
     Accept,
@@ -53,7 +65,7 @@ from .model import (
     Withdraw,
 )
 from .profile import Profile, Replica
-from .proof import BalanceProof, Receipt
+from .proof import BalanceProof, Receipt, Signer
 
 __all__ = [
     "Accept",
@@ -106,6 +118,7 @@ __all__ = [
     "Replica",
     "Retired",
     "Settled",
+    "Signer",
     "Statement",
     "Suspended",
     "TooOld",

@@ -51,6 +51,10 @@ pub struct Audit {
     pub requests: u64,
     /// How many certificates among them were checked.
     pub certificates: u64,
+    /// See [`Verified::signatures`](crate::Verified::signatures).
+    pub signatures: u64,
+    /// How many batches are forged, and recorded nothing.
+    pub forgeries: u64,
 }
 
 impl Contents for Archive {
@@ -170,6 +174,8 @@ impl Reader {
         let sum = results.into_iter().flat_map(|(_, result)| result).reduce(|sum, next| Audit {
             end: next.end,
             requests: sum.requests + next.requests,
+            signatures: sum.signatures + next.signatures,
+            forgeries: sum.forgeries + next.forgeries,
             certificates: sum.certificates + next.certificates,
             ..sum
         });
@@ -202,7 +208,16 @@ impl Reader {
             self.require_sealed(verified.ledger.into_current()?.0, start)?;
         }
         let end = span.manifest.end.header;
-        Ok(Audit { first, executed_after: start, end, requests, certificates })
+        let (signatures, forgeries) = (verified.signatures, verified.forgeries);
+        Ok(Audit {
+            first,
+            executed_after: start,
+            end,
+            requests,
+            certificates,
+            signatures,
+            forgeries,
+        })
     }
 
     /// The whole receipt of the request at `place`, as its sender would get it.
