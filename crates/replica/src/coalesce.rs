@@ -172,7 +172,7 @@ mod tests {
     #[test]
     fn any_other_write_to_the_peer_takes_the_votes_along_and_few_are_ever_held() {
         let (mut coalescer, _) = writes(&[100, 104, 108]);
-        let round = vec![send(Message::Pull(Height(0))), vote()];
+        let round = vec![send(Message::Pull(Height(0), None)), vote()];
         assert_eq!(coalescer.pass(round, 109 * MS).len(), 3);
         let burst = Vec::from_iter((0..1000).map(|_| vote()));
         assert!(coalescer.pass(burst, 110 * MS).len() > 1000 - HELD_MAX);
