@@ -148,6 +148,7 @@ serve! {
         get_roster(GetRosterRequest) -> GetRosterResponse;
         get_status(GetStatusRequest) -> ReplicaStatus;
         export_snapshot(ExportSnapshotRequest) -> ExportSnapshotResponse;
+        request_seal(RequestSealRequest) -> RequestSealResponse;
         export_history(ExportHistoryRequest) -> ExportHistoryResponse;
     }
 
