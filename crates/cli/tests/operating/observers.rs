@@ -136,11 +136,17 @@ async fn an_observer_joins_above_the_floor_takes_no_payments_and_can_be_removed(
         "statement 20 --from-height 30 --profile reads.toml --prefer-observers --deadline-ms 120000",
     )?;
     assert_eq!(statement["closing_balance"], 40, "{statement}");
+    // Its newest snapshot is then above every seal, and it must ask for another.
+    for seq in 41..=80 {
+        assert_eq!(bank.submit(7, Seq(seq), one_cent()).await?.outcome, Outcome::Settled);
+    }
+    let proof = reader(&cluster)?.balance_proof(PAYEE, Freshness::Linearizable).await?;
+    assert_eq!((proof.account.balance.0, received(&cluster, id).await?), (80, 80));
     let backup = ask(
         &cluster,
         "backup --recent --out copy --profile reads.toml --prefer-observers --deadline-ms 120000",
     )?;
-    assert!(backup["height"].as_u64() > Some(40), "{backup}");
+    assert!(backup["height"].as_u64() > Some(80), "{backup}");
 
     cluster.remove_observer(id)?;
     assert_eq!(cluster.profile().observers, Default::default());

@@ -44,6 +44,8 @@ pub(crate) struct Observer {
     last_block: (Height, Option<Duration>),
     /// Reads wait for a block above this height, which somebody must cause.
     wants_block_above: Option<Height>,
+    /// The next survey asks for a seal at this height or above. Whoever wants it asks until it is there.
+    wants_seal: Option<Height>,
     /// How many surveys go to the source alone before the next goes to all.
     until_round: u32,
 }
@@ -69,7 +71,8 @@ impl Observer {
         self.surveys.push_back((now, None));
         let is_round = self.until_round == 0;
         self.until_round = if is_round { SURVEYS_PER_ROUND } else { self.until_round } - 1;
-        (Survey { sent: now, wants_block_above: self.wants_block_above }, is_round)
+        let (wants_block_above, wants_seal) = (self.wants_block_above, self.wants_seal.take());
+        (Survey { sent: now, wants_block_above, wants_seal }, is_round)
     }
 
     /// Takes note of the survey that a heartbeat confirms. Returns when that was sent, and how far a read
@@ -103,6 +106,10 @@ impl Observer {
         if made_after.is_none_or(|at| at + BLOCK_AGE_MAX <= now) {
             self.want_block_above(height);
         }
+    }
+
+    pub(crate) fn want_seal(&mut self, at_least: Height) {
+        self.wants_seal = self.wants_seal.max(Some(at_least));
     }
 
     /// Has a block made, unless there is one above this height already.

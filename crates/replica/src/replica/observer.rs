@@ -64,7 +64,8 @@ impl Replica {
         }
     }
 
-    fn on_survey(&mut self, back: Route, Survey { sent, wants_block_above }: Survey) {
+    fn on_survey(&mut self, back: Route, Survey { sent, wants_block_above, wants_seal }: Survey) {
+        wants_seal.into_iter().for_each(|at_least| self.on_want_seal(at_least));
         let (now, header) = (self.shell.clock.monotonic, self.log.chain().final_header());
         let Some(heartbeat) = &self.last_heartbeat else { return };
         let (current_at, is_serving) = (self.current_at(), self.is_serving(now));
@@ -159,8 +160,8 @@ impl Replica {
         peers.set_source(source);
         let (survey, is_for_all) = observer.survey(now);
         for peer in peers.others().filter(|id| is_for_all || source == Some(*id)) {
-            let wants_block_above = survey.wants_block_above.filter(|_| source == Some(peer));
-            let survey = Message::Survey(Survey { wants_block_above, ..survey });
+            let plain = Survey { sent: now, wants_block_above: None, wants_seal: None };
+            let survey = Message::Survey(if source == Some(peer) { survey } else { plain });
             self.shell.commands.push(peers.send_or_challenge(peer, |_| survey));
         }
     }

@@ -6,6 +6,7 @@ use super::Replica;
 use crate::{
     interface::{CallId, Command, Submission},
     message::Standing,
+    mode::Mode,
     voter::Voter,
 };
 
@@ -15,6 +16,9 @@ const OWN_CALL: CallId = CallId(u64::MAX);
 impl Replica {
     /// Sends a query, unless the last is unanswered. Whoever wants the seal asks until it is there.
     pub(super) fn on_want_seal(&mut self, at_least: Height) {
+        if let Mode::Observing(observer, _) = &mut self.mode {
+            return observer.want_seal(at_least);
+        }
         let has_leader = self.mode.voter().and_then(Voter::leader).is_some();
         if has_leader && self.standing() == Standing::Active && !self.is_asking_for_seal {
             let timeline = TimelineId::of(self.log.chain().final_header().cluster, self.log.term());
