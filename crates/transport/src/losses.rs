@@ -5,9 +5,11 @@ use std::time::Duration;
 /// A loss is forgotten once this many datagrams have arrived with no other. A network that loses
 /// less than that holds up too few transfers to show in the p99.9.
 const MEMORY_PACKETS: u32 = 50_000;
+/// An outage is remembered for longer, because a busy path has no relayed copies until it has seen one.
+const OUTAGE_MEMORY_PACKETS: u32 = 20 * MEMORY_PACKETS;
 /// This many are hardly ever lost in a row by chance.
 const OUTAGE_PACKETS_MIN: u64 = 4;
-/// A repeat that waits any longer gains little on the stream's repair.
+/// Parity that waits any longer gains little on the stream's repair.
 const OUTAGE_MS_MAX: u8 = 50;
 
 /// The datagrams that are missing before one that has arrived.
@@ -36,7 +38,7 @@ impl Losses {
         if gap.packets >= OUTAGE_PACKETS_MIN {
             let seen_ms = gap.time.as_millis().min(OUTAGE_MS_MAX.into()) as u8;
             self.outage_ms = seen_ms.max(self.outage_ms - self.outage_ms / 4);
-            self.until_no_outage = MEMORY_PACKETS;
+            self.until_no_outage = OUTAGE_MEMORY_PACKETS;
         } else if self.until_no_outage == 0 {
             self.outage_ms = 0;
         }

@@ -8,12 +8,17 @@ use serde::{Deserialize, Serialize};
 
 /// It fits into QUIC's smallest packet, which every path carries.
 pub const DATAGRAM_BYTES_MAX: usize = 1150;
-/// The most that a [`Packet`] takes besides its fragments.
+/// The most that a [`Packet`] takes besides its shards and relayed fragments.
 pub(crate) const HEADER_BYTES_MAX: usize = 110;
 /// The most that a [`Fragment`] takes besides its bytes.
 const FRAGMENT_HEADER_BYTES_MAX: usize = 40;
-pub(crate) const FRAGMENT_BYTES_MAX: usize =
-    DATAGRAM_BYTES_MAX - HEADER_BYTES_MAX - FRAGMENT_HEADER_BYTES_MAX;
+/// The most that a [`Shard`] takes besides its bytes.
+const SHARD_HEADER_BYTES_MAX: usize = 16;
+pub(crate) const SHARD_BYTES_MAX: usize =
+    (DATAGRAM_BYTES_MAX - HEADER_BYTES_MAX - SHARD_HEADER_BYTES_MAX) / 2 * 2;
+/// What the fragments of one shard may take. Their count takes one byte.
+pub(crate) const FRAGMENTS_BYTES_MAX: usize = SHARD_BYTES_MAX - 1;
+pub(crate) const FRAGMENT_BYTES_MAX: usize = FRAGMENTS_BYTES_MAX - FRAGMENT_HEADER_BYTES_MAX;
 pub(crate) const ACK_RANGES_MAX: usize = 8;
 
 /// The kinds of traffic. Each has its own stream and its own numbers.
@@ -66,7 +71,36 @@ pub(crate) struct Packet {
     pub(crate) report: Report,
     /// Of the receiver's ordered messages.
     pub(crate) ack: Option<Ack>,
-    pub(crate) fragments: Vec<Fragment>,
+    /// The sender's own fragments, and their parity. No two are of one group.
+    pub(crate) shards: Vec<Shard>,
+    /// Copies that are on their way to a relay, or from one.
+    pub(crate) relayed: Vec<Fragment>,
+}
+
+/// One of a [group](crate::parity) of shards. An original holds a list of [`Fragment`]s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Shard {
+    /// Consecutive on each path.
+    pub(crate) group: u64,
+    /// Among the group's originals, or else among its parity.
+    pub(crate) index: u8,
+    /// `None` for an original, which leaves before the size of its group is known.
+    pub(crate) code: Option<Code>,
+    pub(crate) bytes: Bytes,
+}
+
+impl Shard {
+    /// The most that it takes in a datagram.
+    pub(crate) fn size(&self) -> usize {
+        SHARD_HEADER_BYTES_MAX + self.bytes.len()
+    }
+}
+
+/// How many shards of each kind a group has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Code {
+    pub(crate) originals: u8,
+    pub(crate) parity: u8,
 }
 
 /// What a replica knows of its paths.
@@ -125,11 +159,17 @@ mod tests {
         let fragment = Fragment { from, to, class, number, index, count, bytes, tag: [0; 16] };
         assert!(codec::encode(&fragment).len() <= fragment.size());
 
+        let code = Some(Code { originals: u8::MAX, parity: u8::MAX });
+        let bytes = codec::encode(&vec![fragment]).into();
+        let shard = Shard { group: number, index: u8::MAX, code, bytes };
+        assert!(shard.bytes.len() <= SHARD_BYTES_MAX);
+        assert!(codec::encode(&shard).len() <= shard.size());
+
         let report =
             Report { outage_ms: Some(u8::MAX), round_trips_ms: vec![Some(count); REPLICAS_MAX] };
         let ack =
             Some(Ack { link: [0; 8], next: number, ranges: vec![index..count; ACK_RANGES_MAX] });
-        let packet = Packet { number, report, ack, fragments: Vec::new() };
+        let packet = Packet { number, report, ack, shards: Vec::new(), relayed: Vec::new() };
         assert!(codec::encode(&packet).len() <= HEADER_BYTES_MAX);
     }
 }

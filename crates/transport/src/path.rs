@@ -2,18 +2,26 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use kestrel_types::ReplicaId;
-
-use kestrel_types::TokenBucket;
+use bytes::Bytes;
+use kestrel_types::{ReplicaId, TokenBucket, codec};
 
 use crate::{
     losses::Gap,
-    packet::{Ack, DATAGRAM_BYTES_MAX, Fragment, HEADER_BYTES_MAX, Packet, Report},
+    packet::{
+        Ack, DATAGRAM_BYTES_MAX, FRAGMENTS_BYTES_MAX, Fragment, HEADER_BYTES_MAX, Packet, Report,
+        SHARD_BYTES_MAX, Shard,
+    },
+    parity::{Decoder, Encoder},
 };
 
-/// A copy or an acknowledgement waits this long for a datagram that leaves anyway. Under load one
-/// does for every block, so that redundancy adds bytes but few system calls.
-const PIGGYBACK_WAIT: Duration = Duration::from_millis(3);
+/// Small parity, a copy or an acknowledgement waits this long for a datagram that leaves anyway. Under
+/// load one does for every block, so that redundancy adds bytes but few system calls.
+const PIGGYBACK_WAIT: Duration = Duration::from_millis(5);
+/// A group that has been open for this long is closed with the next datagram.
+pub(crate) const GROUP_TIME_MAX: Duration = Duration::from_millis(7);
+/// A path that carries less is light, and its copies cost next to nothing. Votes and heartbeats fit.
+const LIGHT_BYTES_PER_SECOND: f64 = 256e3;
+const LIGHT_BURST_BYTES: f64 = 16e3;
 /// What an acknowledgement may take beyond the round trip: that wait, and late threads.
 const ACK_SLACK: Duration = Duration::from_millis(15);
 /// A peer whose datagrams have stopped for this long is reached by the streams alone.
@@ -32,28 +40,25 @@ pub struct Estimate {
     pub window_bytes: u64,
 }
 
-/// A fragment that is to be sent again on the path that its original took.
-struct Repeat {
-    /// When it is next sent, or was last.
-    time: Duration,
-    interval: Duration,
-    times_left: u32,
-    fragment: Fragment,
-}
-
 #[derive(Default)]
 pub(crate) struct Path {
     round_trip: Duration,
     /// Keeps what is sent within the congestion window, so that it need not queue for that.
     pub(crate) allowance: TokenBucket,
-    /// These leave at the next poll.
+    /// It is in debt unless the path is light.
+    pub(crate) light: TokenBucket,
+    pub(crate) encoder: Encoder,
+    decoder: Decoder,
+    /// These become shards at the next poll.
     originals: Vec<Fragment>,
+    /// These leave at this poll.
+    shards: Vec<Shard>,
     /// These leave with the next originals, or else when `due`.
     copies: Vec<Fragment>,
-    /// Of what is about to leave. They are put off at the next poll, so that none shares its packets.
-    repeats: Vec<Repeat>,
-    /// In order of time, at which each becomes a copy.
-    put_off: VecDeque<Repeat>,
+    /// By group, small parity of which one shard leaves each time that anything does.
+    trailing: Vec<Vec<Shard>>,
+    /// Parity that waits for the end of an outage, in order of time.
+    put_off: VecDeque<(Duration, Shard)>,
     due: Option<Duration>,
     packets_sent: u64,
     /// The newest packet from the peer: when it came, its number and its report.
@@ -65,6 +70,7 @@ impl Path {
         let window = WINDOW_SHARE * window_bytes as f64;
         let rate = (window / round_trip.as_secs_f64()).min(BYTES_PER_SECOND_MAX);
         self.allowance.resize(rate, window / 2.0);
+        self.light.resize(LIGHT_BYTES_PER_SECOND, LIGHT_BURST_BYTES);
         self.round_trip = round_trip;
     }
 
@@ -103,16 +109,43 @@ impl Path {
         self.originals.push(fragment);
     }
 
-    /// The repeats are spread evenly over the length of an outage, so that the last is clear of it.
-    pub(crate) fn push_repeats(
-        &mut self,
-        now: Duration,
-        outage: Duration,
-        times: u32,
-        fragment: Fragment,
-    ) {
-        let interval = outage / times;
-        self.repeats.push(Repeat { time: now, interval, times_left: times, fragment });
+    /// Packs the waiting fragments into the bytes of original shards.
+    pub(crate) fn take_originals(&mut self) -> Vec<Bytes> {
+        let mut loads = Loads::<Vec<Fragment>>::new(FRAGMENTS_BYTES_MAX);
+        for fragment in self.originals.drain(..) {
+            loads.first_fit(fragment.size(), |_| true).push(fragment);
+        }
+        loads.into_iter().map(|fragments| codec::encode(&fragments).into()).collect()
+    }
+
+    pub(crate) fn push_shard(&mut self, now: Duration, bytes: Bytes) {
+        self.shards.push(self.encoder.add(now, bytes));
+    }
+
+    /// Closes the open group with this much parity. If there are outages, the last of it can restore
+    /// the group by itself after a whole one, and what comes before that after half of one.
+    pub(crate) fn close_group(&mut self, now: Duration, outage: Duration, parity: usize) {
+        let (originals, size) = (self.encoder.originals(), self.encoder.shard_bytes());
+        let mut shards = self.encoder.close(parity);
+        for time in [now + outage, now + outage / 2] {
+            if let Some(rest) = shards.len().checked_sub(originals).filter(|_| time > now) {
+                let index = self.put_off.partition_point(|(earlier, _)| *earlier <= time);
+                shards.drain(rest..).for_each(|shard| self.put_off.insert(index, (time, shard)));
+            }
+        }
+        // A large shard needs a datagram of its own in any case.
+        if size > SHARD_BYTES_MAX / 2 {
+            self.shards.append(&mut shards);
+        } else {
+            self.trailing.push(shards);
+        }
+    }
+
+    /// The fragments that these shards from the peer bring or restore.
+    pub(crate) fn unpack(&mut self, shards: Vec<Shard>) -> Vec<Fragment> {
+        let originals = shards.into_iter().flat_map(|shard| self.decoder.take(shard));
+        let open = |bytes: Bytes| Some(codec::decode_prefix::<Vec<Fragment>>(&bytes).ok()?.0);
+        originals.filter_map(open).flatten().collect()
     }
 
     /// A relayed copy is what arrives first in an outage, and so then waits for nothing.
@@ -130,76 +163,96 @@ impl Path {
     }
 
     pub(crate) fn due(&self) -> Option<Duration> {
-        let repeat = self.put_off.front().map(|repeat| repeat.time + PIGGYBACK_WAIT);
+        let parity = self.put_off.front().map(|(time, _)| *time + PIGGYBACK_WAIT / 2);
+        let group = self.encoder.opened_at().map(|time| time + GROUP_TIME_MAX + PIGGYBACK_WAIT);
         let original = self.originals.first().map(|_| Duration::ZERO);
-        [original, self.due, repeat].into_iter().flatten().min()
+        [original, self.due, parity, group].into_iter().flatten().min()
     }
 
     /// Packs all that waits into at least one packet.
     pub(crate) fn pack(&mut self, now: Duration, report: &Report, ack: Option<Ack>) -> Vec<Packet> {
-        let mut copies = mem::take(&mut self.copies);
-        while let Some(repeat) = self.put_off.pop_front_if(|repeat| repeat.time <= now) {
-            copies.push(repeat.fragment.clone());
-            self.repeats.push(Repeat { times_left: repeat.times_left - 1, ..repeat });
+        let mut shards = mem::take(&mut self.shards);
+        shards.extend(self.trailing.iter_mut().filter_map(Vec::pop));
+        while let Some((_, shard)) = self.put_off.pop_front_if(|(time, _)| *time <= now) {
+            shards.push(shard);
         }
-        for repeat in self.repeats.drain(..).filter(|repeat| repeat.times_left > 0) {
-            let time = now.max(repeat.time + repeat.interval);
-            let index = self.put_off.partition_point(|earlier| earlier.time <= time);
-            self.put_off.insert(index, Repeat { time, ..repeat });
-        }
-        self.due = None;
+        self.trailing.retain(|shards| !shards.is_empty());
+        self.due = self.trailing.first().map(|_| now + PIGGYBACK_WAIT);
 
-        // First fit: a block's last fragment leaves room for the small ones.
-        let mut loads = vec![(HEADER_BYTES_MAX, Vec::new())];
-        for fragment in self.originals.drain(..).chain(copies) {
-            let fits = |(bytes, _): &(usize, _)| bytes + fragment.size() <= DATAGRAM_BYTES_MAX;
-            let index = loads.iter().position(fits).unwrap_or_else(|| {
-                loads.push((HEADER_BYTES_MAX, Vec::new()));
-                loads.len() - 1
+        let mut loads =
+            Loads::<(Vec<Shard>, Vec<Fragment>)>::new(DATAGRAM_BYTES_MAX - HEADER_BYTES_MAX);
+        loads.first_fit(0, |_| true);
+        for shard in shards {
+            let (others, _) = loads.first_fit(shard.size(), |(others, _)| {
+                others.iter().all(|other| other.group != shard.group)
             });
-            loads[index].0 += fragment.size();
-            loads[index].1.push(fragment);
+            others.push(shard);
         }
-        let packet = |(_, fragments)| {
+        for copy in self.copies.drain(..) {
+            let (_, others) = loads.first_fit(copy.size(), |_| true);
+            others.push(copy);
+        }
+        let packet = |(shards, relayed)| {
             self.packets_sent += 1;
-            Packet {
-                number: self.packets_sent,
-                report: report.clone(),
-                ack: ack.clone(),
-                fragments,
-            }
+            let (number, report, ack) = (self.packets_sent, report.clone(), ack.clone());
+            Packet { number, report, ack, shards, relayed }
         };
         loads.into_iter().map(packet).collect()
+    }
+}
+
+/// Bins of one size, each with the bytes that it holds.
+struct Loads<T> {
+    bytes_max: usize,
+    bins: Vec<(usize, T)>,
+}
+
+impl<T: Default> Loads<T> {
+    fn new(bytes_max: usize) -> Self {
+        Self { bytes_max, bins: Vec::new() }
+    }
+
+    /// Takes room in the first bin that has it and is suitable, or else in a new one.
+    fn first_fit(&mut self, bytes: usize, suits: impl Fn(&T) -> bool) -> &mut T {
+        let fits = |(held, bin): &(usize, T)| held + bytes <= self.bytes_max && suits(bin);
+        let index = self.bins.iter().position(fits).unwrap_or_else(|| {
+            self.bins.push(Default::default());
+            self.bins.len() - 1
+        });
+        let (held, bin) = &mut self.bins[index];
+        *held += bytes;
+        bin
+    }
+
+    fn into_iter(self) -> impl Iterator<Item = T> {
+        self.bins.into_iter().map(|(_, bin)| bin)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Class, LinkKey, sender::Sender};
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// When one fragment leaves, in ms, on a path that has a packet to send every 2 ms.
-    fn departures_ms(outage: Duration, repeats: u32) -> Vec<u32> {
-        let (mut path, mut sender) = (Path::default(), Sender::new(LinkKey::new([0; 32])));
-        let (route, message) = ((ReplicaId(0), ReplicaId(1), Class::Ordered), vec![0; 10].into());
-        let message = sender.number(message);
-        let fragment = sender.fragments(route, &message).remove(0);
-        path.push_repeats(Duration::ZERO, outage, repeats, fragment.clone());
-        path.push_original(fragment);
-        let mut departures = Vec::new();
+    /// When one small original and its parity leave, in ms, on a path that has a packet to send every 2 ms.
+    fn departures_ms(outage: Duration, parity: usize) -> Vec<u32> {
+        let (mut path, mut departures) = (Path::default(), Vec::new());
+        path.push_shard(Duration::ZERO, vec![0; 10].into());
+        path.close_group(Duration::ZERO, outage, parity);
         for ms in (0..50).step_by(2) {
             let packets = path.pack(ms * MS, &Report::default(), None);
-            departures.extend(packets.iter().flat_map(|packet| &packet.fragments).map(|_| ms));
+            assert!(packets.iter().all(|packet| packet.shards.len() <= 1));
+            departures.extend(packets.iter().flat_map(|packet| &packet.shards).map(|_| ms));
         }
         assert_eq!(path.due(), None);
         departures
     }
 
     #[test]
-    fn repeats_share_no_packet_and_the_last_is_clear_of_an_outage() {
-        assert_eq!(departures_ms(Duration::ZERO, 2), [0, 2, 4]);
+    fn shards_share_no_packet_and_the_last_is_clear_of_an_outage() {
+        assert_eq!(departures_ms(Duration::ZERO, 3), [0, 0, 2, 4]);
+        assert_eq!(departures_ms(20 * MS, 3), [0, 0, 10, 20]);
         assert_eq!(departures_ms(20 * MS, 2), [0, 10, 20]);
         assert_eq!(departures_ms(20 * MS, 1), [0, 20]);
     }

@@ -39,7 +39,9 @@ impl Sender {
         (from, to, class): (ReplicaId, ReplicaId, Class),
         Numbered { number, message }: &Numbered,
     ) -> Vec<Fragment> {
-        let pieces = message.chunks(FRAGMENT_BYTES_MAX);
+        // Parity is as long as the longest fragment, so they are cut evenly.
+        let size = message.len().div_ceil(message.len().div_ceil(FRAGMENT_BYTES_MAX));
+        let pieces = message.chunks(size);
         let count = u16::try_from(pieces.len()).expect("no path has room for so long a message");
         let fragment = |(piece, index)| {
             let (number, bytes) = (*number, message.slice_ref(piece));

@@ -8,20 +8,28 @@ use kestrel_types::{ReplicaId, TokenBucket, codec};
 use crate::{
     losses::Losses,
     packet::{Class, FRAGMENT_BYTES_MAX, Fragment, LinkKey, Packet, Report},
-    path::{Estimate, Path},
+    parity::parity_for,
+    path::{Estimate, GROUP_TIME_MAX, Path},
     receiver::{Delivery, OutOfOrder, Receiver},
     sender::{Numbered, Sender},
 };
 
-/// Copies are sent only while all that is sent takes less than this share of the uplink.
+/// Copies and ample parity are sent only while all that is sent takes less than this share of the uplink.
 const UPLINK_SHARE: f64 = 0.5;
 /// That is averaged over this long, which spans several blocks.
 const UPLINK_MEMORY: Duration = Duration::from_millis(20);
-/// The shares of a token bucket that may be used up. Originals come first, and then the first repeat
-/// and the relayed copy, so that one fragment's second repeat never takes the place of another's first.
+/// The shares of a token bucket that may be used up. Originals and the least parity come first, and then
+/// what covers an outage once, so that one group's ample parity never takes the place of those.
 const ORIGINAL_SHARE: f64 = 1.0;
 const COPY_SHARE: f64 = 0.5;
-const SECOND_REPEAT_SHARE: f64 = 0.25;
+const AMPLE_SHARE: f64 = 0.25;
+/// How often a group with ample parity is lost. A cluster sends 10^9 groups a day.
+const RESIDUAL_AMPLE: f64 = 1e-10;
+/// And one with the least. A cluster then sends 5,000 groups a second, and a lost one holds up a link
+/// for a round trip. With less parity the repairs would take more bytes than were saved.
+const RESIDUAL_LEAST: f64 = 1e-5;
+/// About what the headers of a datagram take, those of IP, UDP and QUIC included.
+const DATAGRAM_OVERHEAD_BYTES: usize = 110;
 
 /// Something to send.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,7 +94,8 @@ impl Transport {
 
     /// Sends a message, which must not be empty. It is dropped if its stream is down.
     pub fn send(&mut self, now: Duration, to: ReplicaId, class: Class, message: Bytes) {
-        let (size, is_redundant) = (message.len(), self.is_redundant(now));
+        let outage = self.outage(now);
+        let (size, is_redundant) = (message.len(), outage.is_some());
         let is_path_up = self.is_path_up(now, to);
         let Peer { senders, path, .. } = &mut self.peers[to.index()];
         let Some(sender) = &mut senders[class as usize] else { return };
@@ -105,10 +114,19 @@ impl Transport {
             let in_order = iter::from_fn(|| sender.take_oldest()).chain([message]);
             self.outputs.extend(in_order.map(|message| stream(to, class, message)));
         }
+        if let Some(path) = path {
+            path.light.charge(now, size as f64);
+            path.light.limit_debt(path.light.depth());
+        }
         self.charge(now, to, size);
+        let is_light = self.path(to).is_some_and(|path| path.light.left(now) > 0.0);
+        let is_relayed = class == Class::Signal || is_light || outage > Some(Duration::ZERO);
         for fragment in fragments.into_iter().flatten() {
-            if is_redundant {
-                self.send_copies(now, &fragment);
+            if is_redundant
+                && is_relayed
+                && let Some(relay) = self.relay_for(now, &fragment)
+            {
+                self.send_copy(now, relay, fragment.clone());
             }
             self.path_mut(to).push_original(fragment);
         }
@@ -138,12 +156,14 @@ impl Transport {
         deliveries: &mut Vec<Delivery>,
     ) {
         let Peer { senders, path: Some(path), .. } = &mut self.peers[peer.index()] else { return };
-        let Ok(Packet { number, report, ack, fragments }) = codec::decode(bytes) else { return };
+        let Ok(Packet { number, report, ack, shards, relayed }) = codec::decode(bytes) else {
+            return;
+        };
         self.losses.on_packet(path.hear(now, number, report));
         if let (Some(sender), Some(ack)) = (&mut senders[Class::Ordered as usize], ack) {
             sender.on_ack(&ack);
         }
-        for fragment in fragments {
+        for fragment in path.unpack(shards).into_iter().chain(relayed) {
             if fragment.to != self.id {
                 self.relay(now, peer, fragment);
             } else if let Some(origin) = self.peers.get_mut(fragment.from.index())
@@ -164,6 +184,7 @@ impl Transport {
         for to in self.ids() {
             self.repair(now, to);
             if self.path(to).and_then(Path::due).is_some_and(|due| due <= now) {
+                self.encode(now, to);
                 let report = report.get_or_insert_with(|| self.report(now));
                 let receiver = self.peers[to.index()].receivers[Class::Ordered as usize].as_ref();
                 let ack = receiver.map(Receiver::ack);
@@ -181,7 +202,7 @@ impl Transport {
         self.peers.iter().flat_map(timers).flatten().min()
     }
 
-    /// Whether packets have lately been lost, so that copies are sent.
+    /// Whether packets have lately been lost, so that parity is sent.
     pub fn is_redundant(&self, now: Duration) -> bool {
         self.outage(now).is_some()
     }
@@ -207,18 +228,43 @@ impl Transport {
         }
     }
 
-    fn send_copies(&mut self, now: Duration, fragment: &Fragment) {
-        let mut repeats = u32::from(self.afford_copy(now, fragment.to, fragment, COPY_SHARE));
-        if let Some(relay) = self.relay_for(now, fragment)
-            && self.afford_copy(now, relay, fragment, COPY_SHARE)
-        {
-            self.push_copy(now, relay, fragment.clone());
+    /// Makes shards of the fragments that wait for a path, and adds the parity that is due.
+    fn encode(&mut self, now: Duration, to: ReplicaId) {
+        for bytes in self.path_mut(to).take_originals() {
+            self.path_mut(to).push_shard(now, bytes);
+            if self.path_mut(to).encoder.is_full() {
+                self.close_group_if_due(now, to);
+            }
         }
-        repeats += u32::from(self.afford_copy(now, fragment.to, fragment, SECOND_REPEAT_SHARE));
-        if repeats > 0 {
-            let outage = self.outage(now).unwrap_or_default();
-            self.path_mut(fragment.to).push_repeats(now, outage, repeats, fragment.clone());
-        }
+        self.close_group_if_due(now, to);
+    }
+
+    /// A group is closed as soon as there is room for ample parity. Until then it grows, and so needs
+    /// a smaller share of parity, but a loss in it waits longer.
+    fn close_group_if_due(&mut self, now: Duration, to: ReplicaId) {
+        let (outage, uplink) = (self.outage(now), self.uplink);
+        let path = self.path_mut(to);
+        let Some(opened_at) = path.encoder.opened_at() else { return };
+        let Some(outage) = outage else { return path.close_group(now, Duration::ZERO, 0) };
+        let originals = path.encoder.originals();
+        let size = path.encoder.shard_bytes() + DATAGRAM_OVERHEAD_BYTES;
+        let on_path = |share| room(&path.allowance, now, share) / size;
+        let affordable = |share| on_path(share).min(room(&uplink, now, share) / size);
+
+        let for_outage = if outage.is_zero() { 0 } else { originals };
+        let ample = parity_for(originals, RESIDUAL_AMPLE).max(2 * for_outage);
+        let least = parity_for(originals, RESIDUAL_LEAST).min(on_path(ORIGINAL_SHARE));
+        let parity = if affordable(AMPLE_SHARE) >= ample {
+            ample
+        } else if (1..=affordable(COPY_SHARE)).contains(&for_outage) {
+            least.max(for_outage)
+        } else if path.encoder.is_full() || opened_at + GROUP_TIME_MAX <= now {
+            least.max(affordable(AMPLE_SHARE))
+        } else {
+            return;
+        };
+        path.close_group(now, outage, parity);
+        self.charge(now, to, parity * size);
     }
 
     /// The peer that is least out of the way, among those whose paths have room.
@@ -237,33 +283,21 @@ impl Transport {
     /// Passes on only what comes straight from its sender, so that nothing can circle.
     fn relay(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
         let is_sound = fragment.from == peer && fragment.bytes.len() <= FRAGMENT_BYTES_MAX;
-        if is_sound && self.afford_copy(now, fragment.to, &fragment, COPY_SHARE) {
-            self.push_copy(now, fragment.to, fragment);
+        if is_sound {
+            self.send_copy(now, fragment.to, fragment);
         }
     }
 
-    fn push_copy(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
-        let outage = self.outage(now).unwrap_or_default();
-        self.path_mut(peer).push_copy(now, outage, fragment);
-    }
-
-    /// Pays for a copy on the path to `peer`, if there is room. A full uplink does not stop those
+    /// Sends a copy on the path to `peer`, if there is room. A full uplink does not stop those
     /// of signals: they are tiny, and a leader under load needs them most.
-    fn afford_copy(
-        &mut self,
-        now: Duration,
-        peer: ReplicaId,
-        fragment: &Fragment,
-        share: f64,
-    ) -> bool {
-        let size = fragment.size();
-        let is_affordable =
-            self.path(peer).is_some_and(|it| holds(&it.allowance, now, size, share))
-                && (fragment.class == Class::Signal || holds(&self.uplink, now, size, share));
-        if is_affordable {
+    fn send_copy(&mut self, now: Duration, peer: ReplicaId, fragment: Fragment) {
+        let (size, outage) = (fragment.size(), self.outage(now).unwrap_or_default());
+        if self.path(peer).is_some_and(|it| holds(&it.allowance, now, size, COPY_SHARE))
+            && (fragment.class == Class::Signal || holds(&self.uplink, now, size, COPY_SHARE))
+        {
             self.charge(now, peer, size);
+            self.path_mut(peer).push_copy(now, outage, fragment);
         }
-        is_affordable
     }
 
     /// Messages on the stream are charged too. A load that the path cannot carry then stays on the
@@ -307,8 +341,12 @@ fn stream(to: ReplicaId, class: Class, Numbered { number, message }: Numbered) -
     Output::Stream { to, class, number, message }
 }
 
-/// Whether `bytes` can be taken from the top `share` of a bucket. Traffic that may use only a smaller
-/// share gives way to the rest.
 fn holds(bucket: &TokenBucket, now: Duration, bytes: usize, share: f64) -> bool {
-    bucket.spent(now) + (bytes as f64) < bucket.depth() * share
+    bytes < room(bucket, now, share)
+}
+
+/// The bytes that can be taken from the top `share` of a bucket. Traffic that may use only a smaller
+/// share gives way to the rest.
+fn room(bucket: &TokenBucket, now: Duration, share: f64) -> usize {
+    (bucket.depth() * share - bucket.spent(now)) as usize
 }

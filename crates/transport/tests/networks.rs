@@ -182,10 +182,10 @@ fn with_no_loss_only_signals_go_as_datagrams() {
 }
 
 #[test]
-fn under_loss_four_copies_leave_the_stream_idle_until_the_loss_is_forgotten() {
+fn under_loss_parity_leaves_the_stream_idle_until_the_loss_is_forgotten() {
     let mut network = Network::new(0, 0.01, GIGABIT);
     let (stream, datagrams) = network.cost_of(2000);
-    assert!(stream < 0.01 && (4.0..4.6).contains(&datagrams), "{stream} {datagrams}");
+    assert!(stream < 0.01 && (2.7..3.1).contains(&datagrams), "{stream} {datagrams}");
     network.loss = 0.0;
     // Replica 0 hears least: its 50,000 datagrams take 250 s at the rate of heartbeats.
     network.run(260_000, |_| {});
@@ -193,11 +193,27 @@ fn under_loss_four_copies_leave_the_stream_idle_until_the_loss_is_forgotten() {
 }
 
 #[test]
-fn copies_give_way_to_a_full_uplink_and_datagrams_to_a_full_path() {
+fn parity_shrinks_on_a_full_uplink_and_datagrams_give_way_to_a_full_path() {
     let (stream, datagrams) = Network::new(0, 0.01, 3_000_000).cost_of(2000);
-    assert!(stream < 0.1 && (1.0..1.3).contains(&datagrams), "{stream} {datagrams}");
+    assert!(stream < 0.01 && (1.0..1.39).contains(&datagrams), "{stream} {datagrams}");
     let (stream, datagrams) = Network::new(0, 0.01, GIGABIT).cost_of(40_000);
     assert!(stream >= 1.0 && datagrams < 0.01, "{stream} {datagrams}");
+}
+
+/// Headers take 6% of the datagrams.
+#[test]
+fn a_busy_path_pays_an_eighth_more_for_parity() {
+    let (stream, datagrams) = Network::new(0, 0.01, GIGABIT / 10).cost_of(7800);
+    assert!(stream < 0.001 && (1.1..1.2).contains(&datagrams), "{stream} {datagrams}");
+}
+
+/// Four copies of each would lose about six of these messages.
+#[test]
+fn small_messages_outlive_heavy_loss() {
+    let mut network = Network::new(0, 0.1, GIGABIT);
+    network.run(2000, |_| {});
+    network.run(30_000, |network| network.send(0, 1, Class::Ordered, 200));
+    assert_eq!(network.stream_bytes, 0);
 }
 
 #[test]
