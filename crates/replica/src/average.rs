@@ -1,4 +1,4 @@
-//! An exponentially weighted moving average of times.
+//! Exponentially weighted moving averages.
 
 use std::time::Duration;
 
@@ -13,5 +13,29 @@ impl Average {
 
     pub(crate) fn get(self) -> Duration {
         self.0
+    }
+}
+
+/// An amount a second, mostly over the last tenth of one.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rate {
+    per_second: f64,
+    at: Duration,
+}
+
+impl Rate {
+    const MEMORY: Duration = Duration::from_millis(100);
+
+    pub(crate) fn add(&mut self, amount: u64, now: Duration) {
+        let per_second = self.decayed(now) + amount as f64 / Self::MEMORY.as_secs_f64();
+        *self = Self { per_second, at: now };
+    }
+
+    pub(crate) fn get(self, now: Duration) -> u64 {
+        self.decayed(now) as u64
+    }
+
+    fn decayed(self, now: Duration) -> f64 {
+        self.per_second * (-now.saturating_sub(self.at).div_duration_f64(Self::MEMORY)).exp()
     }
 }

@@ -378,6 +378,12 @@ impl Peers {
         self.live_heartbeat(id, now).map(|heartbeat| heartbeat.standing)
     }
 
+    /// Whether a peer is live, takes part in Raft, and is not suspected of having just failed.
+    pub(crate) fn takes_blocks(&self, id: ReplicaId, now: Duration) -> bool {
+        matches!(self.standing(id, now), Some(Standing::Active | Standing::Draining))
+            && !self.is_suspected(id, now)
+    }
+
     /// The rules that each replica can run, going by those that are live.
     pub(crate) fn support(&self, now: Duration) -> Support {
         let theirs = |id| self.live_heartbeat(id, now).map(|heartbeat| heartbeat.supported_rules);

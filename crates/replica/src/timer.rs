@@ -12,6 +12,8 @@ pub(crate) enum Timer {
     Pace,
     /// The leader cuts a block.
     Block,
+    /// A follower asks the leader for the pieces of a block whose copies have not come.
+    Pieces,
     /// Each stage reviews its situation, and every peer is sent a heartbeat.
     Heartbeat,
     /// The archive and snapshot workers are told the time, and who is there.
@@ -21,11 +23,12 @@ pub(crate) enum Timer {
 }
 
 impl Timer {
-    pub(crate) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 8] = [
         Self::Election,
         Self::Forward,
         Self::Pace,
         Self::Block,
+        Self::Pieces,
         Self::Heartbeat,
         Self::Tick,
         Self::Write,

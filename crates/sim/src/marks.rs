@@ -85,6 +85,14 @@ marks! {
     Drained,
     /// A gateway sent parcels again.
     Resent,
+    /// A follower filled the gaps of an append.
+    GapsFilled,
+    /// A replica passed on another gateway's copy.
+    CopyCarried,
+    /// A follower asked the leader for a piece whose copy had not come.
+    PieceRequested,
+    /// A follower dropped an append that it could not make whole.
+    AppendGivenUp,
     /// A gateway turned a batch away for overload.
     Overloaded,
     /// A repeated request got the answer of its first attempt.

@@ -106,6 +106,15 @@ impl Scenario {
         }
     }
 
+    /// On half of the seeds the links are taken to be so thin that gateways spread even these few batches.
+    /// The dice are its own, so that the other seeds are the same with or without it.
+    pub(crate) fn draw_spreading(&mut self, seed: u64) {
+        let mut rng = Rng::new(seed ^ u64::from_le_bytes(*b"spreader"));
+        if rng.chance(0.5) {
+            self.tuning.assumed_link_bytes_per_second = rng.pick(&[10_000, 25_000, 60_000]);
+        }
+    }
+
     pub(crate) fn resize(&mut self, replicas: usize) {
         let all_may_go_wrong = self.wrong_clocks_max == self.replicas;
         self.wrong_clocks_max = if all_may_go_wrong { replicas } else { replicas / 2 };

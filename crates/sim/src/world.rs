@@ -97,6 +97,7 @@ impl World {
     pub(crate) fn with(hardship: Option<Hardship>, seed: u64, trace: Trace) -> Self {
         let mut rng = Rng::new(seed);
         let mut scenario = Scenario::draw(&mut rng);
+        scenario.draw_spreading(seed);
         hardship.inspect(|it| it.shape(&mut scenario, seed));
         let replicas = scenario.replicas;
         let upgrade = Upgrade::draw(seed, replicas);

@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_replica::{Notice, Retry, TrustedBy};
+use kestrel_replica::{Notice, Retry, SpreadStep, TrustedBy};
 use kestrel_types::{Answer, MemberId, Outcome, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -40,6 +40,7 @@ pub(crate) struct Metrics {
     retries: Family<Label, Counter>,
     notices: Family<Label, Counter>,
     rolled_back_blocks: Counter,
+    spread_bytes: Family<Label, Counter>,
     waits: Histogram,
     rounds: Family<Label, Histogram, fn() -> Histogram>,
     pub(crate) latencies: Mutex<Latencies>,
@@ -69,6 +70,7 @@ impl Metrics {
             retries,
             notices,
             rolled_back_blocks: Counter::default(),
+            spread_bytes: Family::default(),
             waits: Histogram::new(WAIT_BUCKETS_MS.map(|ms| f64::from(ms) / 1e3)),
             rounds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(0.000_125, 2.0, 15))
@@ -96,6 +98,7 @@ impl Metrics {
             refused "refused" "Callers refused, throttled or disconnected, for any reason";
             notices "events" "Elections, rollbacks, catching up and the like";
             rolled_back_blocks "rolled_back_blocks" "Speculative blocks undone";
+            spread_bytes "spread_bytes" "Bytes of batches that went past the leader's link, by step";
             waits "wait_seconds" "From a batch's arrival at this gateway to its final answer";
             rounds "worker_round_seconds" "One round of a worker; for `log`, a write and its fsync";
         }
@@ -152,6 +155,10 @@ impl Metrics {
     /// Logs, counts and remembers it.
     pub(crate) fn notice(&self, notice: Notice, at: Timestamp) {
         let (kind, text) = describe(notice);
+        if let Notice::Spread { bytes, .. } = notice {
+            self.spread_bytes.get_or_create(&[("step", kind)]).inc_by(bytes);
+            return;
+        }
         self.notices.get_or_create(&[("event", kind)]).inc();
         let (counters, happenings) = &mut *self.noticed.lock();
         match notice {
@@ -261,6 +268,16 @@ fn describe(notice: Notice) -> (&'static str, String) {
         }
         Notice::Unread { height, bytes } => {
             ("unread", format!("{bytes} bytes of block {height} are unreadable: this is a bug"))
+        }
+        Notice::Spread { step, .. } => {
+            let step = match step {
+                SpreadStep::Sent => "sent",
+                SpreadStep::Carried => "carried",
+                SpreadStep::Filled => "filled",
+                SpreadStep::Requested => "requested",
+                SpreadStep::GivenUp => "given_up",
+            };
+            (step, String::new())
         }
         Notice::Resent { parcels } => ("resent", format!("sent {parcels} parcels again")),
     }

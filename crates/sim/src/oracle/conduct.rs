@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_node::{ExecutionWork, LogWork, SnapshotWork, Work};
 use kestrel_replica::{
     ElectionVote, Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage,
-    RecoveryRound, SnapshotJob, Standing, Status,
+    RecoveryRound, SnapshotJob, SpreadStep, Standing, Status,
 };
 use kestrel_types::{BlockId, Claim, Height, Record, ReplicaId, Term, codec, quorum};
 
@@ -234,7 +234,11 @@ impl World {
             ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} gave a pre-vote");
             self.machines[replica.index()].word.pre_voted = pre_vote.term;
         }
-        let Message::Raft(RaftMessage { term, kind }) = &envelope.message else { return Ok(()) };
+        let RaftMessage { term, kind } = match &envelope.message {
+            Message::Raft(message) => message,
+            Message::Compact(compact) => &compact.append,
+            _ => return Ok(()),
+        };
         ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} sent {kind:?}");
         let RaftKind::ElectionVote(ElectionVote { candidate: backed, .. }) = *kind else {
             return Ok(());
@@ -294,6 +298,10 @@ impl World {
             Notice::Superseded => Mark::Superseded,
             Notice::VouchRefused => Mark::VouchRefused,
             Notice::Resent { .. } => Mark::Resent,
+            Notice::Spread { step: SpreadStep::Filled, .. } => Mark::GapsFilled,
+            Notice::Spread { step: SpreadStep::Carried, .. } => Mark::CopyCarried,
+            Notice::Spread { step: SpreadStep::Requested, .. } => Mark::PieceRequested,
+            Notice::Spread { step: SpreadStep::GivenUp, .. } => Mark::AppendGivenUp,
             _ => return Ok(()),
         };
         self.marks.hit(mark);

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_replica::{
-    ArchiveJob, Command, Envelope, Event, ExecutionJob, FinalBlocks, LogJob, Message, RaftKind,
-    RaftMessage, Reply, SnapshotJob, WriteId,
+    ArchiveJob, Command, Envelope, Event, ExecutionJob, FinalBlocks, LogJob, Message, Reply,
+    SnapshotJob, WriteId,
 };
 use kestrel_transport::Output;
 use kestrel_types::{Block, Digest, Height, Record, ReplicaId};
@@ -235,12 +235,9 @@ impl Cluster {
 
 fn size(message: &Message) -> usize {
     let payload = match message {
-        Message::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. })
-        | Message::FinalBlocks(FinalBlocks { blocks, .. }) => {
-            blocks.iter().map(|block| block.bytes.len()).sum()
-        }
-        Message::Forward(batches) | Message::Relay(batches) => batches.bytes.len(),
-        _ => 0,
+        Message::FinalBlocks(run) => run.blocks.iter().map(|block| block.bytes.len()).sum(),
+        Message::RecoveryRound(_) => 0,
+        other => other.payload_bytes() as usize,
     };
     MESSAGE_OVERHEAD_BYTES + payload
 }

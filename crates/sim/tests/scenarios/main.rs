@@ -10,6 +10,7 @@ mod loss;
 mod members;
 mod overload;
 mod seed;
+mod spread;
 
 use std::time::Duration;
 

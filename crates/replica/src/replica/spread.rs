@@ -1,0 +1,33 @@
+//! Wires in the [spreading](crate::spread) of batches.
+
+use kestrel_types::ReplicaId;
+
+use super::Replica;
+use crate::message::{Envelope, Forward};
+
+impl Replica {
+    /// Takes a message from the network. An append goes on only once it is whole.
+    pub(super) fn receive(&mut self, envelope: Envelope) {
+        if let Some(envelope) = self.assembler.intercept(envelope, &mut self.shell.context()) {
+            self.on_message(envelope);
+        }
+        self.take_whole_appends();
+    }
+
+    pub(super) fn take_whole_appends(&mut self) {
+        while !self.is_halted
+            && let Some(envelope) = self.assembler.pop(&mut self.shell.context())
+        {
+            self.on_message(envelope);
+        }
+    }
+
+    /// Sends the followers copies of batches that are about to go to `leader`, if that pays.
+    pub(super) fn spread(&mut self, batches: &mut Forward, leader: ReplicaId) {
+        let cx = &mut self.shell.context();
+        batches.holders = self.spreader.spread(&batches.bytes, leader, cx);
+        if batches.holders.replicas.contains(cx.id()) {
+            self.assembler.keep(batches.bytes.clone(), cx.now);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The leader's part of spreading: where the bytes of copies lie in its blocks, and who has them.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kestrel_types::{Block, Digest, Height, ReplicaId};
+
+use super::copies::KEPT_FOR;
+use crate::message::{CompactAppend, Forward, Gap, Holders, Message, Piece, RaftKind, RaftMessage};
+
+/// A forwarded message of which there are copies.
+#[derive(PartialEq, Eq)]
+pub(crate) struct Source {
+    name: Digest,
+    gateway: ReplicaId,
+    pub(crate) holders: Holders,
+}
+
+impl Source {
+    pub(crate) fn of(message: &Forward) -> Option<Arc<Self>> {
+        let (gateway, holders) = (message.first.replica, message.holders);
+        (!holders.replicas.is_empty())
+            .then(|| Arc::new(Self { name: super::name(&message.bytes), gateway, holders }))
+    }
+}
+
+/// One batch of a parcel.
+pub(crate) struct Stretch {
+    pub(crate) bytes: Bytes,
+    /// The message that it came in, and where in that it began.
+    pub(crate) source: Option<(Arc<Source>, u32)>,
+}
+
+/// The parts of one block that were spread.
+#[derive(Default)]
+pub(crate) struct Layout {
+    /// In order. None overlaps another.
+    spans: Vec<Span>,
+}
+
+struct Span {
+    /// Where it begins in the block.
+    at: usize,
+    piece: Piece,
+    gateway: ReplicaId,
+    holders: Holders,
+}
+
+impl Span {
+    fn end(&self) -> usize {
+        self.at + self.piece.size as usize
+    }
+
+    fn is_continued_by(&self, next: &Self) -> bool {
+        let Piece { copy, start, size } = self.piece;
+        (self.end(), copy, start + size, self.holders)
+            == (next.at, next.piece.copy, next.piece.start, next.holders)
+    }
+}
+
+impl Layout {
+    /// Adds the next parcel, whose bytes begin `at` this offset in the block.
+    pub(crate) fn add<'a>(&mut self, mut at: usize, batches: impl Iterator<Item = &'a Stretch>) {
+        for Stretch { bytes, source } in batches {
+            if let Some((source, start)) = source.as_ref().filter(|_| !bytes.is_empty()) {
+                let Source { name, gateway, holders } = **source;
+                let piece = Piece { copy: name, start: *start, size: bytes.len() as u32 };
+                let span = Span { at, piece, gateway, holders };
+                match self.spans.last_mut().filter(|last| last.is_continued_by(&span)) {
+                    Some(last) => last.piece.size += piece.size,
+                    None => self.spans.push(span),
+                }
+            }
+            at += bytes.len();
+        }
+    }
+}
+
+/// The layouts of the blocks that this replica has lately cut. They outlast its term, because a
+/// successor may still lack a piece of its last blocks.
+#[derive(Default)]
+pub(crate) struct Layouts {
+    /// By height, each with the time at which it was cut.
+    blocks: VecDeque<(Block, Layout, Duration)>,
+}
+
+impl Layouts {
+    pub(crate) fn insert(&mut self, block: Block, layout: Layout, now: Duration) {
+        while self.blocks.pop_back_if(|(old, ..)| old.id.height >= block.id.height).is_some() {}
+        if !layout.spans.is_empty() {
+            self.blocks.push_back((block, layout, now));
+        }
+    }
+
+    /// Forgets the blocks that Raft no longer holds, and those whose copies will have been dropped.
+    pub(crate) fn prune(&mut self, through: Height, now: Duration) {
+        let is_over = |(block, _, cut_at): &mut (Block, _, Duration)| {
+            block.id.height <= through || *cut_at + KEPT_FOR <= now
+        };
+        while self.blocks.pop_front_if(is_over).is_some() {}
+    }
+
+    /// A follower has started again, and has lost its copies.
+    pub(crate) fn forget(&mut self, follower: ReplicaId) {
+        for span in self.blocks.iter_mut().flat_map(|(_, layout, _)| &mut layout.spans) {
+            span.holders.replicas.set(follower, false);
+        }
+    }
+
+    /// Cuts out of an append the spans whose holders are `chosen`.
+    pub(crate) fn compact(
+        &self,
+        mut append: RaftMessage,
+        chosen: impl Fn(Holders) -> bool,
+    ) -> Message {
+        let RaftKind::Append { blocks, .. } = &mut append.kind else {
+            return Message::Raft(append);
+        };
+        let (mut gaps, mut late_ms) = (Vec::new(), 0);
+        for block in blocks {
+            let known = self.find(block.id.height).filter(|(own, _)| own.id == block.id);
+            let spans = known.into_iter().flat_map(|(_, layout)| &layout.spans);
+            let (mut rest, mut from) = (Vec::new(), 0);
+            for span in spans.filter(|span| chosen(span.holders)) {
+                rest.extend_from_slice(&block.bytes[from..span.at]);
+                let Span { piece, gateway, holders, .. } = *span;
+                gaps.push(Gap { height: block.id.height, at: rest.len() as u32, piece, gateway });
+                (from, late_ms) = (span.end(), holders.late_ms.max(late_ms));
+            }
+            if from > 0 {
+                rest.extend_from_slice(&block.bytes[from..]);
+                block.bytes = rest.into();
+            }
+        }
+        match gaps.is_empty() {
+            true => Message::Raft(append),
+            false => Message::Compact(Box::new(CompactAppend { append, gaps, late_ms })),
+        }
+    }
+
+    /// Those of the pieces that the block at this height holds, with their bytes.
+    pub(crate) fn pieces(&self, height: Height, wanted: &[Piece]) -> Vec<(Piece, Bytes)> {
+        let Some((block, layout)) = self.find(height) else { return Vec::new() };
+        let wanted = BTreeSet::from_iter(wanted);
+        let spans = layout.spans.iter().filter(|span| wanted.contains(&span.piece));
+        spans.map(|span| (span.piece, block.bytes.slice(span.at..span.end()))).collect()
+    }
+
+    fn find(&self, height: Height) -> Option<(&Block, &Layout)> {
+        let index =
+            self.blocks.binary_search_by_key(&height, |(block, ..)| block.id.height).ok()?;
+        let (block, layout, _) = &self.blocks[index];
+        Some((block, layout))
+    }
+}
