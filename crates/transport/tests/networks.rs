@@ -213,8 +213,12 @@ fn a_busy_path_pays_an_eighth_more_for_parity() {
 fn small_messages_outlive_heavy_loss() {
     let mut network = Network::new(0, 0.1, GIGABIT);
     network.run(2000, |_| {});
-    network.run(30_000, |network| network.send(0, 1, Class::Ordered, 200));
-    assert_eq!(network.stream_bytes, 0);
+    network.run(30_000, |network| {
+        network.send(0, 1, Class::Ordered, 200);
+        let delivered = network.delivered.get(&(0, 1, 0)).map_or(0, Vec::len);
+        // The stream's repair would arrive after 80 ms.
+        assert!(network.sent[&(0, 1, 0)].len() <= delivered + 50, "at {:?}", network.now);
+    });
 }
 
 #[test]

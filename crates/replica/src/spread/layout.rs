@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_types::{Block, Digest, Height, ReplicaId};
+use kestrel_types::{Block, Digest, Height, ReplicaId, ReplicaSet};
 
 use super::copies::KEPT_FOR;
 use crate::message::{CompactAppend, Forward, Gap, Holders, Message, Piece, RaftKind, RaftMessage};
@@ -63,6 +63,12 @@ impl Span {
 }
 
 impl Layout {
+    /// How much shorter the block is on its way to the mean of the `followers`.
+    pub(crate) fn saved_bytes(&self, followers: ReplicaSet) -> usize {
+        let saved = |span: &Span| (span.piece.size as usize).saturating_sub(size_of::<Gap>());
+        self.spans.iter().map(|span| span.holders.part_of(saved(span), followers)).sum()
+    }
+
     /// Adds the next parcel, whose bytes begin `at` this offset in the block.
     pub(crate) fn add<'a>(&mut self, mut at: usize, batches: impl Iterator<Item = &'a Stretch>) {
         for Stretch { bytes, source } in batches {
