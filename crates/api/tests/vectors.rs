@@ -53,8 +53,10 @@ fn vectors() -> Value {
         annex: Default::default(),
     });
     let time = Timestamp(1_800_000_000_000_000);
-    let blocks =
-        [block(Height(1), time, &batches.collect::<Vec<_>>()), block(Height(2), time, &[])];
+    let blocks = [
+        block(Height(1), time, &batches.collect::<Vec<_>>()),
+        block(Height(2), BlockTime { time, elapsed_us: 60_000_000 }, &[]),
+    ];
     let executed = ledger.execute(&blocks);
     ledger.finalize(Height(1));
 
@@ -70,11 +72,17 @@ fn vectors() -> Value {
     let (link, payee) = (3, Some(AccountId(3)));
     let inherited = receipt(0, certify(*header, Some(executed[1].header), CLUSTER), None);
 
+    let expiry = |index| {
+        let receipt =
+            Receipt::build(&executed[1], index, certify(executed[1].header, None, CLUSTER));
+        json::encode(&pb::Receipt::from(&receipt.unwrap()))
+    };
     let each = requests.iter().zip(0..).map(|((name, ..), at)| (*name, receipt(at, own(), None)));
     let valid = each.chain([
         ("a link as one payee sees it", receipt(link, own(), payee)),
         ("a transfer as its payee sees it", receipt(0, own(), payee)),
         ("final through a descendant", inherited.clone()),
+        ("an expired hold", expiry(0)),
         ("a balance", balance.clone()),
     ]);
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));
@@ -175,6 +183,7 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         admin("an overdraft", Admin::SetOverdraft { account: AccountId(2), limit: Amount(40) }),
         admin("a cap", Admin::SetDebitCap { member, currency, cap: Some(Amount(5000)) }),
         admin("a lifted cap", Admin::SetDebitCap { member, currency, cap: None }),
+        admin("a roster", Admin::SetRoster { roster: one_observer() }),
         admin("a floor", Admin::SetFloor { height: Height(2), parent: Digest([8; 32]) }),
         admin("a refused activation", Admin::ActivateRules { rules: RulesVersion(2), without }),
         admin("new limits", Admin::SetLimits { member, change }),
@@ -209,4 +218,14 @@ fn certify(header: Header, descendant: Option<Header>, cluster: ClusterId) -> Fi
     let votes = [0, 2, 3, 6].map(|id| (ReplicaId(id), claim.sign(cluster, &signing_key(id))));
     let certificate = Certificate { claim, signatures: votes.into() };
     Finality { header, descendants: descendant.into_iter().collect(), certificate }
+}
+
+fn one_observer() -> Roster {
+    let entry = kestrel_types::RosterEntry {
+        role: kestrel_types::ReplicaRole::Observer,
+        key: [7; 32].into(),
+        peer_address: "reads.example:7100".into(),
+        client_address: "reads.example:7200".into(),
+    };
+    Roster { replicas: [(ReplicaId(7), entry)].into_iter().collect(), ..Roster::default() }
 }
