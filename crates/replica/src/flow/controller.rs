@@ -138,6 +138,8 @@ pub(crate) struct Contents {
     /// Those of them for which an earlier block had no room.
     pub(crate) passed_over: u64,
     pub(crate) bytes: usize,
+    /// How long followers must wait for copies that take a detour. That is no queue.
+    pub(crate) lateness: Duration,
 }
 
 pub(crate) struct FlowController {
@@ -172,7 +174,8 @@ struct Cut {
 
 struct InFlight {
     height: Height,
-    cut_at: Duration,
+    /// When it was cut, plus the wait for its own copies or those of an earlier block.
+    timed_from: Duration,
     transfers: u64,
     /// Its part of all that was in flight when it was cut.
     share: f64,
@@ -252,7 +255,9 @@ impl FlowController {
         self.quantum = quantum.mul_f64(1.0 - backlog_share / 2.0);
         self.transfers_in_flight += transfers;
         let share = transfers as f64 / self.transfers_in_flight.max(1) as f64;
-        self.in_flight.push_back(InFlight { height, cut_at: now, transfers, share });
+        let before = self.in_flight.back().map_or(now, |block| block.timed_from);
+        let timed_from = before.max(now + held.lateness);
+        self.in_flight.push_back(InFlight { height, timed_from, transfers, share });
 
         let (rate, _) = self.followers_rate();
         let work = time_for(transfers, rate.min(own_rate));
@@ -274,8 +279,9 @@ impl FlowController {
             self.transfers_in_flight -= block.transfers;
             // The shares of one trip's blocks add up to one. So in each trip the window goes half of
             // the way to where blocks are just on time.
-            let promptness =
-                self.trip.div_duration_f64((now - block.cut_at).max(self.limits.interval));
+            let promptness = self
+                .trip
+                .div_duration_f64(now.saturating_sub(block.timed_from).max(self.limits.interval));
             let window = if promptness < 1.0 { self.window_in_force() } else { self.window };
             self.window = window * promptness.powf(block.share / 2.0);
         }

@@ -25,7 +25,10 @@ impl Replica {
     /// Sends the followers copies of batches that are about to go to `leader`, if that pays.
     pub(super) fn spread(&mut self, batches: &mut Forward, leader: ReplicaId) {
         let cx = &mut self.shell.context();
-        batches.holders = self.spreader.spread(&batches.bytes, leader, cx);
+        batches.holders = self.spreader.spread(batches, leader, cx);
+        if !batches.holders.replicas.is_empty() {
+            self.gateway.forwarder.on_spread(batches, cx.now);
+        }
         if batches.holders.replicas.contains(cx.id()) {
             self.assembler.keep(batches.bytes.clone(), cx.now);
         }

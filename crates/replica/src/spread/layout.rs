@@ -13,11 +13,10 @@ use super::copies::KEPT_FOR;
 use crate::message::{CompactAppend, Forward, Gap, Holders, Message, Piece, RaftKind, RaftMessage};
 
 /// A forwarded message of which there are copies.
-#[derive(PartialEq, Eq)]
 pub(crate) struct Source {
     name: Digest,
     gateway: ReplicaId,
-    pub(crate) holders: Holders,
+    holders: Holders,
 }
 
 impl Source {
@@ -28,11 +27,37 @@ impl Source {
     }
 }
 
+/// Those that a block goes to.
+#[derive(Clone, Copy)]
+pub(crate) struct Followers {
+    pub(crate) count: usize,
+    /// The others are sent nothing that was spread.
+    pub(crate) live: ReplicaSet,
+}
+
+impl Followers {
+    /// What the mean follower is sent of so many spread bytes.
+    fn mean_bytes(self, bytes: usize, holders: Holders) -> usize {
+        let lacking = self.live.iter().filter(|id| !holders.replicas.contains(*id)).count();
+        bytes * lacking / self.count.max(1)
+    }
+}
+
 /// One batch of a parcel.
 pub(crate) struct Stretch {
     pub(crate) bytes: Bytes,
     /// The message that it came in, and where in that it began.
     pub(crate) source: Option<(Arc<Source>, u32)>,
+}
+
+impl Stretch {
+    /// What it counts for in a block's budget. A successor may have to send the whole block, so that
+    /// holds no more than all the links together bring.
+    pub(crate) fn charge(&self, followers: Followers) -> usize {
+        let bytes = self.bytes.len();
+        let sent = self.source.as_ref().map(|(it, _)| followers.mean_bytes(bytes, it.holders));
+        sent.unwrap_or(bytes).max(bytes / (followers.count + 1))
+    }
 }
 
 /// The parts of one block that were spread.
@@ -64,9 +89,18 @@ impl Span {
 
 impl Layout {
     /// How much shorter the block is on its way to the mean of the `followers`.
-    pub(crate) fn saved_bytes(&self, followers: ReplicaSet) -> usize {
-        let saved = |span: &Span| (span.piece.size as usize).saturating_sub(size_of::<Gap>());
-        self.spans.iter().map(|span| span.holders.part_of(saved(span), followers)).sum()
+    pub(crate) fn saved_bytes(&self, followers: Followers) -> usize {
+        let saved = |span: &Span| {
+            let bytes = (span.piece.size as usize).saturating_sub(size_of::<Gap>());
+            bytes - followers.mean_bytes(bytes, span.holders)
+        };
+        self.spans.iter().map(saved).sum()
+    }
+
+    /// How long after the block the last of its copies should arrive.
+    pub(crate) fn lateness(&self) -> Duration {
+        let late_ms = self.spans.iter().map(|span| span.holders.late_ms).max();
+        Duration::from_millis(late_ms.unwrap_or(0).into())
     }
 
     /// Adds the next parcel, whose bytes begin `at` this offset in the block.

@@ -30,7 +30,7 @@ use kestrel_types::Digest;
 
 pub(crate) use self::{
     assembler::Assembler,
-    layout::{Layout, Layouts, Source, Stretch},
+    layout::{Followers, Layout, Layouts, Source, Stretch},
     spreader::Spreader,
 };
 

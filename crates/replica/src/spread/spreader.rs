@@ -11,7 +11,7 @@ use crate::{
     context::Context,
     flow::time_for,
     interface::{Notice, SpreadStep},
-    message::{Holders, LinkLoad, Message, Standing},
+    message::{Forward, Holders, LinkLoad, Message},
     placement::Map,
 };
 
@@ -20,10 +20,18 @@ use crate::{
 const UNSPREAD_PART: f64 = 0.5;
 /// Nor is a burst that the leader's link sends in this time.
 const UNSPREAD_BURST: Duration = Duration::from_millis(2);
-/// The part of a link that batches and copies may take. Votes, headers and parity need the rest.
-const LINK_PERCENT: u64 = 80;
-/// The leader's own gateway leaves more, for the blocks.
-const LEADER_LINK_PERCENT: u64 = 60;
+/// The part of a link that batches and copies may take. Votes and packets' headers need the rest.
+const LINK_PART: f64 = 0.8;
+/// The leader's own gateway takes only this much of that, and leaves the rest to the blocks.
+const LEADER_PART: f64 = 0.75;
+/// Parity, snapshots and answers to members take an unknown part of the link too. So while the heartbeats to
+/// all peers are this late, a part is held back. It grows and shrinks by these steps at each heartbeat.
+const QUEUE_TIME_MAX: Duration = Duration::from_millis(10);
+const HELD_BACK_STEPS: (f64, f64) = (0.05, -0.002);
+/// It is bounded, because a busy processor makes heartbeats late too.
+const HELD_BACK_MAX: f64 = 0.3;
+/// A gateway that needs no other link yet claims one part in this many of what it forwards.
+const IDLE_DEMAND_DIVISOR: u64 = 4;
 /// The leader takes whatever no other link can, so its virtual queue needs a bound to drain in time.
 const LEADER_QUEUE_MAX: Duration = Duration::from_millis(100);
 
@@ -33,6 +41,9 @@ pub(crate) struct Spreader {
     /// It is in debt while this gateway's bytes would take more than its share of the leader's link.
     unspread: TokenBucket,
     forwarded: Rate,
+    /// What carriers and the leader send for this gateway.
+    offloaded: Rate,
+    held_back: f64,
     /// When each virtual queue will be empty.
     own_until: Duration,
     leader_until: Duration,
@@ -41,51 +52,64 @@ pub(crate) struct Spreader {
 
 impl Spreader {
     /// Runs at every heartbeat.
-    pub(crate) fn review(&mut self, map: &Map) {
+    pub(crate) fn review(&mut self, map: &Map, cx: &Context<'_>) {
         self.map = Some(map.clone());
+        let queue = cx.peers.live(cx.now).filter_map(|(id, _)| cx.peers.queue_time(id)).min();
+        let (up, down) = HELD_BACK_STEPS;
+        let step = if queue > Some(QUEUE_TIME_MAX) { up } else { down };
+        self.held_back = (self.held_back + step).clamp(0.0, HELD_BACK_MAX);
+    }
+
+    /// The bytes a second that batches and copies may take of this replica's link.
+    fn usable(&self, cx: &Context<'_>) -> f64 {
+        cx.uplink.capacity(cx.now) as f64 * (LINK_PART - self.held_back)
     }
 
     /// What the heartbeats say of this replica's link.
     pub(crate) fn load(&self, leads: bool, cx: &Context<'_>) -> LinkLoad {
         let (rate, forwarded) = (cx.uplink.capacity(cx.now), self.forwarded.get(cx.now));
         let used = cx.uplink.copies.get(cx.now) + if leads { 0 } else { forwarded };
-        let spare = (rate * LINK_PERCENT / 100).saturating_sub(used);
+        let spare = (self.usable(cx) as u64).saturating_sub(used);
         let open = cx.peers.others().filter(|peer| is_open(*peer, cx)).collect();
-        LinkLoad { rate, spare, forwarded, open }
+        let demand = self.offloaded.get(cx.now) + forwarded / IDLE_DEMAND_DIVISOR;
+        LinkLoad { rate, spare, demand, open }
     }
 
-    /// Sends the copies of bytes that are being forwarded to `leader`, if that pays. The gateway counts
-    /// as one of their holders, unless it leads.
+    /// Sends copies of a message for `leader` to those who have none, if that pays. Returns all its holders,
+    /// of which the gateway is one unless it leads.
     pub(crate) fn spread(
         &mut self,
-        bytes: &Bytes,
+        Forward { bytes, holders, .. }: &Forward,
         leader: ReplicaId,
         cx: &mut Context<'_>,
     ) -> Holders {
         let (now, size, leads) = (cx.now, bytes.len() as u64, leader == cx.id());
-        let percent = if leads { LEADER_LINK_PERCENT } else { LINK_PERCENT };
-        let step = time_for(size, cx.uplink.capacity(now) * percent / 100);
+        let part = if leads { LEADER_PART } else { 1.0 };
+        let step = time_for(size, (self.usable(cx) * part) as u64);
         self.forwarded.add(size, now);
         if !leads {
             self.own_until = (self.own_until.max(now) + step).min(now + FIRST_COPY_QUEUE_MAX);
         }
         if size == 0 || !self.pays(size, leader, cx) {
-            return Holders::default();
+            return *holders;
         }
         let own = Queue { length: self.own_until.saturating_sub(now), step };
-        let plan = Plan::best(&self.followers(leader, cx), &self.queues(own, size, leader, cx));
+        let followers = self.followers(leader, holders.replicas, cx);
+        let plan = Plan::best(&followers, &self.queues(own, size, leader, cx));
+        let sent = plan.copies.ids().len() as u64;
+        self.offloaded.add(size * (followers.len() as u64 - sent), now);
         self.own_until = now + plan.queues.own.length;
         self.leader_until = now + plan.queues.leader.length.min(LEADER_QUEUE_MAX);
         self.carriers_until =
             plan.queues.carriers.iter().map(|(id, queue)| (id, now + queue.length)).collect();
 
-        let mut replicas = ReplicaSet::from_iter((!leads).then(|| cx.id()));
+        let mut replicas = if leads { holders.replicas } else { holders.replicas.with(cx.id()) };
         for (to, &onward) in plan.copies.iter() {
             replicas = onward.iter().fold(replicas.with(to), ReplicaSet::with);
             cx.uplink.copies.add(size, now);
             cx.send(to, Message::Copy { onward, bytes: bytes.clone() });
         }
-        if let sent @ 1.. = plan.copies.ids().len() as u64 {
+        if sent > 0 {
             cx.notice(Notice::Spread { step: SpreadStep::Sent, bytes: sent * size });
         }
         Holders { replicas, late_ms: plan.lateness.as_millis().try_into().unwrap_or(u8::MAX) }
@@ -111,11 +135,11 @@ impl Spreader {
         self.unspread.left(cx.now) < 0.0
     }
 
-    /// The busy gateways share each link's spare capacity, in proportion to what they forward.
+    /// The busy gateways share each link's spare capacity, in proportion to their demands.
     fn queues(&self, own: Queue, size: u64, leader: ReplicaId, cx: &Context<'_>) -> Queues {
         let (now, mine) = (cx.now, self.load(leader == cx.id(), cx));
-        let others: f64 = cx.peers.live(now).map(|(_, it)| it.link.forwarded as f64).sum();
-        let share = mine.forwarded as f64 / (mine.forwarded as f64 + others);
+        let others: f64 = cx.peers.live(now).map(|(_, it)| it.link.demand as f64).sum();
+        let share = mine.demand as f64 / (mine.demand as f64 + others);
         let queue = |id: ReplicaId, until: Duration| {
             let load = cx.peers.last_heartbeat(id).map_or(mine, |it| it.link);
             let step = time_for(size, (load.spare as f64 * share) as u64);
@@ -126,15 +150,17 @@ impl Spreader {
         Queues { own, leader: queue(leader, self.leader_until), carriers }
     }
 
-    /// Those that the leader sends blocks to, nearest first. One that is catching up needs its link for that.
-    fn followers(&self, leader: ReplicaId, cx: &Context<'_>) -> Vec<Follower> {
+    /// Those that take blocks and have no copy, nearest first. One that is catching up needs its link for that.
+    fn followers(&self, leader: ReplicaId, holders: ReplicaSet, cx: &Context<'_>) -> Vec<Follower> {
         let (Some(map), me) = (&self.map, cx.id()) else { return Vec::new() };
         let reach = cx.peers.last_heartbeat(leader).map(|it| it.reach).unwrap_or_default();
         let follows = |id: &ReplicaId| match cx.peers.live_heartbeat(*id, cx.now) {
             Some(_) => cx.peers.takes_blocks(*id, cx.now),
             None => reach.contains(*id),
         };
-        let mut ids = Vec::from_iter(cx.peers.others().filter(|id| *id != leader).filter(follows));
+        let mut ids = Vec::from_iter(
+            cx.peers.others().filter(|id| !holders.with(leader).contains(*id)).filter(follows),
+        );
         ids.sort_by_key(|id| map.delay(me, *id));
         let follower = |&id: &ReplicaId| {
             let through = |other| Some(map.delay(me, other)? + map.delay(other, id)?);

@@ -12,11 +12,10 @@ const LEADER: usize = 3;
 /// that has a payment id and a reference of 32 bytes.
 const FULL_REFERENCE_BYTES: usize = 59;
 /// And with this one, the 50 bytes of a real transfer with such a reference.
-const REFERENCE_BYTES: usize = 41;
+const REFERENCE_BYTES: usize = 45;
 /// The percentages of the load that the sites send, when 900 members follow Zipf's law.
 const USUAL: [u64; 7] = [11, 23, 16, 14, 13, 12, 11];
-/// Links and loads are both a tenth of the target's, which takes the simulator a tenth of the time.
-const SCALE: u64 = 10;
+const MILLION: u64 = 1_000_000;
 
 fn skewed(site: usize) -> [u64; 7] {
     std::array::from_fn(|other| if other == site { 70 } else { 5 })
@@ -60,8 +59,8 @@ fn worst(cluster: &mut Cluster, since: Duration, percent: usize) -> Duration {
 
 /// The worst site's p99, once the windows have opened.
 fn steady_p99(cluster: &mut Cluster, rate: u64, percentages: [u64; 7]) -> Duration {
-    let since = cluster.now + 2000 * MS;
-    offer(cluster, 3000 * MS, rate, percentages);
+    let since = cluster.now + 1500 * MS;
+    offer(cluster, 2000 * MS, rate, percentages);
     worst(cluster, since, 99)
 }
 
@@ -74,88 +73,109 @@ fn bytes(cluster: &Cluster, wanted: SpreadStep) -> u64 {
     cluster.notices.iter().map(of).sum()
 }
 
-fn show(name: &str, cluster: &mut Cluster, start: Duration) {
-    use SpreadStep::*;
-    cluster.run(1000 * MS, |_| {});
-    let mut line = String::new();
-    let mut at = start;
-    loop {
-        let calls = Vec::from_iter(cluster.calls.iter().filter(|it| {
-            (at..at + 200 * MS).contains(&it.made_at)
-                && !cluster.sites[it.site].halted
-                && !cluster.sites[it.site].cut_off
-        }));
-        if calls.is_empty() {
-            break;
-        }
-        line += &format!(
-            " {}{}",
-            calls.iter().filter_map(|it| it.latency()).max().unwrap_or_default().as_millis(),
-            if calls.iter().any(|it| it.latency().is_none()) { "!" } else { "" }
-        );
-        at += 200 * MS;
+/// On each network, the steady p99 of a million a second is at most this far above the floor.
+fn carries_a_million(percentages: impl Fn(&Cluster) -> [u64; 7], excess_ms: u128) {
+    for delays in networks() {
+        let floor = delays.floor(7).wait;
+        let mut cluster = on_links(GIGABIT, Setup { delays, ..full_size() });
+        let percentages = percentages(&cluster);
+        let p99 = steady_p99(&mut cluster, MILLION, percentages);
+        assert_within(p99, 0..=floor.as_millis() + excess_ms);
+        assert_eq!(bytes(&cluster, SpreadStep::GivenUp), 0);
     }
-    println!(
-        "XX {name}:{line} | L{:?} kB {:?}",
-        (0..7).filter(|it| !cluster.sites[*it].halted).find_map(|it| cluster.leader(it)),
-        [Sent, Carried, Filled, Requested, GivenUp].map(|it| bytes(cluster, it) / 1000)
-    );
+}
+
+/// A cluster that has been carrying a million a second.
+fn loaded() -> Cluster {
+    let mut cluster = on_links(GIGABIT, full_size());
+    offer(&mut cluster, 600 * MS, MILLION, USUAL);
+    cluster
 }
 
 #[test]
-fn explore() {
-    let scale: u64 = std::env::var("SC").map_or(SCALE, |it| it.parse().unwrap());
-    let only = std::env::var("ONLY").unwrap_or_default();
-    let (link, rate) = (GIGABIT / scale, 1_000_000 / scale);
-    let case = |name: &str, delays: &Delays, load: [u64; 7], fault: &dyn Fn(&mut Cluster)| {
-        if !only.split(',').any(|it| name.contains(it)) {
-            return;
-        }
-        let mut cluster = on_links(link, Setup { delays: delays.clone(), ..full_size() });
-        let start = cluster.now;
-        offer(&mut cluster, 2000 * MS, rate, load);
-        fault(&mut cluster);
-        offer(&mut cluster, if name.starts_with("net") { 1000 } else { 3000 } * MS, rate, load);
-        show(name, &mut cluster, start);
-    };
-    for (nth, delays) in networks().iter().enumerate() {
-        case(&format!("net{nth} usual"), delays, USUAL, &|_| {});
-        for site in [0, 3, 6] {
-            case(&format!("net{nth} skew{site}"), delays, skewed(site), &|_| {});
-        }
-    }
-    let wan = &Delays::reference();
-    case("kill leader", wan, USUAL, &|it| it.kill(LEADER));
-    case("kill 1", wan, USUAL, &|it| it.kill(1));
-    case("silent 1", wan, USUAL, &|it| it.sites[1].cut_off = true);
-    case("oneway 1>2", wan, USUAL, &|it| it.sites[1].unreachable = vec![2]);
-    case("oneway 1>0,2,4,5", wan, USUAL, &|it| it.sites[1].unreachable = vec![0, 2, 4, 5]);
-    for down in [[0, 1, 2], [2, 3, 5], [4, 5, 6], [1, 2, 3]] {
-        case(&format!("down {down:?}"), wan, USUAL, &|it| {
-            down.iter().for_each(|site| it.kill(*site))
-        });
+fn nothing_is_spread_at_the_peak() {
+    for mut cluster in [Cluster::with(full_size()), on_links(GIGABIT, full_size())] {
+        assert_within(steady_p99(&mut cluster, 60_000, USUAL), 0..=123);
+        assert!(!cluster.notices.iter().any(|(_, it)| matches!(it, Notice::Spread { .. })));
     }
 }
 
 #[test]
-fn explore_thin() {
-    let link = GIGABIT / 10;
-    for (delays, burst) in [(0, 0), (1, 0), (2, 0), (0, 20)] {
-        let loss = Loss { share: 0.01, burst: burst * MS };
-        let packets = Some(Packets { loss, has_udp: true, uplink_bytes_per_second: link });
-        for load in [USUAL, skewed(0)] {
-            let mut cluster = on_links(
-                link,
-                Setup {
-                    delays: networks()[delays].clone(),
-                    packets,
-                    reference_bytes: REFERENCE_BYTES + 4,
-                    ..seed::setup()
-                },
-            );
-            let start = cluster.now;
-            offer(&mut cluster, 4000 * MS, 60_000, load);
-            show(&format!("thin {delays} {burst} {}", load[0]), &mut cluster, start);
-        }
+fn a_million_a_second_fit_into_gigabit_links() {
+    carries_a_million(|_| USUAL, 20);
+}
+
+#[test]
+fn they_fit_although_nobody_has_configured_the_links() {
+    let mut cluster = Cluster::with(full_size());
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(GIGABIT));
+    assert_within(steady_p99(&mut cluster, MILLION, USUAL), 0..=135);
+}
+
+#[test]
+fn others_carry_the_copies_of_an_end_site_that_sends_70_percent() {
+    carries_a_million(|_| skewed([0, 6][seed::seed() as usize % 2]), 35);
+}
+
+#[test]
+fn others_carry_the_copies_of_a_leader_whose_own_site_sends_70_percent() {
+    carries_a_million(|cluster| skewed(cluster.leader(0).unwrap()), 50);
+}
+
+#[test]
+fn a_million_a_second_fit_with_three_replicas_down() {
+    let all = (0..128u8).filter(|set| set.count_ones() == 3);
+    // Twenty seeds try each of the 35 sets.
+    for down in all.cycle().skip(2 * seed::seed() as usize).take(2) {
+        let mut cluster = loaded();
+        (0..7).filter(|site| down >> site & 1 == 1).for_each(|site| cluster.kill(site));
+        assert_within(steady_p99(&mut cluster, MILLION, USUAL), 0..=240);
     }
+}
+
+#[test]
+fn the_peak_with_references_fits_into_thin_links_that_lose_packets() {
+    let (link, loss) = (GIGABIT / 10, Loss { share: 0.01, burst: Duration::ZERO });
+    let packets = Some(Packets { loss, has_udp: true, uplink_bytes_per_second: link });
+    for delays in networks() {
+        let floor = delays.floor(7).wait;
+        let setup = Setup { delays, packets, reference_bytes: REFERENCE_BYTES, ..seed::setup() };
+        let p99 = steady_p99(&mut on_links(link, setup), 60_000, USUAL);
+        assert_within(p99, 0..=floor.as_millis() + 30);
+    }
+}
+
+/// Its last messages reach only the leader. The others wait for a heartbeat to be late, and a round trip.
+#[test]
+fn a_gateway_that_dies_half_way_through_sending_costs_the_others_one_round_trip() {
+    let mut cluster = loaded();
+    let (since, term) = (cluster.now, cluster.status(0).term);
+    cluster.sites[1].unreachable = vec![0, 2, 4, 5, 6];
+    offer(&mut cluster, 10 * MS, MILLION, USUAL);
+    cluster.sites[1].cut_off = true;
+    offer(&mut cluster, 800 * MS, MILLION, USUAL);
+    assert_within(worst(&mut cluster, since, 100), 0..=270);
+    assert_within(worst(&mut cluster, since + 500 * MS, 100), 0..=135);
+    assert!(bytes(&cluster, SpreadStep::Requested) > 0);
+    assert_eq!((bytes(&cluster, SpreadStep::GivenUp), cluster.status(0).term), (0, term));
+}
+
+#[test]
+fn copies_go_round_links_that_fail_one_way() {
+    for (unreachable, limit_ms) in [(vec![2], 135), (vec![0, 2, 4, 5], 240)] {
+        let mut cluster = loaded();
+        cluster.sites[1].unreachable = unreachable;
+        assert_within(steady_p99(&mut cluster, MILLION, USUAL), 0..=limit_ms);
+        assert!(bytes(&cluster, SpreadStep::Carried) > 0);
+    }
+}
+
+#[test]
+fn a_new_leader_orders_the_backlog_from_the_copies_that_were_sent_for_the_last() {
+    let mut cluster = loaded();
+    let since = cluster.now;
+    cluster.kill(LEADER);
+    offer(&mut cluster, 1000 * MS, MILLION, USUAL);
+    assert_within(worst(&mut cluster, since - 200 * MS, 100), 0..=400);
+    assert_within(worst(&mut cluster, since + 700 * MS, 100), 0..=160);
 }
