@@ -315,9 +315,10 @@ impl Cluster {
         index
     }
 
+    /// References differ, because copies with equal bytes would stand in for each other.
     fn payment(&self) -> Operation {
-        let bytes = self.setup.reference_bytes;
-        let reference = (bytes > 0).then(|| "r".repeat(bytes).into());
+        let (bytes, nth) = (self.setup.reference_bytes, self.calls.len() + self.payments.len());
+        let reference = (bytes > 0).then(|| format!("{nth:0bytes$}").into());
         Operation::Transfer(Transfer { reference, ..transfer() })
     }
 
