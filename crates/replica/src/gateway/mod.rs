@@ -3,12 +3,13 @@
 //! A batch that admission control has let in goes to the leader through `forward`, and comes
 //! back in a final block, from which `answer` makes the reply. Reads wait in `read`.
 //!
-//! A gateway keeps no queue. What the cluster cannot take yet waits at the leader, which alone knows
-//! at once how much that is, and beyond a member's credit it waits at the client.
+//! A gateway holds back only what its link cannot spread. What the cluster cannot take yet waits at the
+//! leader, which alone knows at once how much that is, and beyond a member's credit it waits at the client.
 
 mod answer;
 mod forward;
 mod read;
+mod unsealed;
 
 use std::{
     collections::{BTreeSet, VecDeque},

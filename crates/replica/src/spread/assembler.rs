@@ -47,8 +47,8 @@ struct Waiting {
 }
 
 impl Assembler {
-    pub(crate) fn new(tuning: &Tuning) -> Self {
-        let copies = Copies::new(2 * tuning.gateway_bytes_max);
+    pub(crate) fn new(replicas: usize, tuning: &Tuning) -> Self {
+        let copies = Copies::new(replicas * tuning.gateway_bytes_max, 2 * tuning.gateway_bytes_max);
         Self { copies, waiting: BTreeMap::new(), waiting_bytes: 0 }
     }
 
@@ -121,7 +121,7 @@ impl Assembler {
             }
             self.waiting_bytes -= first.bytes;
             let bytes = first.gaps.iter().map(|(gap, _)| u64::from(gap.piece.size)).sum();
-            let whole = first.assemble(&self.copies);
+            let whole = first.assemble(&mut self.copies, cx.now);
             if bytes > 0 {
                 let step = if whole.is_some() { SpreadStep::Filled } else { SpreadStep::GivenUp };
                 cx.notice(Notice::Spread { step, bytes });
@@ -160,7 +160,7 @@ impl Assembler {
     /// Runs at every heartbeat. Nobody waits for the copies of a gateway that seems to have failed,
     /// or for those that had come and have been dropped again.
     pub(crate) fn review(&mut self, cx: &Context<'_>) {
-        self.copies.expire(cx.now);
+        self.copies.trim(cx.now);
         let has_failed = |gateway| {
             cx.peers.others().any(|peer| peer == gateway && cx.peers.is_suspected(peer, cx.now))
         };
@@ -189,7 +189,7 @@ impl Waiting {
     }
 
     /// `None` if a piece is missing, or the gaps do not fit the blocks.
-    fn assemble(mut self, copies: &Copies) -> Option<Envelope> {
+    fn assemble(mut self, copies: &mut Copies, now: Duration) -> Option<Envelope> {
         let Message::Raft(append) = &mut self.envelope.message else { return None };
         let RaftKind::Append { blocks, .. } = &mut append.kind else { return None };
         let mut gaps = self.gaps.iter().peekable();
@@ -205,6 +205,7 @@ impl Waiting {
                 block.bytes = parts.concat().into();
             }
         }
+        self.gaps.iter().for_each(|(gap, _)| copies.on_used(&gap.piece, now));
         gaps.next().is_none().then_some(self.envelope)
     }
 }

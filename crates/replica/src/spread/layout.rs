@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use kestrel_types::{Block, Digest, Height, ReplicaId, ReplicaSet};
 
-use super::copies::KEPT_FOR;
+use super::copies::USED_KEPT_FOR;
 use crate::message::{CompactAppend, Forward, Gap, Holders, Message, Piece, RaftKind, RaftMessage};
 
 /// A forwarded message of which there are copies.
@@ -139,7 +139,7 @@ impl Layouts {
     /// Forgets the blocks that Raft no longer holds, and those whose copies will have been dropped.
     pub(crate) fn prune(&mut self, through: Height, now: Duration) {
         let is_over = |(block, _, cut_at): &mut (Block, _, Duration)| {
-            block.id.height <= through || *cut_at + KEPT_FOR <= now
+            block.id.height <= through || *cut_at + USED_KEPT_FOR <= now
         };
         while self.blocks.pop_front_if(is_over).is_some() {}
     }

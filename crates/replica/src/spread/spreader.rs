@@ -24,12 +24,8 @@ const UNSPREAD_BURST: Duration = Duration::from_millis(2);
 const LINK_PART: f64 = 0.8;
 /// The leader's own gateway takes only this much of that, and leaves the rest to the blocks.
 const LEADER_PART: f64 = 0.75;
-/// Parity, snapshots and answers to members take an unknown part of the link too. So while the heartbeats to
-/// all peers are this late, a part is held back. It grows and shrinks by these steps at each heartbeat.
-const QUEUE_TIME_MAX: Duration = Duration::from_millis(10);
-const HELD_BACK_STEPS: (f64, f64) = (0.05, -0.002);
-/// It is bounded, because a busy processor makes heartbeats late too.
-const HELD_BACK_MAX: f64 = 0.3;
+/// Any other gateway forwards at no more than this part of it, since most messages need a first copy too.
+const FORWARD_PART: f64 = 0.55;
 /// A gateway that needs no other link yet claims one part in this many of what it forwards.
 const IDLE_DEMAND_DIVISOR: u64 = 4;
 /// The leader takes whatever no other link can, so its virtual queue needs a bound to drain in time.
@@ -43,7 +39,6 @@ pub(crate) struct Spreader {
     forwarded: Rate,
     /// What carriers and the leader send for this gateway.
     offloaded: Rate,
-    held_back: f64,
     /// When each virtual queue will be empty.
     own_until: Duration,
     leader_until: Duration,
@@ -52,24 +47,25 @@ pub(crate) struct Spreader {
 
 impl Spreader {
     /// Runs at every heartbeat.
-    pub(crate) fn review(&mut self, map: &Map, cx: &Context<'_>) {
+    pub(crate) fn review(&mut self, map: &Map) {
         self.map = Some(map.clone());
-        let queue = cx.peers.live(cx.now).filter_map(|(id, _)| cx.peers.queue_time(id)).min();
-        let (up, down) = HELD_BACK_STEPS;
-        let step = if queue > Some(QUEUE_TIME_MAX) { up } else { down };
-        self.held_back = (self.held_back + step).clamp(0.0, HELD_BACK_MAX);
     }
 
-    /// The bytes a second that batches and copies may take of this replica's link.
-    fn usable(&self, cx: &Context<'_>) -> f64 {
-        cx.uplink.capacity(cx.now) as f64 * (LINK_PART - self.held_back)
+    /// The bytes a second that this gateway can get to every replica, if its link's rate is configured.
+    pub(crate) fn rate_max(&self, leads: bool, cx: &Context<'_>) -> Option<u64> {
+        cx.tuning.link_bytes_per_second?;
+        let takers = || cx.peers.live(cx.now).filter(|(id, _)| cx.peers.takes_blocks(*id, cx.now));
+        let spare: f64 = takers().map(|(_, it)| it.link.spare as f64).sum();
+        let all = usable(cx) + spare * share(&self.load(leads, cx), cx);
+        let first = usable(cx) * if leads { LEADER_PART } else { FORWARD_PART };
+        takers().next().map(|_| first.min(all / takers().count() as f64) as u64)
     }
 
     /// What the heartbeats say of this replica's link.
     pub(crate) fn load(&self, leads: bool, cx: &Context<'_>) -> LinkLoad {
         let (rate, forwarded) = (cx.uplink.capacity(cx.now), self.forwarded.get(cx.now));
         let used = cx.uplink.copies.get(cx.now) + if leads { 0 } else { forwarded };
-        let spare = (self.usable(cx) as u64).saturating_sub(used);
+        let spare = (usable(cx) as u64).saturating_sub(used);
         let open = cx.peers.others().filter(|peer| is_open(*peer, cx)).collect();
         let demand = self.offloaded.get(cx.now) + forwarded / IDLE_DEMAND_DIVISOR;
         LinkLoad { rate, spare, demand, open }
@@ -85,7 +81,7 @@ impl Spreader {
     ) -> Holders {
         let (now, size, leads) = (cx.now, bytes.len() as u64, leader == cx.id());
         let part = if leads { LEADER_PART } else { 1.0 };
-        let step = time_for(size, (self.usable(cx) * part) as u64);
+        let step = time_for(size, (usable(cx) * part) as u64);
         self.forwarded.add(size, now);
         if !leads {
             self.own_until = (self.own_until.max(now) + step).min(now + FIRST_COPY_QUEUE_MAX);
@@ -135,11 +131,9 @@ impl Spreader {
         self.unspread.left(cx.now) < 0.0
     }
 
-    /// The busy gateways share each link's spare capacity, in proportion to their demands.
     fn queues(&self, own: Queue, size: u64, leader: ReplicaId, cx: &Context<'_>) -> Queues {
         let (now, mine) = (cx.now, self.load(leader == cx.id(), cx));
-        let others: f64 = cx.peers.live(now).map(|(_, it)| it.link.demand as f64).sum();
-        let share = mine.demand as f64 / (mine.demand as f64 + others);
+        let share = share(&mine, cx);
         let queue = |id: ReplicaId, until: Duration| {
             let load = cx.peers.last_heartbeat(id).map_or(mine, |it| it.link);
             let step = time_for(size, (load.spare as f64 * share) as u64);
@@ -174,6 +168,17 @@ impl Spreader {
         };
         ids.iter().map(follower).collect()
     }
+}
+
+/// The bytes a second that batches and copies may take of this replica's link.
+fn usable(cx: &Context<'_>) -> f64 {
+    cx.uplink.capacity(cx.now) as f64 * LINK_PART
+}
+
+/// The gateways share each link's spare capacity in proportion to their demands.
+fn share(own: &LinkLoad, cx: &Context<'_>) -> f64 {
+    let others: f64 = cx.peers.live(cx.now).map(|(_, it)| it.link.demand as f64).sum();
+    (own.demand as f64 + 1.0) / (own.demand as f64 + 1.0 + others)
 }
 
 /// Whether a copy that is sent to `peer` now can be expected to arrive and to be used.

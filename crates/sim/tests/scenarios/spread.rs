@@ -112,6 +112,27 @@ fn they_fit_although_nobody_has_configured_the_links() {
     assert_within(steady_p99(&mut cluster, MILLION, USUAL), 0..=135);
 }
 
+/// The leader's link would need 144 Mbit/s.
+#[test]
+fn thin_links_that_nobody_has_configured_are_found_and_then_carry_the_peak() {
+    let mut cluster = Cluster::with(Setup { reference_bytes: REFERENCE_BYTES, ..seed::setup() });
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(GIGABIT / 10));
+    let since = cluster.now + 4000 * MS;
+    offer(&mut cluster, 30_000 * MS, 60_000, USUAL);
+    assert_within(worst(&mut cluster, since, 50), 0..=135);
+    assert_within(worst(&mut cluster, since, 100), 0..=400);
+}
+
+#[test]
+fn the_backlog_of_a_pause_does_not_fall_on_the_leaders_link() {
+    let mut cluster = loaded();
+    let since = cluster.now;
+    (0..7).for_each(|site| cluster.pause(site, 50 * MS));
+    offer(&mut cluster, 1000 * MS, MILLION, USUAL);
+    assert_within(worst(&mut cluster, since, 100), 0..=220);
+    assert_within(worst(&mut cluster, since + 500 * MS, 100), 0..=135);
+}
+
 #[test]
 fn others_carry_the_copies_of_an_end_site_that_sends_70_percent() {
     carries_a_million(|_| skewed([0, 6][seed::seed() as usize % 2]), 35);

@@ -1,0 +1,67 @@
+//! The batches that a gateway has admitted and not yet numbered.
+//!
+//! They are usually numbered all at once. But what a gateway forwards faster than it can spread must go
+//! through the leader's link to every follower, and so holds up all gateways for several times as long.
+//! That excess waits here, and members take turns as they do at the leader.
+
+use std::{iter, mem, time::Duration};
+
+use kestrel_types::TokenBucket;
+
+use crate::{flow::FairQueue, interface::Submission};
+
+/// This much time's worth may be numbered at once.
+const BURST: Duration = Duration::from_millis(12);
+
+#[derive(Default)]
+pub(super) struct Unsealed {
+    fresh: Vec<Submission>,
+    held: FairQueue<Submission>,
+    allowance: Option<TokenBucket>,
+}
+
+impl Unsealed {
+    pub(super) fn push(&mut self, batch: Submission) {
+        self.fresh.push(batch);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.fresh.is_empty() && self.held.is_empty()
+    }
+
+    /// Sets the bytes a second that may be taken, if there is a limit.
+    pub(super) fn set_rate(&mut self, rate: Option<u64>) {
+        self.allowance = rate.map(|rate| {
+            let mut allowance = self.allowance.unwrap_or_default();
+            allowance.resize(rate as f64, rate as f64 * BURST.as_secs_f64());
+            allowance
+        });
+    }
+
+    /// Those that may be numbered now. Each member's keep their order.
+    pub(super) fn take(&mut self, now: Duration) -> Vec<Submission> {
+        let Some(allowance) = &mut self.allowance else { return self.take_all() };
+        let bytes = self.fresh.iter().map(Submission::size).sum::<usize>() as f64;
+        if self.held.is_empty() && bytes <= allowance.left(now) {
+            allowance.charge(now, bytes);
+            return mem::take(&mut self.fresh);
+        }
+        for batch in self.fresh.drain(..) {
+            self.held.push(batch.member, batch.weight, batch.transfers.into(), batch);
+        }
+        let mut taken = Vec::new();
+        while allowance.left(now) > 0.0
+            && let Some((batch, _)) = self.held.pop()
+        {
+            // One whose caller has gone will not be sent.
+            allowance.charge(now, if batch.interest.is_gone() { 0.0 } else { batch.size() as f64 });
+            taken.push(batch);
+        }
+        taken
+    }
+
+    pub(super) fn take_all(&mut self) -> Vec<Submission> {
+        let held = iter::from_fn(|| self.held.pop()).map(|(batch, _)| batch);
+        held.chain(self.fresh.drain(..)).collect()
+    }
+}
