@@ -4,8 +4,8 @@
 //! in a message that verifies is true.
 
 use kestrel_types::{
-    Account, AccountId, AccountStatus, Amount, Balance, BalanceProof, Content, Currency, Leg,
-    MemberId, Numbers, Operation, Receipt, Request, Seq, Transfer,
+    Account, AccountId, AccountStatus, Amount, Balance, BalanceProof, Content, Currency,
+    Identified, Leg, MemberId, Numbers, Operation, Receipt, Request, Seq, Transfer,
     merkle::{Blind, Path},
 };
 
@@ -126,6 +126,12 @@ impl From<&Receipt> for pb::Receipt {
                 (Some(Operation::Linked(shown.collect())), None, &legs[..])
             }
         };
+        let operation = operation.map(|operation| match receipt.payment_id {
+            Some((id, created_s)) => {
+                Operation::Identified(Box::new(Identified { id, created_s, operation }))
+            }
+            None => operation,
+        });
         let (verdict, refusal) = answer::encode(receipt.outcome);
         Self {
             member: receipt.member.0,
@@ -161,15 +167,21 @@ impl TryFrom<pb::Receipt> for Receipt {
             (Some(receipt::Numbers::Seal(seal)), _) => Numbers::Sealed(digest(seal)?),
             _ => return Err(Invalid("a receipt needs a client number and a blind, or a seal")),
         };
-        let content = match (request.map(|request| request.operation), &stated.event) {
-            (Some(Operation::Linked(shown)), _) => Content::Link(legs(&stated.legs, shown)?),
-            (Some(operation), _) => Content::Whole(operation, optional_currency(&stated.currency)?),
-            (None, Some(event)) => Content::Event(event.checked(path.index)?),
-            (None, None) => return Err(Invalid("a receipt needs a request or an event")),
-        };
+        let identified = request.as_ref().and_then(|it| it.operation.identified());
+        let payment_id = identified.map(|it| (it.id, it.created_s));
+        let content =
+            match (request.map(|request| request.operation.inner().clone()), &stated.event) {
+                (Some(Operation::Linked(shown)), _) => Content::Link(legs(&stated.legs, shown)?),
+                (Some(operation), _) => {
+                    Content::Whole(operation, optional_currency(&stated.currency)?)
+                }
+                (None, Some(event)) => Content::Event(event.checked(path.index)?),
+                (None, None) => return Err(Invalid("a receipt needs a request or an event")),
+            };
         let receipt = Self {
             member: MemberId(stated.member),
             numbers,
+            payment_id,
             content,
             outcome: answer::decode(stated.verdict(), stated.refusal)?,
             path,
