@@ -11,9 +11,9 @@ use crate::config::Tuning;
 
 /// A queue that lasts less than this may be a burst, or a late thread.
 const SAMPLE_TIME: Duration = Duration::from_millis(200);
-const DOUBLED_AFTER: Duration = Duration::from_secs(5);
+const DOUBLED_AFTER: Duration = Duration::from_secs(8);
 /// While nothing has queued for this long although the estimate has grown, it was wrong, and doubles this often.
-const DOUBTED_AFTER: Duration = Duration::from_secs(4);
+const DOUBTED_AFTER: Duration = Duration::from_secs(5);
 const DOUBTED_DOUBLED_AFTER: Duration = Duration::from_secs(1);
 /// A configured rate is believed to at least this part.
 const CONFIGURED_PART_MIN: f64 = 0.6;

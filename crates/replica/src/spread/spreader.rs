@@ -51,12 +51,15 @@ impl Spreader {
         self.map = Some(map.clone());
     }
 
-    /// The bytes a second that this gateway can get to every replica, if its link's rate is configured.
+    /// The bytes a second that this gateway can get to every replica, if its link's capacity is known.
     pub(crate) fn rate_max(&self, leads: bool, cx: &Context<'_>) -> Option<u64> {
-        cx.tuning.link_bytes_per_second?;
+        let is_measured = cx.uplink.capacity(cx.now) < cx.tuning.assumed_link_bytes_per_second;
+        if cx.tuning.link_bytes_per_second.is_none() && !is_measured {
+            return None;
+        }
         let takers = || cx.peers.live(cx.now).filter(|(id, _)| cx.peers.takes_blocks(*id, cx.now));
-        let spare: f64 = takers().map(|(_, it)| it.link.spare as f64).sum();
-        let all = usable(cx) + spare * share(&self.load(leads, cx), cx);
+        let own = self.load(leads, cx);
+        let all = usable(cx) + takers().map(|(_, it)| share(&own, &it.link)).sum::<f64>();
         let first = usable(cx) * if leads { LEADER_PART } else { FORWARD_PART };
         takers().next().map(|_| first.min(all / takers().count() as f64) as u64)
     }
@@ -68,7 +71,9 @@ impl Spreader {
         let spare = (usable(cx) as u64).saturating_sub(used);
         let open = cx.peers.others().filter(|peer| is_open(*peer, cx)).collect();
         let demand = self.offloaded.get(cx.now) + forwarded / IDLE_DEMAND_DIVISOR;
-        LinkLoad { rate, spare, demand, open }
+        let others = cx.peers.live(cx.now).map(|(_, it)| it.link.demand);
+        let demands = others.fold(demand, u64::saturating_add);
+        LinkLoad { rate, spare, demand, demands, open }
     }
 
     /// Sends copies of a message for `leader` to those who have none, if that pays. Returns all its holders,
@@ -133,10 +138,9 @@ impl Spreader {
 
     fn queues(&self, own: Queue, size: u64, leader: ReplicaId, cx: &Context<'_>) -> Queues {
         let (now, mine) = (cx.now, self.load(leader == cx.id(), cx));
-        let share = share(&mine, cx);
         let queue = |id: ReplicaId, until: Duration| {
             let load = cx.peers.last_heartbeat(id).map_or(mine, |it| it.link);
-            let step = time_for(size, (load.spare as f64 * share) as u64);
+            let step = time_for(size, share(&mine, &load) as u64);
             Queue { length: until.saturating_sub(now), step }
         };
         let carrier = |id| queue(id, self.carriers_until.get(id).copied().unwrap_or_default());
@@ -175,10 +179,10 @@ fn usable(cx: &Context<'_>) -> f64 {
     cx.uplink.capacity(cx.now) as f64 * LINK_PART
 }
 
-/// The gateways share each link's spare capacity in proportion to their demands.
-fn share(own: &LinkLoad, cx: &Context<'_>) -> f64 {
-    let others: f64 = cx.peers.live(cx.now).map(|(_, it)| it.link.demand as f64).sum();
-    (own.demand as f64 + 1.0) / (own.demand as f64 + 1.0 + others)
+/// This gateway's part of a link's spare capacity, which gateways share in proportion to their demands.
+/// The link's owner may hear gateways that this one does not, and this one knows its own demand sooner.
+fn share(own: &LinkLoad, link: &LinkLoad) -> f64 {
+    link.spare as f64 * (own.demand as f64 + 1.0) / (own.demands.max(link.demands) as f64 + 1.0)
 }
 
 /// Whether a copy that is sent to `peer` now can be expected to arrive and to be used.

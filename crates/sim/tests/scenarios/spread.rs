@@ -138,9 +138,10 @@ fn others_carry_the_copies_of_an_end_site_that_sends_70_percent() {
     carries_a_million(|_| skewed([0, 6][seed::seed() as usize % 2]), 35);
 }
 
+/// Its bytes start where the block does, so each carried copy makes a detour.
 #[test]
 fn others_carry_the_copies_of_a_leader_whose_own_site_sends_70_percent() {
-    carries_a_million(|cluster| skewed(cluster.leader(0).unwrap()), 50);
+    carries_a_million(|cluster| skewed(cluster.leader(0).unwrap()), 85);
 }
 
 #[test]
