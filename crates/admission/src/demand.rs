@@ -4,6 +4,7 @@ use kestrel_replica::{CallId, Interest, Submission};
 use kestrel_types::{Batch, Height, MemberId, Operation};
 
 const BATCH_BYTES: usize = 32;
+const SIGNATURE_BYTES: usize = 72;
 const REQUEST_BYTES: usize = 32;
 /// Besides the reference.
 const TRANSFER_BYTES: usize = 48;
@@ -27,6 +28,7 @@ impl Cost {
         // A query is charged as a request.
         let mut count = u64::from(batch.annex.query.is_some());
         let mut bytes = BATCH_BYTES + count as usize * REQUEST_BYTES;
+        bytes += batch.annex.signature.as_ref().map_or(0, |_| SIGNATURE_BYTES);
         for request in &batch.requests {
             let transfers = request.operation.transfers();
             let references = transfers.iter().filter_map(|transfer| transfer.reference.as_deref());

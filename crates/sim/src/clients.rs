@@ -273,6 +273,7 @@ impl World {
                     if is_late { TimelineId::FIRST } else { self.port(replica).timeline() };
                 let batch =
                     Batch { client: id, key, timeline, requests, annex: Default::default() };
+                let batch = crate::signed::vary(batch, call.0);
                 let now = self.now();
                 let Some(Ok(submission)) = self.port(replica).admit(now, call, &batch) else {
                     return self.marks.hit(Mark::Overloaded);
@@ -363,7 +364,7 @@ impl World {
                 Answer::Suspended | Answer::Retired => {}
                 // These clients never date a payment anew.
                 Answer::Mistimed => {}
-                Answer::KeyRevoked => continue,
+                Answer::KeyRevoked | Answer::Denied(_) => continue,
             }
             open.retain(|other| other != request);
         }

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Annex, ClientId, Currency, Digest, Height, HoldId, Identified, KeyId,
-    LimitsChange, MemberId, ReplicaId, Roster, RulesVersion, Seq, TimelineId, Timestamp,
+    AccountId, Amount, Annex, ClientId, Credential, Currency, Digest, Height, HoldId, Identified,
+    KeyId, LimitsChange, MemberId, Policy, ReplicaId, Roster, RulesVersion, Seq, TimelineId,
+    Timestamp,
 };
 
 /// The most requests in one batch.
@@ -94,7 +95,7 @@ pub struct Confirm {
     pub transfer: Transfer,
 }
 
-/// What only the operator may do.
+/// What only the operator may do, save that a member may register and revoke its own keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's text covers its fields")]
 pub enum Admin {
@@ -136,6 +137,10 @@ pub enum Admin {
     ConfirmDate { date: Timestamp },
     /// Replaces the roster, and so adds or removes observers.
     SetRoster { roster: Roster },
+    /// Gives a member a key that has a role, and may have a public half.
+    RegisterKey { member: MemberId, key: KeyId, credential: Credential },
+    /// Changes whether batches must be signed, and how many approvers an order needs.
+    SetPolicy { policy: Policy },
 }
 
 impl Batch {
@@ -207,6 +212,7 @@ impl Admin {
             | Self::ReleaseHolds { .. }
             | Self::ActivateRules { .. } => RulesVersion::V1,
             Self::SetRoster { .. } => RulesVersion::V2,
+            Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,
         }
     }

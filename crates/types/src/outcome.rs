@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Place;
+use crate::{Denial, Place};
 
 /// What execution did with a request. Execution never reads history, so of a repeat it knows only
 /// that it is one.
@@ -28,6 +28,8 @@ pub enum Effect {
     OtherTimeline,
     /// The payment's creation time is too far from the block's date. Nothing changed.
     Mistimed,
+    /// The batch lacks a valid signature, or the authority for what it asks. Nothing changed.
+    Denied(Denial),
 }
 
 /// The ledger's decision on a request. It uses up the request's number.
@@ -64,6 +66,8 @@ pub enum Answer {
     Retired,
     /// See [`Effect::Mistimed`]. Retryable under the same id, with the present time.
     Mistimed,
+    /// See [`Effect::Denied`]. It says nothing of other attempts, so it never means unpaid.
+    Denied(Denial),
 }
 
 macro_rules! refusals {
@@ -119,7 +123,7 @@ refusals! {
     MemberExists "member_exists" None, "The member already exists.";
     UnknownKey "unknown_key" None, "The member has no such key in force.";
     KeyExists "key_exists" None, "The member has, or has had, a key of that id.";
-    LastOperatorKey "last_operator_key" None, "The operator's last key cannot be revoked.";
+    LastOperatorKey "last_operator_key" None, "The operator's last key cannot be revoked, nor an approver that orders need.";
     UnknownAccount "unknown_account" Some("AC01"), "The account does not exist.";
     AccountExists "account_exists" None, "The account id is taken, or is zero.";
     AccountNotEmpty "account_not_empty" None, "The account has a balance or a hold.";
@@ -135,6 +139,9 @@ refusals! {
     FloorTooHigh "floor_too_high" None, "That height is above the request's own block.";
     RosterOutdated "roster_outdated" None, "The roster in force is not the one that this one replaces.";
     InvalidRoster "invalid_roster" None, "A roster must keep the epoch, and list only observers, with ids from 7.";
+    InvalidKey "invalid_key" None, "The public key is weak or is already the operator's, or the role does not suit the key.";
+    TooManyKeys "too_many_keys" None, "The member has 32 keys in force, or the id is in another thousand than that of the key which signed.";
+    InvalidPolicy "invalid_policy" None, "The operator's keys could not meet that policy, or the batch is not signed.";
 }
 
 impl fmt::Display for Outcome {

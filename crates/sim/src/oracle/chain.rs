@@ -255,6 +255,7 @@ impl Chain {
             OneOrder,
             "the final result of {id:?} is not that of executing the log in order"
         );
+        crate::signed::check(executed, marks)?;
         let time = TimeEffects::of(executed, &self.reference.final_state());
         let link = Link { final_in: term, time, ..Link::of(&self.reference) };
         let balances = self.record_requests(executed)?;
@@ -294,7 +295,11 @@ impl Chain {
                     fate.repeated = true;
                 }
                 Effect::OtherTimeline => {}
-                Effect::OverBound | Effect::KeyRevoked | Effect::Suspended | Effect::Mistimed => {
+                Effect::Denied(_)
+                | Effect::OverBound
+                | Effect::KeyRevoked
+                | Effect::Suspended
+                | Effect::Mistimed => {
                     fate.turned_away = true;
                 }
             }
