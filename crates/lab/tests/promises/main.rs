@@ -6,6 +6,7 @@ mod clocks;
 mod coming_back;
 mod privacy;
 mod speculation;
+mod spread;
 #[cfg(target_os = "linux")]
 mod threads;
 

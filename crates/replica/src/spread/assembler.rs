@@ -157,8 +157,8 @@ impl Assembler {
         }
     }
 
-    /// Runs at every heartbeat. Nobody waits for the copies of a gateway that seems to have failed,
-    /// or for those that had come and have been dropped again.
+    /// Runs at every heartbeat. The copies of a gateway that seems to have failed get half of the wait, since
+    /// carriers may still bring them. Those that had come and have been dropped again get none.
     pub(crate) fn review(&mut self, cx: &Context<'_>) {
         self.copies.trim(cx.now);
         let has_failed = |gateway| {
@@ -166,7 +166,11 @@ impl Assembler {
         };
         for waiting in self.waiting.values_mut().flatten() {
             let is_hopeless = |gap: &Gap| match waiting.due {
-                Some(_) => waiting.requests == 0 && has_failed(gap.gateway),
+                Some(due) => {
+                    waiting.requests == 0
+                        && due <= cx.now + COPY_WAIT / 2
+                        && has_failed(gap.gateway)
+                }
                 None => waiting.requests <= REQUESTS_MAX,
             };
             if waiting.missing(&self.copies).any(is_hopeless) {

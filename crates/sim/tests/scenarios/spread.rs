@@ -59,8 +59,8 @@ fn worst(cluster: &mut Cluster, since: Duration, percent: usize) -> Duration {
 
 /// The worst site's p99, once the windows have opened.
 fn steady_p99(cluster: &mut Cluster, rate: u64, percentages: [u64; 7]) -> Duration {
-    let since = cluster.now + 1500 * MS;
-    offer(cluster, 2000 * MS, rate, percentages);
+    let since = cluster.now + 2500 * MS;
+    offer(cluster, 3000 * MS, rate, percentages);
     worst(cluster, since, 99)
 }
 
@@ -129,7 +129,7 @@ fn the_backlog_of_a_pause_does_not_fall_on_the_leaders_link() {
     let since = cluster.now;
     (0..7).for_each(|site| cluster.pause(site, 50 * MS));
     offer(&mut cluster, 1000 * MS, MILLION, USUAL);
-    assert_within(worst(&mut cluster, since, 100), 0..=220);
+    assert_within(worst(&mut cluster, since, 100), 0..=270);
     assert_within(worst(&mut cluster, since + 500 * MS, 100), 0..=135);
 }
 
