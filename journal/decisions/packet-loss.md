@@ -1,6 +1,6 @@
 # Packet loss
 
-**Status:** current.
+**Status:** partly replaced by [parity](parity.md).
 
 **Summary:** While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest.
 

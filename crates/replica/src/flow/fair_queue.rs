@@ -1,4 +1,4 @@
-//! The leader's queue. Under overload this is the cluster's only long one.
+//! The leader's queue under overload, and that of a gateway whose link is full.
 //!
 //! It is self-clocked fair queueing (Golestani, 1994) among members, by their weights. Each item is
 //! stamped with the virtual time at which its member will have been served that far, and the lowest

@@ -177,7 +177,7 @@ impl Gauges {
         page.gauges("peer_link_up", "Whether the link that it dialed is up.", "peer", up)?;
         let paths = peers.links().map(|link| (link.peer, link.has_path.into()));
         page.gauges("peer_datagrams_up", "Whether UDP passes both ways.", "peer", paths)?;
-        let help = "Whether packets have lately been lost, so that it sends copies.";
+        let help = "Whether packets have lately been lost, so that it sends parity.";
         page.gauge("peer_redundancy", help, peers.is_redundant().into())?;
         let help = "UDP packets that came to the peer port uninvited.";
         page.counter("peer_stray_packets", help, peers.stray_packets())?;

@@ -46,7 +46,7 @@ fn cut(controller: &mut FlowController, now: Duration, height: u64, transfers: u
     controller.on_cut(
         now,
         Height(height),
-        Contents { transfers, passed_over: 0, bytes: transfers as usize * 20 },
+        Contents { transfers, bytes: transfers as usize * 20, ..Contents::default() },
         RATE,
     );
 }
@@ -70,7 +70,7 @@ fn the_leaders_executor_holds_two_full_blocks_or_one_that_is_too_large() {
 fn blocks_shrink_to_half_as_they_fill_with_a_backlog() {
     let mut controller = controller(LIMITS, |_| {});
     for (height, passed_over, next) in [(1, 1000, 5000), (2, 500, 7500), (3, 0, 10_000)] {
-        let held = Contents { transfers: 1000, passed_over, bytes: 20_000 };
+        let held = Contents { transfers: 1000, passed_over, bytes: 20_000, ..Contents::default() };
         controller.on_cut(Duration::ZERO, Height(height), held, RATE);
         assert_eq!(transfers(controller.budget(&idle())), next);
     }
