@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// It fits into QUIC's smallest packet, which every path carries.
 pub const DATAGRAM_BYTES_MAX: usize = 1150;
 /// The most that a [`Packet`] takes besides its shards and relayed fragments.
-pub(crate) const HEADER_BYTES_MAX: usize = 110;
+pub(crate) const HEADER_BYTES_MAX: usize = 112;
 /// The most that a [`Fragment`] takes besides its bytes.
 const FRAGMENT_HEADER_BYTES_MAX: usize = 40;
 /// The most that a [`Shard`] takes besides its bytes.
