@@ -85,13 +85,17 @@ fn vectors() -> Value {
         ("a transfer as its payee sees it", receipt(0, own(), payee)),
         ("final through a descendant", inherited.clone()),
         ("an expired hold", expiry(0)),
+        ("an expired offer", expiry(1)),
         ("a balance", balance.clone()),
+        ("a signed link as one payee sees it", signed_link(|_| {})),
     ]);
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));
     let invalid =
         forgeries(&receipt(0, own(), None), &receipt(link, own(), payee), &inherited, &balance);
     let later = certify(Header { epoch: Epoch(1), ..*header }, None, CLUSTER);
     let invalid = invalid.chain([
+        ("another signer", signed_link(|it| it.key.0 += 1)),
+        ("a later expiry", signed_link(|it| it.signature.expires.0 += 1)),
         ("signed for another cluster", receipt(0, foreign, None)),
         ("signed in another membership epoch", receipt(0, later, None)),
     ]);
@@ -102,6 +106,35 @@ fn vectors() -> Value {
         "public_keys": public_keys().map(hex::encode).collect::<Vec<_>>(),
         "vectors": valid.map(vector(true)).chain(invalid.map(vector(false))).collect::<Vec<_>>(),
     })
+}
+
+/// The receipt of the last request of a signed batch of 34, after an `edit` of its signature.
+fn signed_link(edit: impl Fn(&mut Authorisation)) -> Value {
+    let key = kestrel_model::signing_key(MemberId(1), 1);
+    let batch = |member, key, requests| Batch {
+        client: ClientId { member: MemberId(member), number: 77 },
+        key: KeyId(key),
+        timeline: TimelineId::FIRST,
+        requests,
+        annex: Default::default(),
+    };
+    let add = Operation::Admin(Admin::adding(key.identity, key.credential(Role::Daily)).into());
+    let link = Operation::Linked(
+        [2, 3].map(|to| Transfer::new(AccountId(1), AccountId(to), Amount(1))).into(),
+    );
+    let links = (1..=34).map(|seq| Request { seq: Seq(seq), operation: link.clone() }).collect();
+    let batches = [
+        batch(0, 0, vec![Request { seq: Seq(1), operation: add }]),
+        key.signed(batch(1, 1, links), CLUSTER, Expiry(1_800_000_300)),
+    ];
+    let executed =
+        genesis().execute(&[block(Height(1), Timestamp(1_800_000_000_000_000), &batches)]);
+    let (finality, signer) =
+        (certify(executed[0].header, None, CLUSTER), key.credential(Role::Daily));
+    let whole = Receipt::build_signed(&executed[0], 34, finality, Some(signer)).unwrap();
+    let mut receipt = whole.redacted(|leg| leg.to == AccountId(3));
+    edit(receipt.authorisation.as_mut().unwrap());
+    json::encode(&pb::Receipt::from(&receipt))
 }
 
 fn forgeries(
@@ -153,6 +186,10 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
     let confirm = Box::new(Confirm { id: HoldId(8), transfer: pay(4, 20) });
     let admin = |name, admin| (name, 0, Operation::Admin(Box::new(admin)));
     let (member, key, account, currency) = (MemberId(3), KeyId(6), AccountId(9), Currency::EUR);
+    let (payer, id) = (MemberId(1), |nth| PaymentId([nth; 16]));
+    let invoice = Transfer { reference: Some("invoice-21".into()), ..pay(4, 5) };
+    let offer = |nth| Operation::offer(id(nth), invoice.clone(), 10_000);
+    let accept = |nth| Operation::Accept { payer, id: id(nth) };
     let without = [ReplicaId(1), ReplicaId(5)].into();
     let change = LimitsChange {
         ranges_max: Some(1),
@@ -175,6 +212,39 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         ("a hold that stays open", 1, Operation::Hold(hold(9))),
         ("a release", 1, Operation::Release(HoldId(7))),
         ("a refused release", 1, Operation::Release(HoldId(8))),
+        (
+            "a withdrawal",
+            1,
+            Operation::Withdraw(Box::new(Withdrawal {
+                account: AccountId(2),
+                amount: Amount(3),
+                reference: "to RTGS".into(),
+            })),
+        ),
+        admin(
+            "an issue with a reference",
+            Admin::IssueWithReference {
+                account: AccountId(5),
+                amount: Amount(3),
+                reference: "from RTGS".into(),
+            },
+        ),
+        admin(
+            "a block on debits",
+            Admin::SetBlocked { account: AccountId(5), debits: true, credits: false },
+        ),
+        ("an offer", 1, offer(1)),
+        ("an acceptance", 2, accept(1)),
+        ("an offer that is rejected", 1, offer(2)),
+        ("a rejection", 2, Operation::Reject { payer, id: id(2), reason: "AC04".parse().unwrap() }),
+        ("an offer that expires", 1, offer(3)),
+        ("an offer that is cancelled", 1, offer(4)),
+        admin(
+            "a block on credits",
+            Admin::SetBlocked { account: AccountId(4), debits: false, credits: true },
+        ),
+        ("an acceptance that cannot be paid", 2, accept(4)),
+        admin("a limit on offers", Admin::SetOfferLimit { member: payer, offers_max: 7 }),
         admin("a new member", Admin::AddMember { member, name: "Third Bank".into() }),
         admin("a new key", Admin::AddKey { member, key, hash: Digest([0xab; 32]) }),
         admin("a revocation", Admin::RevokeKey { member, key }),

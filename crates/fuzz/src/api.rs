@@ -137,8 +137,8 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
             client: 0,
             timeline: None,
             requests: requests.map(Into::into).collect(),
-            signature: None,
-            approval: None,
+            signature: batch.annex.signature.as_deref().copied().map(Into::into),
+            approval: batch.annex.approval.as_deref().map(Into::into),
             since: None,
         };
         seeds.push(seed(member, "POST /v1/batches", json::encode(&batch).to_string().as_bytes()));

@@ -44,7 +44,10 @@ pub(crate) fn batches() -> Vec<Batch> {
         Operation::Release(HoldId(2)),
         Operation::Transfer(Transfer { amount: Amount(u64::MAX), ..transfer() }),
     ];
+    let [signer, approver] = [5, 6].map(|id| kestrel_model::signing_key(MemberId::OPERATOR, id));
     let administration = [
+        Admin::adding(signer.identity, signer.credential(Role::Full)),
+        Admin::adding(approver.identity, approver.credential(Role::Approver)),
         Admin::AddMember { member, name: "New Bank".into() },
         Admin::AddKey { member, key, hash: Digest([9; 32]) },
         Admin::RevokeKey { member, key },
@@ -69,7 +72,15 @@ pub(crate) fn batches() -> Vec<Batch> {
         requests: vec![Request { seq: Seq(seq), operation }],
         annex: Default::default(),
     };
-    all.zip(1..).map(batch).collect()
+    let mut batches = Vec::from_iter(all.zip(1..).map(batch));
+    let policy = Operation::Admin(Admin::SetPolicy { policy: Policy::default() }.into());
+    let (cluster, expires) = (ClusterId::default(), Expiry(u64::MAX));
+    let mut order =
+        Batch { key: signer.identity.key, ..batch(((MemberId::OPERATOR, policy), 1000)) };
+    let signatures = Vec::from_iter(approver.approve(Order::of(&order, cluster, expires)));
+    order.annex.approval = Some(Approval { expires, signatures }.into());
+    batches.push(signer.signed(order, cluster, expires));
+    batches
 }
 
 pub(crate) fn deliver(inbox: &[Envelope]) -> Vec<Work> {

@@ -5,7 +5,7 @@
 
 use std::{fmt, str::FromStr};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     Admin, Batch, Digest, Effect, Executed, Identity, MemberId, MemberKey, Operation, ReplicaId,
@@ -16,8 +16,7 @@ use crate::{
 pub const APPROVALS_MAX: usize = 16;
 
 /// An Ed25519 public key, as it was given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(transparent)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PublicKey(pub Digest);
 
 /// What a key may send. Every key may read all that its member may.
@@ -98,6 +97,23 @@ impl PublicKey {
     }
 }
 
+/// Hex in a format that people read.
+impl Serialize for PublicKey {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for PublicKey {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            String::deserialize(from)?.parse().map_err(de::Error::custom)
+        } else {
+            Digest::deserialize(from).map(Self)
+        }
+    }
+}
+
 impl fmt::Display for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
@@ -164,6 +180,10 @@ impl Need {
             | Operation::Linked(_)
             | Operation::Hold(_)
             | Operation::Confirm(_)
+            | Operation::Offer { .. }
+            | Operation::Accept { .. }
+            | Operation::Reject { .. }
+            | Operation::Withdraw(_)
             | Operation::Release(_) => return if is_operator { Self::Full } else { Self::Daily },
         };
         match **admin {
@@ -174,6 +194,8 @@ impl Need {
             _ if !is_operator => Self::Full,
             Admin::OpenAccount { .. }
             | Admin::SetFrozen { .. }
+            | Admin::SetBlocked { .. }
+            | Admin::SetOfferLimit { .. }
             | Admin::CloseAccount { .. }
             | Admin::SetLimits { .. } => Self::Daily,
             _ if admin.needs_approval() => Self::Approval,
@@ -192,6 +214,8 @@ impl Admin {
             Self::AddMember { .. }
             | Self::OpenAccount { .. }
             | Self::SetFrozen { .. }
+            | Self::SetBlocked { .. }
+            | Self::SetOfferLimit { .. }
             | Self::CloseAccount { .. }
             | Self::SetDebitCap { .. }
             | Self::SetLimits { .. }

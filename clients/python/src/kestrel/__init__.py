@@ -24,9 +24,22 @@ from .errors import (
     Unknown,
 )
 from .events import Event, FeedPage
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    Offered,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+    Withdrawn,
+)
 from .logbook import Logbook
 from .model import (
+    Accept,
     Account,
     BalancePage,
     Confirm,
@@ -39,19 +52,23 @@ from .model import (
     Linked,
     LogEntry,
     Member,
+    Offer,
     OpenHold,
     Operation,
     Place,
     Position,
     Recorded,
+    Reject,
     Release,
     Statement,
     Transfer,
+    Withdraw,
 )
 from .profile import Profile, Replica
-from .proof import BalanceProof, Receipt
+from .proof import BalanceProof, Receipt, Signer
 
 __all__ = [
+    "Accept",
     "Account",
     "Administered",
     "BalancePage",
@@ -82,6 +99,8 @@ __all__ = [
     "LogbookError",
     "Member",
     "NotFound",
+    "Offer",
+    "Offered",
     "OpenHold",
     "Operation",
     "PartlyHidden",
@@ -93,11 +112,13 @@ __all__ = [
     "Recorded",
     "Recovered",
     "Refused",
+    "Reject",
     "Release",
     "Released",
     "Replica",
     "Retired",
     "Settled",
+    "Signer",
     "Statement",
     "Suspended",
     "TooOld",
@@ -105,4 +126,6 @@ __all__ = [
     "Unauthenticated",
     "Unknown",
     "Unpaid",
+    "Withdraw",
+    "Withdrawn",
 ]

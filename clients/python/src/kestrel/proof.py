@@ -5,29 +5,73 @@ This follows docs/receipts.md, and shares no code with the replicas.
 
 import re
 import struct
-from dataclasses import fields
+import uuid
+from dataclasses import dataclass, fields
 from typing import Any, Self
 
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from . import events, jsonform, model
+from . import events, jsonform, model, signed
 from .errors import InvalidProof, KestrelError
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
-from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    Offered,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+    Withdrawn,
+)
+from .model import (
+    Accept,
+    Confirm,
+    Hold,
+    Linked,
+    Offer,
+    Operation,
+    Place,
+    Reject,
+    Release,
+    Transfer,
+    Withdraw,
+)
 from .profile import TIMELINE_TERMS, Profile
 from .v1 import operation_pb2, proof_pb2
 
 ARITY = 4
 DIGEST_BYTES, BLIND_BYTES, LEAF_BYTES = 32, 16, 128
+UUID = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+# For each event that ends a reservation, its tag and its optional fields.
+ENDINGS = {
+    "hold_expired": (55, {"hold"}),
+    "accepted": (57, {"payee", "payment_id"}),
+    "rejected": (58, {"payee", "payment_id", "reason"}),
+    "expired": (59, {"payee", "payment_id"}),
+    "cancelled": (60, {"payee", "payment_id"}),
+}
+
+
+@dataclass(frozen=True)
+class Signer:
+    """The key that signed a request, and the ids of the operator's keys that approved it."""
+
+    key: int
+    public_key: bytes
+    approvers: tuple[int, ...]
 
 
 class Receipt:
     """Proof that a request had this outcome in a final block. One that exists has been verified.
 
     `fact` is what it proves. `numbers` are the sender's client and sequence numbers, which only the
-    sender and the operator are shown.
+    sender and the operator are shown. `signed_by` is the sender's key, or `None` if the receipt
+    shows no signature.
     """
 
     def __init__(self, wire: proof_pb2.Receipt, profile: Profile) -> None:
@@ -48,6 +92,7 @@ class Receipt:
         _require(root == header.requests_root, "the contents are not those in the header")
         self.signers = _signers(wire.finality, profile)
         self.member: int = wire.member
+        self.signed_by = _signer(wire) if wire.HasField("authorisation") else None
         self.numbers = (wire.client, wire.request.seq) if wire.HasField("blind") else None
         self.place = place
         self.fact = fact
@@ -69,7 +114,7 @@ class BalanceProof:
 
     def __init__(self, wire: proof_pb2.BalanceProof, profile: Profile) -> None:
         account, header = wire.account, wire.finality.header
-        _require(1 <= account.state <= 3, "the account's state is unknown")
+        _require(1 <= account.state <= 5, "the account's state is unknown")
         sums = struct.pack("<qQQ", account.balance, account.held, account.overdraft)
         leaf = _sized(wire.blind, BLIND_BYTES) + _numbers(account.id, account.owner) + sums
         leaf += _currency(account.currency) + bytes([account.state - 1, 0, 0, 0, 0])
@@ -147,6 +192,10 @@ def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
             return Held(id, Payment(transfer, wire.currency), lifetime_ms)
         case Release(id):
             return Released(id)
+        case Offer(transfer, lifetime_ms):
+            return Offered(Payment(transfer, wire.currency), lifetime_ms)
+        case Withdraw():
+            return Withdrawn(operation, wire.currency)
     return Administered(operation, wire.currency or None)
 
 
@@ -169,6 +218,8 @@ def _leaf_head(wire: proof_pb2.Receipt) -> bytes:
 
 
 def _event_fact(event: events.Event) -> Fact:
+    if event.kind == "accepted":
+        return Settled((Payment(event.transfer, event.currency),))
     return Unpaid(event)
 
 
@@ -176,8 +227,17 @@ def _event_leaf(wire: proof_pb2.Receipt, event: events.Event) -> bytes:
     is_alone = not (wire.HasField("request") or wire.HasField("currency") or wire.legs)
     _require(is_alone, "the receipt of an event shows no request")
     stated = {field.name for field, _ in wire.event.ListFields() if field.containing_oneof}
-    _require(stated == {"hold"}, "the event's fields are not those of its kind")
-    leaf = _leaf_head(wire) + bytes([55]) + _numbers(event.payer, wire.event.hold)
+    tag, expected = ENDINGS.get(event.kind, (0, None))
+    _require(stated == expected, "the event ends nothing, or its fields are not those of its kind")
+    told = event.payer if event.payee is None else event.payee
+    _require(wire.member == told, "the receipt's member is not the event's")
+    leaf = _leaf_head(wire) + bytes([tag]) + _numbers(event.payer)
+    if event.hold is None:
+        _require(re.fullmatch(UUID, event.payment_id), "a payment id is a UUID in lower case")
+        leaf += bytes.fromhex(event.payment_id.replace("-", ""))
+    else:
+        leaf += _numbers(event.hold)
+    leaf += _sized(wire.event.reason.encode(), 4 if event.kind == "rejected" else 0)
     transfer, reference = event.transfer, event.transfer.reference.encode()
     _require(len(reference) <= 64, "a reference holds at most 64 bytes")
     leaf += _numbers(transfer.payer, transfer.payee, transfer.amount)
@@ -208,9 +268,58 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
             leaf += b"\3" + _numbers(id) + _transfer(transfer)
         case Release(id):
             leaf += b"\4" + _numbers(id)
+        case Offer(transfer, lifetime_ms):
+            leaf += bytes([56]) + _numbers(lifetime_ms) + _transfer(transfer)
+        case Accept(payer, payment_id):
+            leaf += bytes([57]) + _numbers(payer) + uuid.UUID(payment_id).bytes
+        case Reject(payer, payment_id, reason):
+            leaf += bytes([58]) + _numbers(payer) + uuid.UUID(payment_id).bytes + reason.encode()
+        case Withdraw(account, amount, reference):
+            leaf += bytes([62]) + _numbers(account, amount) + _text(reference)
         case _:
             leaf += _admin(operation)
     return leaf
+
+
+def _signer(wire: proof_pb2.Receipt) -> Signer:
+    """Checks that the ledger accepted a signature, and that it is of this very request."""
+    it, header = wire.authorisation, wire.finality.header
+    first, signature = wire.path.index - it.position, _sized(it.signature.ed25519, 64)
+    _require(first >= 0, "the batch would begin before its block")
+    leaf = _numbers(first, wire.member, it.key) + signature + _numbers(*it.approvers)
+    is_accepted = _root(_hash("signature", leaf), it.path) == header.requests_root
+    _require(is_accepted, "the sender's signature is not the one that the ledger accepted")
+
+    for given in (it.public_key, it.stamp, *it.legs, *it.leaves, *it.groups):
+        _sized(given, DIGEST_BYTES)
+    group, place = divmod(it.position, signed.GROUP_LEAVES)
+    leaves, groups = list(it.leaves), list(it.groups)
+    fits = place <= len(leaves) < signed.GROUP_LEAVES and group <= len(groups)
+    _require(fits and len(it.legs) == len(wire.legs), "the signed tree has another shape")
+    leaves.insert(place, signed.leaf(it.stamp, _signed_operation(wire)))
+    groups[group:group] = signed.groups(leaves)
+    scope = it.timeline, wire.member, it.key, it.signature.expires_s
+    try:
+        key = Ed25519PublicKey.from_public_bytes(it.public_key)
+        key.verify(signature, signed.message(header.cluster, *scope, groups))
+    except InvalidSignature:
+        raise InvalidProof("the sender's signature is not that of this request") from None
+    return Signer(it.key, it.public_key, tuple(it.approvers))
+
+
+def _signed_operation(wire: proof_pb2.Receipt) -> bytes:
+    if wire.HasField("event"):
+        it = events.event(wire.event, Place(0, 0), 0)
+        _require(it.kind in ("accepted", "rejected"), "no request brought this event about")
+        offer = it.payer, it.payment_id
+        answer = Accept(*offer) if it.kind == "accepted" else Reject(*offer, wire.event.reason)
+        return operation_bytes(model.wire_request(0, answer), [])
+    shown = (_transfer(model.read_transfer(it)) for it in wire.request.linked.transfers)
+    legs = [
+        signed.leg(given, next(shown)) if leg.HasField("blind") else given
+        for leg, given in zip(wire.legs, wire.authorisation.legs, strict=True)
+    ]
+    return operation_bytes(wire.request, legs)
 
 
 def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> list[bytes]:
@@ -249,6 +358,10 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return b"\x14" + _numbers(it.account) + bytes([it.frozen])
         case "close_account":
             return b"\x15" + _numbers(it.account)
+        case "set_blocked":
+            return bytes([64]) + _numbers(it.account) + bytes([it.debits, it.credits])
+        case "issue" if it.reference:
+            return bytes([63]) + _numbers(it.account, it.amount) + _text(it.reference)
         case "issue":
             return b"\x16" + _numbers(it.account, it.amount)
         case "set_overdraft":
@@ -314,15 +427,15 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
     _require(last.epoch == 0, "the keys of the header's membership epoch are not known")
     vote = b"kestrel vote v1" + profile.cluster + _numbers(last.term, last.height)
     vote += _header_hash(last)
-    signers = [signed.replica for signed in finality.votes]
+    signers = [cast.replica for cast in finality.votes]
     _require(len(set(signers)) == len(signers), "a replica is listed twice among the signers")
     _require(2 * len(signers) > len(profile.replicas), "fewer than a majority signed")
-    for signed in finality.votes:
+    for cast in finality.votes:
         try:
-            key = Ed25519PublicKey.from_public_bytes(profile.replicas[signed.replica].public_key)
-            key.verify(signed.signature, vote)
+            key = Ed25519PublicKey.from_public_bytes(profile.replicas[cast.replica].public_key)
+            key.verify(cast.signature, vote)
         except (IndexError, InvalidSignature):
-            why = f"the signature of replica {signed.replica} is not valid for this cluster"
+            why = f"the signature of replica {cast.replica} is not valid for this cluster"
             if last.cluster != profile.cluster:
                 why = (
                     f"it is of cluster {last.cluster.hex():.12}, and the profile is another's. If "

@@ -140,7 +140,6 @@ impl OldLedger {
 
     fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
         match operation {
-            Operation::Identified(_) => unreachable!("rules 1 read no batch that has a payment id"),
             Operation::Transfer(_) | Operation::Linked(_) => {
                 self.link(sender, operation.payments())
             }
@@ -148,6 +147,7 @@ impl OldLedger {
             Operation::Confirm(confirm) => self.confirm(sender, confirm),
             Operation::Release(id) => self.release(sender, *id),
             Operation::Admin(admin) => self.administer(sender, admin),
+            _ => unreachable!("rules 1 read no batch that has a later operation"),
         }?;
         for (leg, account) in operation.denominating_accounts().enumerate() {
             let slot = self.accounts.find(account).expect("the request settled");
