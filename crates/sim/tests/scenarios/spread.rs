@@ -2,7 +2,7 @@
 
 use kestrel_replica::{Notice, SpreadStep, Tuning};
 use kestrel_sim::timed::{Cluster, Packets, Setup};
-use kestrel_wan::{Delays, Loss};
+use kestrel_wan::Loss;
 
 use super::{Duration, MS, assert_within, loss::networks, seed};
 
