@@ -87,14 +87,14 @@ impl Observer {
         Some((*sent, height.max(self.wants_block_above.map_or(height, Height::next))))
     }
 
-    /// Runs whenever the final height may have risen or a survey may have been confirmed.
-    pub(crate) fn review(&mut self, final_height: Height) {
-        if final_height > self.last_block.0 {
-            self.last_block = (final_height, self.current_at);
+    /// Runs whenever the height that reads find may have risen, or a survey may have been confirmed.
+    pub(crate) fn review(&mut self, readable: Height) {
+        if readable > self.last_block.0 {
+            self.last_block = (readable, self.current_at);
         }
-        self.wants_block_above.take_if(|above| *above < final_height);
+        self.wants_block_above.take_if(|above| *above < readable);
         let is_reached =
-            |(_, height): &(_, Option<Height>)| height.is_some_and(|it| it <= final_height);
+            |(_, height): &(_, Option<Height>)| height.is_some_and(|it| it <= readable);
         if let Some(last) = self.surveys.iter().rposition(is_reached) {
             self.current_at = self.surveys.drain(..=last).next_back().map(|(sent, _)| sent);
         }

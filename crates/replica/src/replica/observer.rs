@@ -132,7 +132,8 @@ impl Replica {
     pub(super) fn observe(&mut self) {
         let Mode::Observing(observer, catch_up) = &mut self.mode else { return };
         let (chain, cx) = (self.log.chain(), &mut self.shell.context());
-        observer.review(chain.final_height());
+        // Reads find only what is archived, which may be far less than is final.
+        observer.review(self.gateway.archived());
         if self.log.writer.is_timeline_synced()
             && observer::should_pull(chain, self.certifier.certified().height, cx)
         {
