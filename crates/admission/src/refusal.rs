@@ -96,7 +96,8 @@ impl From<Refusal> for Problem {
                     "this replica has memory for only {accounts_max} accounts. Give the replicas more, or \
                      raise `tuning.memory_mib`, and then send the same again, under the same numbers"
                 );
-                (detail, DISKS_FULL_WAIT)
+                // Clients show no detail of an overload.
+                return Self { code: ProblemCode::Stalled, detail, retry_after: DISKS_FULL_WAIT };
             }
             Refusal::Load(wait) => return turned_away(Retry::Overloaded(wait)),
             Refusal::Rate(limit, wait) => (over(limit, "transfers a second"), wait),

@@ -62,7 +62,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 /// Memory that is given back to the system must be faulted in again for the next snapshot, and in a
 /// virtual machine one huge page can take 20 ms. So the allocator gives back every ten minutes, four
 /// times this delay, and not every four seconds. What is larger than 32 MiB still goes at once.
-fn keep_freed_memory() {
+pub(crate) fn keep_freed_memory() {
     const PURGE_DELAY_MS: c_long = 150_000;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
 }

@@ -27,10 +27,12 @@ pub(super) struct SnapshotJob {
 }
 
 impl SnapshotJob {
-    pub(super) fn write(&self, session: &Session<'_>) -> Result<()> {
-        let write = || session.archive.write_snapshot(&self.checkpoint, self.anchor.clone());
-        let bytes = session.persist(write)?;
-        session.progress().note_snapshot(self.anchor.header().height, bytes);
+    pub(super) fn write(self, session: &Session<'_>) -> Result<()> {
+        let height = self.anchor.header().height;
+        let bytes = session
+            .archive
+            .write_snapshot(self.checkpoint, self.anchor, |write| session.persist(write))?;
+        session.progress().note_snapshot(height, bytes);
         Ok(())
     }
 }

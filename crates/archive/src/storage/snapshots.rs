@@ -85,18 +85,26 @@ impl Archive {
         assemble(&head.summary, head.parts.iter().map(|name| self.copies.get(name)))
     }
 
-    /// Stores a state, and returns its size.
-    pub(crate) fn write_snapshot(&self, checkpoint: &Checkpoint, anchor: Anchor) -> Result<u64> {
+    /// Stores a state, and returns its size. Each write goes through `persist`, which may try it again. That lets the
+    /// checkpoint forget each chunk once it is encoded.
+    pub(crate) fn write_snapshot(
+        &self,
+        mut checkpoint: Checkpoint,
+        anchor: Anchor,
+        persist: impl Fn(&dyn Fn() -> Result<String>) -> Result<String>,
+    ) -> Result<u64> {
         let Header { height, term, time, .. } = *checkpoint.header();
         let (count, mut parts) = (checkpoint.manifest().chunks(), Vec::new());
         let (mut chunks, mut part_bytes, mut bytes) = (Vec::new(), 0, 0);
         for index in 0..count {
             let chunk = Bytes::from(checkpoint.chunk(index));
+            checkpoint.release(index + 1);
             part_bytes += chunk.len();
             chunks.push(chunk);
             if part_bytes >= PART_BYTES || index + 1 == count {
                 let stem = format!("state/{height:013}/{:06}", parts.len());
-                parts.push(self.copies.put(&stem, &mem::take(&mut chunks))?);
+                parts.push(persist(&|| self.copies.put(&stem, &chunks))?);
+                chunks.clear();
                 bytes += mem::take(&mut part_bytes) as u64;
             }
         }
@@ -104,6 +112,7 @@ impl Archive {
         let summary = Summary { anchor, manifest, chunks: count as u32 };
         let floor = checkpoint.manifest().globals().floor;
         let stem = format!("{SNAPSHOTS}/{height:013}-{term}-{time}");
-        self.copies.put(&stem, &Head { summary, floor, bytes, parts }).map(|_| bytes)
+        let head = Head { summary, floor, bytes, parts };
+        persist(&|| self.copies.put(&stem, &head)).map(|_| bytes)
     }
 }

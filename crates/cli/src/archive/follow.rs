@@ -56,6 +56,7 @@ pub(super) struct FollowArgs {
 }
 
 pub(super) fn run(args: FollowArgs, json: bool) -> Result<ExitCode> {
+    crate::start::keep_freed_memory();
     crate::logging::start(json);
     let (error, code) = match prepare(args).map(|archiver| (archiver.run(), archiver.report())) {
         Ok((Ok(()), report)) => {

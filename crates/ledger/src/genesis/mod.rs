@@ -7,13 +7,14 @@ use kestrel_types::{
     AccountId, Amount, ClusterId, Credential, Currency, Digest, Globals, Header, Identity, KeyId,
     MemberId, Policy, Refusal, Timestamp,
 };
+use parking_lot::Mutex;
 
 pub use self::sheet::SheetError;
 use crate::{
     Ledger, Limits, Options,
     digest::{ChunkDigests, GenesisParams, Roots},
     ledger::Loaded,
-    parallelism::Pool,
+    parallelism::{Parallelism, Pool},
     rows::AccountRow,
     state::{ROWS_MAX, State},
     storage::{AnyTable, Slot},
@@ -132,11 +133,8 @@ impl Ledger {
     ) -> Result<Self, GenesisError> {
         let pool = Pool::new(options.threads);
         pool.run(usize::MAX, |parallelism| state.tables_mut().map(|table| table.open(parallelism)));
-        let mut accounts = state.accounts.rows().iter().zip(0..);
-        if let Some((twin, _)) =
-            accounts.find(|(row, slot): &(_, Slot)| state.account(row.id) != Some(*slot))
-        {
-            return Err(GenesisError::Account(twin.id, Refusal::AccountExists));
+        if let Some(twin) = pool.run(usize::MAX, |parallelism| repeated_id(&state, parallelism)) {
+            return Err(GenesisError::Account(twin, Refusal::AccountExists));
         }
 
         let lens = state.tables().map(AnyTable::final_len);
@@ -147,6 +145,19 @@ impl Ledger {
         let loaded = Loaded { header, params, globals, roots, state, chunks, earlier_seal: None };
         Ok(Self::new(loaded, pool))
     }
+}
+
+/// The lowest id that two accounts share.
+fn repeated_id(state: &State, parallelism: Parallelism) -> Option<AccountId> {
+    let (rows, found) = (state.accounts.rows(), Mutex::new(Vec::new()));
+    let piece = parallelism.piece(rows.len(), 1 << 14);
+    parallelism.each(rows.chunks(piece).enumerate(), |(nth, rows)| {
+        let slots = rows.iter().zip((nth * piece) as Slot..);
+        let repeated = slots.filter(|(row, slot)| state.account(row.id) != Some(*slot));
+        let lowest = repeated.map(|(row, _)| row.id).min();
+        found.lock().extend(lowest);
+    });
+    found.into_inner().into_iter().min()
 }
 
 /// Adds an account without indexing it: that is far quicker for all of them at once.

@@ -199,6 +199,9 @@ impl<R: Read> Read for Newlines<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         loop {
             let (read, mut kept) = (self.input.read(buffer)?, 0);
+            if !self.follows_return && !buffer[..read].contains(&b'\r') {
+                return Ok(read);
+            }
             for at in 0..read {
                 let byte = buffer[at];
                 if !(self.follows_return && byte == b'\n') {

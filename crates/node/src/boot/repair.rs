@@ -77,7 +77,8 @@ impl<D: Disk> Files<D> {
         };
 
         execution.finality().into_iter().for_each(|snapshot| history.skip_to_snapshot(snapshot));
-        let (tail, save) = replay(reporter, (log, &blocks), execution, history)?;
+        let (tail, save) =
+            replay(reporter, (log, &blocks), execution, history, options.ledger_at_boot.threads)?;
         execution.ledger().set_options(options.ledger);
         // The next snapshot will remove the older one, which that replay may have needed.
         history.sync()?;

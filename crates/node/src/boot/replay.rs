@@ -8,7 +8,11 @@
 //! A block gets a digest of its own if it gets a snapshot, or if the log lacks its certified header.
 //! Only certificates are believed: a logged header that none confirms may be a faulty build's.
 
-use std::{mem, sync::Arc};
+use std::{
+    io, mem, panic,
+    sync::{Arc, mpsc},
+    thread,
+};
 
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::Divergence;
@@ -17,8 +21,10 @@ use kestrel_types::{Block, Claim, Executed, FinalBlock, Finality};
 
 use crate::{ExecutionWorker, Fatal, SnapshotWork, divergence::Reporter, snapshots::is_costly};
 
-/// How much of the log is executed at once. The results take some thirty times as much memory.
-const BYTES_MAX: usize = 1 << 20;
+/// How much of the log is executed at once,
+const BYTES_MAX: usize = 8 << 20;
+/// unless it holds more requests than this. The result of each takes some 300 bytes.
+const REQUESTS_MAX: u64 = 1 << 16;
 
 /// A state that is to be saved, with the proof of its header.
 pub(super) type Unsaved = (Checkpoint, Finality);
@@ -31,6 +37,29 @@ pub(super) fn replay<D: Disk>(
     (log, blocks): (&Log<D>, &[Logged]),
     execution: &mut ExecutionWorker,
     history: &mut History<D>,
+    threads: usize,
+) -> Result<(Vec<Logged>, Option<Unsaved>), Fatal> {
+    let append = |run: Vec<FinalBlock>| run.iter().try_for_each(|block| history.append(block));
+    if threads <= 1 {
+        return execute_runs(reporter, (log, blocks), execution, append);
+    }
+    // One thread applies every request, so nothing else is left to it.
+    thread::scope(|scope| {
+        let (sender, runs) = mpsc::sync_channel(0);
+        let appender = scope.spawn(move || runs.into_iter().try_for_each(append));
+        let hand_on =
+            move |run| sender.send(run).map_err(|_| io::Error::other("the history has failed"));
+        let replayed = execute_runs(reporter, (log, blocks), execution, hand_on);
+        appender.join().unwrap_or_else(|panic| panic::resume_unwind(panic))?;
+        replayed
+    })
+}
+
+fn execute_runs<D: Disk>(
+    reporter: &Reporter<D>,
+    (log, blocks): (&Log<D>, &[Logged]),
+    execution: &mut ExecutionWorker,
+    mut append: impl FnMut(Vec<FinalBlock>) -> io::Result<()>,
 ) -> Result<(Vec<Logged>, Option<Unsaved>), Fatal> {
     let (mut rest, mut save, mut is_due) = (blocks, None, false);
     while let Some(first) = rest.iter().position(|logged| logged.certificate.is_some()) {
@@ -52,8 +81,8 @@ pub(super) fn replay<D: Disk>(
         } else {
             redo(reporter, &log.load(run)?, execution)?
         };
-        done.iter().try_for_each(|block| history.append(block))?;
         rest = &rest[done.len()..];
+        append(done)?;
         let accounts = execution.final_state().account_count();
         save.take_if(|(checkpoint, _)| is_costly(checkpoint, accounts));
     }
@@ -66,9 +95,14 @@ pub(super) fn replay<D: Disk>(
 /// How many blocks at the start of `log` make a run.
 fn run_length(log: &[Logged], execution: &ExecutionWorker) -> usize {
     let (mut parent, mut bytes, mut length) = (*execution.final_state().header(), 0, 0);
+    let requests_before = parent.requests_total;
     for (nth, logged) in log.iter().enumerate() {
         let Some(header) = logged.header.filter(|it| it.parent == parent.hash()) else { break };
-        if bytes >= BYTES_MAX || execution.is_snapshot_due(&parent, &header) {
+        let requests = parent.requests_total.saturating_sub(requests_before);
+        if bytes >= BYTES_MAX
+            || requests >= REQUESTS_MAX
+            || execution.is_snapshot_due(&parent, &header)
+        {
             break;
         }
         (parent, bytes) = (header, bytes + size_of::<Executed>() + logged.block_bytes());

@@ -1,7 +1,8 @@
 //! The snapshot worker: saves this replica's snapshots, lends them to peers, and fetches theirs.
 //!
 //! All of it shares a disk with the log, whose syncs are urgent. So it goes a slice at a time, at a set pace,
-//! unless a peer waits or the ledger changes so fast that pauses would cost memory. The worker also watches the free space on the disk.
+//! unless a peer waits or the ledger changes so fast that pauses would cost memory or a long replay.
+//! The worker also watches the free space on the disk.
 
 mod download;
 mod fetch;
@@ -342,6 +343,7 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                     self.receive(route, &bytes, now, out)?;
                 }
                 SnapshotWork::Save(snapshot) => self.save(*snapshot)?,
+                SnapshotWork::Hurry => self.saving.iter_mut().for_each(|it| it.is_urgent = true),
                 SnapshotWork::Seals(proof) => {
                     self.seals.learn(*proof, self.writing_sealed());
                     self.certify(out)?;

@@ -35,6 +35,17 @@ impl Schedule {
         Self { requests: u64::MAX, blocks, period: Duration::ZERO }
     }
 
+    /// Whether `header` is the first to lie two milestones' requests above a snapshot, which had so many in
+    /// all. If that is still being written, it must hurry, or a restart would have much to replay.
+    pub(crate) fn makes_overdue(
+        &self,
+        requests_total: u64,
+        [parent, header]: [&Header; 2],
+    ) -> bool {
+        let limit = requests_total.saturating_add(self.requests.saturating_mul(2));
+        parent.requests_total < limit && limit <= header.requests_total
+    }
+
     /// Whether `header`, which follows `parent`, gets a snapshot, when `last` got the last one.
     pub(crate) fn is_due(&self, [last, parent, header]: [&Header; 3]) -> bool {
         let (requests, blocks) = (u128::from(self.requests), u128::from(self.blocks.max(1)));
