@@ -184,13 +184,13 @@ fn decode(page: pb::FeedPage) -> Result<(FeedPage, Cursor), Invalid> {
     Ok((FeedPage { entries, events }, next.into()))
 }
 
-fn event(wire: &pb::FeedEvent) -> Result<FeedEvent, Invalid> {
+pub(crate) fn event(wire: &pb::FeedEvent) -> Result<FeedEvent, Invalid> {
     let event = wire.event.as_ref().ok_or(Invalid("an event is missing"))?.checked(wire.index)?;
     let place = Place { height: Height(wire.height), index: wire.index };
     Ok(FeedEvent { place, time: Timestamp(wire.time_us), event })
 }
 
-fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
+pub(crate) fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
     let sent = |sent: pb::LogEntry| match <(ClientId, Request, Effect)>::try_from(sent)? {
         (client, request, Effect::Recorded(outcome)) => {
             Ok(Sent { client: client.number, request, outcome })

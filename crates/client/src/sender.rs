@@ -60,11 +60,32 @@ impl Client {
         Ok(Sender { client: self.clone(), numbers, lease: Some(lease) })
     }
 
+    /// Likewise, but with no claim, for a caller that gives each operation a new random payment id. If a
+    /// clone of the machine has taken the number, the request is then an [`Error::Conflict`]: abandon the
+    /// sender, and send the same id with another.
+    pub async fn leased_sender_for_ids(&self, lease: Lease) -> Result<Sender, Error> {
+        let numbers = match lease.numbers {
+            Some(left) if self.agrees_with(left).await? => left,
+            _ => self.new_numbers().await?,
+        };
+        Ok(Sender { client: self.clone(), numbers, lease: Some(lease) })
+    }
+
+    async fn agrees_with(
+        &self,
+        Numbers { client, next, timeline }: Numbers,
+    ) -> Result<bool, Error> {
+        let used = self.used(client, true).await?;
+        Ok(!used.retired() && (used.timeline(), used.next_seq) == (timeline.0, next.0))
+    }
+
     /// Two clones of a machine have equal leases, and the ledger agrees with both. So each claims the
     /// next number with a random reference, and the ledger records only one.
-    async fn take_over(&self, Numbers { client, next, timeline }: Numbers) -> Result<bool, Error> {
-        let used = self.used(client, true).await?;
-        if used.retired() || (used.timeline(), used.next_seq) != (timeline.0, next.0) {
+    async fn take_over(
+        &self,
+        left @ Numbers { client, next, timeline }: Numbers,
+    ) -> Result<bool, Error> {
+        if !self.agrees_with(left).await? {
             return Ok(false);
         }
         let claim = remark(format!("lease {:032x}", rand::random::<u128>()));

@@ -98,6 +98,7 @@ impl Client {
             to_time_us: period.to_time.map(|time| time.0),
             cursor: period.cursor.map(Into::into),
             limit: period.limit.unwrap_or_default(),
+            reference: String::new(),
             token,
         };
         let (read, page) = self

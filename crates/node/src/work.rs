@@ -3,7 +3,6 @@
 use kestrel_ledger::{Checkpoint, FinalState, Ledger};
 use kestrel_replica::{
     ArchiveJob, Command, Envelope, Event, ExecutionJob, Halt, LogJob, Notice, Reply, SnapshotJob,
-    Unresolved,
 };
 use kestrel_types::{Finality, Height, Timeline};
 
@@ -18,7 +17,7 @@ pub enum Work {
     /// For the [`ArchiveWorker`].
     Archive(ArchiveWork),
     /// For the [`Resolver`].
-    Resolve(Unresolved),
+    Resolve(crate::ResolveWork),
     /// For the [`SnapshotWorker`].
     Snapshot(SnapshotWork),
     /// For a peer.

@@ -28,6 +28,8 @@ const ERRANDS_MAX: usize = 12;
 const TRIM_CHANCE: f64 = 0.2;
 /// The chance that a real client is given a batch too, whenever a client is stirred.
 const REAL_CLIENT_CHANCE: f64 = 0.3;
+/// Likewise for a batch of payments with ids.
+const PAYMENT_ID_CHANCE: f64 = 0.15;
 /// Which of the clients acts for the operator, if there are that many.
 pub(crate) const OPERATORS_CLIENT: usize = MEMBERS as usize;
 
@@ -52,6 +54,8 @@ pub(crate) enum Call {
     },
     /// It came from a [real client](crate::real_clients).
     OnStream(Batch),
+    /// It came from a [payer that uses ids](crate::payers).
+    ById(Batch),
 }
 
 pub(crate) enum Asked {
@@ -108,6 +112,11 @@ impl Clients {
         self.last_errand
     }
 
+    pub(crate) fn next_call(&mut self) -> CallId {
+        self.last_call += 1;
+        CallId(self.last_call)
+    }
+
     pub(crate) fn next_errand(&mut self) -> ErrandId {
         self.last_errand.0 += 1;
         self.last_errand
@@ -133,6 +142,9 @@ impl World {
         let pause = self.rng.spread(us(200), self.scenario.client_pause_max);
         self.event_queue.after(pause, Happening::StirClients);
         self.trim_history();
+        if self.rng.chance(PAYMENT_ID_CHANCE) {
+            self.pay_by_id();
+        }
         let real = self.rng.index(self.real_clients.count());
         if self.rng.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
             self.begin_real_batch(real);
@@ -259,8 +271,7 @@ impl World {
         let timeout = self.rng.spread(self.scenario.client_timeout_min, ms(1500));
         self.event_queue.after(timeout, Happening::Retry { client, errand, tried: replica });
         let Some(process) = &self.machines[replica.index()].process else { return };
-        self.clients.last_call += 1;
-        let (call, sender) = (CallId(self.clients.last_call), &self.clients.all[client]);
+        let (call, sender) = (self.clients.next_call(), &self.clients.all[client]);
         let (event, asked) = match &sender.errands[&errand] {
             Errand::Settle(requests) => {
                 let passing = self.rng.chance(0.03);
@@ -302,6 +313,10 @@ impl World {
         let refusal = matches!(reply, Reply::Retry(..));
         ensure!(trusted || refusal, ComingBack, "suspect replica {replica} gave {reply:?}");
         match (&reply, &call) {
+            (Reply::Answered(_, answers), Call::ById(batch)) => {
+                let oldest = self.too_old_below(replica);
+                self.chain.payment_ids.check_answers(oldest, batch, answers, &mut self.marks)?;
+            }
             (Reply::Answered(_, answers), Call::OnStream(batch)) => {
                 self.check_answers(replica, batch, answers)?;
                 self.real_clients.overhear(batch, answers);

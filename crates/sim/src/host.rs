@@ -205,7 +205,9 @@ impl World {
             Work::Execution(ExecutionWork::Job(ExecutionJob::Finalize(blocks))) => {
                 self.port(replica).on_final(now, blocks)
             }
-            Work::Resolve(batch) => self.port(replica).on_resolving(batch.call),
+            Work::Resolve(kestrel_node::ResolveWork::Repeats(batch)) => {
+                self.port(replica).on_resolving(batch.call)
+            }
             _ => {}
         }
         match work {

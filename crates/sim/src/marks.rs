@@ -91,6 +91,12 @@ marks! {
     RepeatAnswered,
     /// The same, for a first attempt in the cluster that this one was restored from.
     RepeatFromBackup,
+    /// A payment id was sent with another payment than its first.
+    PaymentIdConflict,
+    /// A payment id may have been used in history that is past retention.
+    PaymentIdTooOld,
+    /// A gateway lacked history that might have held a payment id.
+    PaymentIdInAGap,
     /// A number that was used for another operation got `conflict`.
     Conflict,
     /// A repeat reached a replica that had yet to fill in its history.

@@ -6,8 +6,10 @@ use std::{
     time::Duration,
 };
 
-use kestrel_node::{ArchiveWork, ExecutionWork, Fatal, LogWork, Node, SnapshotWork, Work, Worker};
-use kestrel_replica::{CallId, Clock, Event, Unresolved};
+use kestrel_node::{
+    ArchiveWork, ExecutionWork, Fatal, LogWork, Node, ResolveWork, SnapshotWork, Work, Worker,
+};
+use kestrel_replica::{CallId, Clock, Event};
 use kestrel_store::SimDisk;
 use kestrel_types::{Claim, Digest, Height, Term};
 
@@ -73,7 +75,7 @@ pub(crate) struct Queues {
     pub(crate) execution: Vec<ExecutionWork>,
     pub(crate) archive: Vec<ArchiveWork>,
     pub(crate) snapshots: Vec<SnapshotWork>,
-    pub(crate) resolver: Vec<Unresolved>,
+    pub(crate) resolver: Vec<ResolveWork>,
 }
 
 impl Queues {

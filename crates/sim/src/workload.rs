@@ -85,7 +85,7 @@ fn reference(rng: &mut Rng) -> String {
     }
 }
 
-fn transfer(member: MemberId, rng: &mut Rng) -> Transfer {
+pub(crate) fn transfer(member: MemberId, rng: &mut Rng) -> Transfer {
     let own = AccountId(member.0 + MEMBERS * rng.within(0..=ACCOUNTS_MAX / MEMBERS - 1));
     Transfer {
         from: if rng.chance(0.03) { account(rng) } else { own },

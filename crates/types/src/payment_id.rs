@@ -178,9 +178,11 @@ impl Operation {
         }
     }
 
-    /// Whether the two are attempts at one request. Their creation times may differ.
+    /// Whether the two are attempts at one request. Their creation times may differ, and a repeat
+    /// under the first one's number may leave its id out.
     pub fn repeats(&self, first: &Self) -> bool {
-        self.payment_id() == first.payment_id() && self.inner() == first.inner()
+        self.payment_id().is_none_or(|id| Some(id) == first.payment_id())
+            && self.inner() == first.inner()
     }
 }
 

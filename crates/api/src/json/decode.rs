@@ -126,7 +126,13 @@ impl<'de> Visitor<'de> for Object<'_> {
             read.inspect_err(|_| writer.within(format_args!(".{}", field.name)))?;
         }
         let fields = || (0..).zip(&layout.0).map(|(nth, field)| (field, given & 1 << nth != 0));
-        if let Some((missing, _)) = fields().find(|(it, is_given)| it.is_required && !is_given) {
+        // Half a number is an error, even beside a payment id.
+        let has_only_an_id = || {
+            fields().any(|(it, is_given)| is_given && it.name == "payment_id")
+                && !fields().any(|(it, is_given)| is_given && it.is_replaced_by_id)
+        };
+        let is_needed = |it: &Field| it.is_required && !(it.is_replaced_by_id && has_only_an_id());
+        if let Some((missing, _)) = fields().find(|(it, is_given)| !is_given && is_needed(it)) {
             writer.within(format_args!(".{}", missing.name));
             return Err(writer.complain("is missing".into()));
         }

@@ -10,7 +10,7 @@ use std::{
 use prost::Name;
 use prost_reflect::{FieldDescriptor, Kind, MessageDescriptor};
 
-use super::{POOL, alternatives, descriptor, is_required, short_name};
+use super::{POOL, alternatives, descriptor, is_replaced_by_id, is_required, short_name};
 
 /// By the message's full name. Each is made on first use, since some messages have no JSON form.
 static LAYOUTS: LazyLock<HashMap<String, OnceLock<Layout>>> = LazyLock::new(|| {
@@ -26,6 +26,7 @@ pub(super) struct Field {
     pub(super) shape: Shape,
     pub(super) is_list: bool,
     pub(super) is_required: bool,
+    pub(super) is_replaced_by_id: bool,
     /// Whether it is one of those of which the message holds exactly one.
     pub(super) is_alternative: bool,
 }
@@ -55,6 +56,7 @@ impl Layout {
             shape: Shape::new(field.kind()),
             is_list: field.is_list(),
             is_required: is_required(&field),
+            is_replaced_by_id: is_replaced_by_id(&field),
             is_alternative: alternatives(message).contains(&field),
         };
         assert!(message.fields().len() <= u64::BITS as usize, "a set of fields is one word");

@@ -51,6 +51,14 @@ pub fn is_required(field: &FieldDescriptor) -> bool {
     field.containing_oneof().is_none() && !may_be_empty
 }
 
+/// Whether a required field may be left out of a request that has a `payment_id`.
+fn is_replaced_by_id(field: &FieldDescriptor) -> bool {
+    matches!(
+        (field.parent_message().name(), field.name()),
+        ("Request" | "SubmitTransferRequest", "client" | "seq")
+    )
+}
+
 /// The fields of which a message holds exactly one.
 fn alternatives(message: &MessageDescriptor) -> Vec<FieldDescriptor> {
     let oneof = message.oneofs().find(|oneof| !oneof.is_synthetic());

@@ -5,7 +5,7 @@ use kestrel_types::{BATCH_REQUESTS_MAX, LINKED_TRANSFERS_MAX, TEXT_BYTES_MAX};
 use prost_reflect::{EnumDescriptor, FieldDescriptor, FileDescriptor, Kind, MessageDescriptor};
 use serde_json::{Map, Value, json};
 
-use super::{POOL, alternatives, is_required, short_name};
+use super::{POOL, alternatives, is_replaced_by_id, is_required, short_name};
 
 /// The `components.schemas` of a document, which grows by whatever is referred to.
 #[derive(Default)]
@@ -24,13 +24,22 @@ impl Schemas {
         self.define(message.name(), |schemas| {
             let fields = || message.fields();
             let properties = fields().map(|it| (it.name().to_owned(), schemas.field(&it)));
-            let required = fields().filter(is_required).map(|field| field.name().to_owned());
+            let name = |field: FieldDescriptor| field.name().to_owned();
+            let required =
+                fields().filter(|it| is_required(it) && !is_replaced_by_id(it)).map(name);
             let mut schema = json!({
                 "type": "object",
                 "properties": properties.collect::<Value>(),
                 "required": required.collect::<Value>(),
                 "additionalProperties": false,
             });
+            let numbers = Vec::from_iter(fields().filter(is_replaced_by_id).map(name));
+            if !numbers.is_empty() {
+                schema["anyOf"] = json!([{ "required": numbers }, { "required": ["payment_id"] }]);
+                schema["dependentRequired"] =
+                    numbers.iter().map(|it| (it.clone(), json!(numbers))).collect();
+                schema["dependentRequired"]["created_s"] = json!(["payment_id"]);
+            }
             let alternatives = alternatives(message);
             if !alternatives.is_empty() {
                 let each = alternatives.iter().map(|field| json!({ "required": [field.name()] }));
@@ -95,6 +104,7 @@ fn bounds(field: &FieldDescriptor) -> Vec<(&'static str, Value)> {
     match (field.parent_message().name(), field.name()) {
         (_, "reference" | "name") => vec![("maxLength", TEXT_BYTES_MAX.into())],
         (_, "currency") => vec![("pattern", "^[A-Z]{3}$".into())],
+        (_, "payment_id") => vec![("format", "uuid".into())],
         (_, "hash") => vec![("pattern", "^[0-9a-f]{64}$".into())],
         (_, "requests") => vec![("minItems", 1.into()), ("maxItems", BATCH_REQUESTS_MAX.into())],
         ("Linked", "transfers") => vec![("maxItems", LINKED_TRANSFERS_MAX.into())],

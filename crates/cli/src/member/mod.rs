@@ -8,6 +8,7 @@
 mod administer;
 mod date;
 mod describe;
+mod find;
 mod floor;
 mod history;
 mod limits;
@@ -39,6 +40,8 @@ pub(crate) enum Command {
     Balance(read::BalanceArgs),
     /// Say what became of the request that was sent under a number.
     Request(read::RequestArgs),
+    /// Find a payment by its id or its reference.
+    Payment(find::Args),
     /// List an account's entries, with opening and closing balances.
     Statement(history::StatementArgs),
     /// List a member's requests and incoming payments, or follow them live.
@@ -65,6 +68,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Hold(args) => pay::hold(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,
         Command::Request(args) => read::request(args, json).await,
+        Command::Payment(args) => find::run(args, json).await,
         Command::Statement(args) => history::statement(args, json).await,
         Command::Feed(args) => history::feed(args, json).await,
         Command::Receipt(args) => proof::receipt(args, json).await,

@@ -50,17 +50,19 @@ pub struct Origin {
     pub(crate) is_named: bool,
     /// The block that a log must hold before it takes them.
     pub(crate) after_height: u64,
+    /// A height above which any earlier use of their payment ids must lie.
+    pub(crate) since: Option<u64>,
 }
 
 impl From<u64> for Origin {
     fn from(client: u64) -> Self {
-        Self { client, timeline: None, is_named: false, after_height: 0 }
+        Self { client, timeline: None, is_named: false, after_height: 0, since: None }
     }
 }
 
 impl Origin {
     pub(crate) fn named(client: u64, timeline: TimelineId, after_height: u64) -> Self {
-        Self { client, timeline: Some(timeline), is_named: true, after_height }
+        Self { client, timeline: Some(timeline), is_named: true, after_height, since: None }
     }
 }
 
@@ -76,7 +78,7 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
-    /// Cuts it into runs of consecutive numbers.
+    /// Cuts it into runs of consecutive numbers, or of requests that have none.
     pub(crate) fn into_runs(self) -> Vec<Self> {
         let Self { sink, origin, begun, requests, tags } = self;
         let mut tags = tags.into_iter();
@@ -85,7 +87,10 @@ impl Draft {
             Self { sink: sink.clone(), origin, begun, requests: requests.to_vec(), tags }
         };
         requests
-            .chunk_by(|one, next| one.seq.0.checked_add(1) == Some(next.seq.0))
+            .chunk_by(|one, next| {
+                one.number().or(next.number()).is_none()
+                    || one.seq.0.checked_add(1) == Some(next.seq.0)
+            })
             .map(run)
             .collect()
     }

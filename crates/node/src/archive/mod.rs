@@ -5,6 +5,7 @@
 //! [`Resolver`], behind the blocks in which it will look for them.
 
 mod backfill;
+mod id_search;
 mod resolve;
 
 use std::{io, sync::Arc, time::Duration};
@@ -14,7 +15,10 @@ use kestrel_store::{Disk, History, HistoryReader};
 use kestrel_types::{Certificate, Height, Verifier};
 
 use self::backfill::Backfill;
-pub use self::resolve::Resolver;
+pub use self::{
+    id_search::{IdSearch, submit},
+    resolve::{ResolveWork, Resolver},
+};
 use crate::{ArchiveWork, Fatal, SnapshotWork, Work, Worker};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
@@ -70,7 +74,7 @@ impl<D: Disk> ArchiveWorker<D> {
                 self.snapshot = self.snapshot.max(snapshot.header.height);
                 out(Work::Replica(Event::Archived(snapshot.header.height)));
             }
-            ArchiveJob::Resolve(unresolved) => out(Work::Resolve(unresolved)),
+            ArchiveJob::Resolve(unresolved) => out(Work::Resolve(unresolved.into())),
             ArchiveJob::Serve(route, after) => {
                 out(Work::Send(route.carry(Message::FinalBlocks(self.blocks_after(after)))));
             }
@@ -159,7 +163,8 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
         }
         self.backfill.fill(&mut self.history)?;
 
+        let is_loading = self.history.load_ids();
         let request_due = self.backfill.request(&self.history, now, out);
-        Ok(self.backfill.has_arrived().then_some(now).or(request_due))
+        Ok((is_loading || self.backfill.has_arrived()).then_some(now).or(request_due))
     }
 }

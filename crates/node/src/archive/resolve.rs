@@ -1,4 +1,5 @@
-//! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict.
+//! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict. It also
+//! [searches](super::id_search) for the payment ids that memory could not rule out.
 //!
 //! This may wait for the disk, so it is a worker of its own, and no number of repeats can hold up
 //! the history. Members take turns of equal work (round-robin fair queuing), so one that replays
@@ -13,10 +14,11 @@ use std::{
 use kestrel_replica::{Event, Reply, Retry, Unresolved};
 use kestrel_store::{
     Disk, HistoryReader,
-    history::{Finder, Unavailable},
+    history::{Attempt, Finder, Unavailable},
 };
-use kestrel_types::{Answer, Batch, Effect, MemberId, Place, codec};
+use kestrel_types::{Answer, Batch, ClientId, Effect, MemberId, Place, Request, codec};
 
+use super::IdSearch;
 use crate::{Fatal, Work, Worker};
 
 /// What a member may read in one turn: about a millisecond's work, unless the disk is slow.
@@ -26,6 +28,20 @@ const TURN_BYTES: usize = 256 << 10;
 const WAITING_BYTES_MAX: usize = 96 << 20;
 /// About what a request takes once it is decoded and answered, besides its text and its links.
 const REQUEST_BYTES: usize = 128;
+
+/// A job for the [`Resolver`].
+pub enum ResolveWork {
+    /// A final batch that holds a repeat.
+    Repeats(Unresolved),
+    /// A batch that has not been ordered yet.
+    Ids(Box<IdSearch>),
+}
+
+impl From<Unresolved> for ResolveWork {
+    fn from(unresolved: Unresolved) -> Self {
+        Self::Repeats(unresolved)
+    }
+}
 
 /// Answers the batches that hold a repeat.
 pub struct Resolver<D: Disk> {
@@ -37,8 +53,13 @@ pub struct Resolver<D: Disk> {
 
 #[derive(Default)]
 struct Queue {
-    batches: VecDeque<Pending>,
+    batches: VecDeque<Job>,
     bytes: usize,
+}
+
+enum Job {
+    Repeats(Pending),
+    Ids(IdSearch),
 }
 
 struct Pending {
@@ -53,37 +74,39 @@ impl<D: Disk> Resolver<D> {
         Self { history, queues: BTreeMap::new(), bytes: 0 }
     }
 
-    fn push(&mut self, unresolved: Unresolved, out: &mut dyn FnMut(Work)) {
-        let batch: Batch = codec::decode(&unresolved.batch).expect("this replica encoded it");
-        let mut pending = Pending { unresolved, batch, answers: Vec::new() };
-        let member = pending.batch.client.member;
+    fn push(&mut self, work: ResolveWork, out: &mut dyn FnMut(Work)) {
+        let job = match work {
+            ResolveWork::Repeats(unresolved) => {
+                let batch = codec::decode(&unresolved.batch).expect("this replica encoded it");
+                Job::Repeats(Pending { unresolved, batch, answers: Vec::new() })
+            }
+            ResolveWork::Ids(search) => Job::Ids(*search),
+        };
+        let member = job.batch().client.member;
         let held = self.queues.get(&member).map_or(0, |queue| queue.bytes);
         if self.bytes + held >= WAITING_BYTES_MAX {
-            while !pending.answer_up_to_a_repeat() {
-                pending.answers.push(Answer::HistoryMissing);
-            }
-            return pending.reply(out);
+            return job.finish(&self.history, out);
         }
         let queue = self.queues.entry(member).or_default();
-        queue.bytes += pending.bytes();
-        self.bytes += pending.bytes();
-        queue.batches.push_back(pending);
+        queue.bytes += job.bytes();
+        self.bytes += job.bytes();
+        queue.batches.push_back(job);
     }
 }
 
 impl<D: Disk> Worker for Resolver<D> {
-    type Job = Unresolved;
+    type Job = ResolveWork;
 
     /// Gives each member one turn.
     fn run(
         &mut self,
         now: Duration,
-        jobs: Vec<Unresolved>,
+        jobs: Vec<ResolveWork>,
         out: &mut dyn FnMut(Work),
     ) -> Result<Option<Duration>, Fatal> {
         jobs.into_iter().for_each(|job| self.push(job, out));
         self.queues.retain(|_, queue| {
-            queue.take_turn(&mut self.history.finder(), out);
+            queue.take_turn(&self.history, out);
             let has_more = !queue.batches.is_empty();
             if has_more {
                 out(Work::Replica(Event::Resolving));
@@ -98,21 +121,23 @@ impl<D: Disk> Worker for Resolver<D> {
 impl Queue {
     /// A batch that is not finished goes to the back, so that a member's old repeats do not hold up
     /// its recent ones.
-    fn take_turn<D: Disk>(&mut self, finder: &mut Finder<'_, D>, out: &mut dyn FnMut(Work)) {
+    fn take_turn<D: Disk>(&mut self, history: &HistoryReader<D>, out: &mut dyn FnMut(Work)) {
         // The first lookup reads the index that the others reuse, and may alone cost a whole turn.
-        let mut cost_max = None;
-        while let Some(pending) = self.batches.front_mut() {
-            if pending.unresolved.interest.is_gone() {
-                self.bytes -= pending.bytes();
+        let (finder, mut cost_max) = (&mut history.finder(), None);
+        while let Some(job) = self.batches.front_mut() {
+            if let Job::Repeats(pending) = job
+                && pending.unresolved.interest.is_gone()
+            {
                 pending.abandon(out);
+                self.bytes -= job.bytes();
                 self.batches.pop_front();
                 continue;
             }
-            pending.answer_a_repeat(finder);
+            job.step(finder);
             let is_over = finder.cost() >= *cost_max.get_or_insert(finder.cost() + TURN_BYTES);
-            if let Some(done) = self.batches.pop_front_if(Pending::answer_up_to_a_repeat) {
+            if let Some(done) = self.batches.pop_front_if(Job::is_done) {
                 self.bytes -= done.bytes();
-                done.reply(out);
+                done.finish(history, out);
             } else if is_over {
                 self.batches.rotate_left(1);
             }
@@ -123,26 +148,82 @@ impl Queue {
     }
 }
 
-impl Pending {
-    /// The batch is held both encoded and decoded.
-    fn bytes(&self) -> usize {
-        2 * self.unresolved.batch.len() + REQUEST_BYTES * self.batch.requests.len()
+impl Job {
+    fn batch(&self) -> &Batch {
+        match self {
+            Self::Repeats(pending) => &pending.batch,
+            Self::Ids(search) => &search.batch,
+        }
     }
 
+    /// The batch is held both encoded and decoded.
+    fn bytes(&self) -> usize {
+        let encoded = match self {
+            Self::Repeats(pending) => pending.unresolved.batch.len(),
+            Self::Ids(search) => search.encoded_bytes(),
+        };
+        2 * encoded + REQUEST_BYTES * self.batch().requests.len()
+    }
+
+    fn step<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
+        match self {
+            Self::Repeats(pending) => pending.answer_a_repeat(finder),
+            Self::Ids(search) => search.step(finder),
+        }
+    }
+
+    fn is_done(&mut self) -> bool {
+        match self {
+            Self::Repeats(pending) => pending.answer_up_to_a_repeat(),
+            Self::Ids(search) => search.is_done(),
+        }
+    }
+
+    /// Whatever has not been looked up is told to come again.
+    fn finish<D: Disk>(self, history: &HistoryReader<D>, out: &mut dyn FnMut(Work)) {
+        match self {
+            Self::Repeats(mut pending) => {
+                while !pending.answer_up_to_a_repeat() {
+                    pending.answers.push(Answer::HistoryMissing);
+                }
+                pending.reply(out);
+            }
+            Self::Ids(search) => out(search.finish(history)),
+        }
+    }
+}
+
+/// What became of the first attempt at a request, given what execution made of this one.
+fn look_up<D: Disk>(
+    finder: &mut Finder<'_, D>,
+    client: ClientId,
+    request: &Request,
+    effect: Effect,
+) -> Result<Answer, Unavailable> {
+    let compare = |first: &Attempt| match request.operation.repeats(&first.operation) {
+        true => Answer::Final(first.outcome, first.place),
+        false => Answer::Conflict,
+    };
+    if let Some(id) = request.operation.payment_id()
+        && let Some(first) = finder.find_id(client.member, id)?
+    {
+        return Ok(compare(first));
+    }
+    let first = request.number().map_or(Ok(None), |seq| finder.find(client, seq))?;
+    Ok(first
+        .map_or(if effect == Effect::Retired { Answer::Retired } else { Answer::TooOld }, compare))
+}
+
+impl Pending {
     fn answer_a_repeat<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
         if self.answer_up_to_a_repeat() {
             return;
         }
         let request = &self.batch.requests[self.answers.len()];
-        let found = request.number().map_or(Ok(None), |seq| finder.find(self.batch.client, seq));
         let effect = self.unresolved.effects[self.answers.len()];
-        self.answers.push(match found {
-            Ok(Some(first)) if first.operation == request.operation => {
-                Answer::Final(first.outcome, first.place)
-            }
-            Ok(Some(_)) => Answer::Conflict,
-            Ok(None) if effect == Effect::Retired => Answer::Retired,
-            Ok(None) | Err(Unavailable::Expired { .. }) => Answer::TooOld,
+        self.answers.push(match look_up(finder, self.batch.client, request, effect) {
+            Ok(answer) => answer,
+            Err(Unavailable::Expired { .. }) => Answer::TooOld,
             Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
         });
     }

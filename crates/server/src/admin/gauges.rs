@@ -195,6 +195,12 @@ impl Gauges {
         let lost = count(&Copies(&reports).lost()) as f64;
         page.gauge("history_lost_blocks", "Retained blocks that no replica holds.", lost)?;
         page.gauge("history_floor", "The first retained height.", history.oldest.0 as f64)?;
+        let filters = self.history.id_filter_bytes() as f64;
+        page.gauge(
+            "payment_id_filter_bytes",
+            "The memory of the filters of payment ids.",
+            filters,
+        )?;
         let refuses = self.dispatcher.status.borrow().storage.refuses_members;
         page.gauge(
             "disks_full",

@@ -8,7 +8,7 @@ use std::{
 use kestrel_admission::{AdmissionControl, Offer, Quota, Refusal, turned_away};
 use kestrel_api::{Problem, pb};
 use kestrel_ledger::FinalState;
-use kestrel_node::ExecutionWork;
+use kestrel_node::{ExecutionWork, Work};
 use kestrel_replica::{CallId, Event, Freshness, Listener, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId};
@@ -63,9 +63,20 @@ impl Gateway {
     /// Submits a batch at once, whether or not the future is ever polled. Without a majority the
     /// future may wait for as long as the stall lasts. Dropping it abandons the batch.
     pub fn submit(&self, batch: &Batch) -> impl Future<Output = Submitted> + use<> {
+        self.submit_since(batch, None)
+    }
+
+    /// Likewise, for payment ids that were first sent after the height `since`.
+    pub(crate) fn submit_since(
+        &self,
+        batch: &Batch,
+        since: Option<u64>,
+    ) -> impl Future<Output = Submitted> + use<> {
         let ((sender, receiver), listener) = (oneshot::channel(), Listener::default());
-        let (member, offer) =
-            (batch.client.member, Offer::new(self.next_call(), batch, listener.interest()));
+        let (member, offer) = (
+            batch.client.member,
+            Offer::new(self.next_call(), batch, listener.interest()).since(since),
+        );
         self.usage().charge(Party::Member(member), Resource::Requests, batch.requests.len() as u64);
         let verdict = self.admission().admit(self.monotonic(), &offer);
         match verdict {
@@ -94,7 +105,10 @@ impl Gateway {
     ) {
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
-        self.dispatcher.tell_replica(Event::Submit(submission));
+        match kestrel_node::submit(&self.history, submission) {
+            Work::Replica(event) => self.dispatcher.tell_replica(event),
+            other => self.dispatcher.route(other),
+        }
     }
 
     pub(crate) fn next_call(&self) -> CallId {

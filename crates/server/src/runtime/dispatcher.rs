@@ -9,8 +9,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, SnapshotWork, Work};
-use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Standing, Status, Unresolved};
+use kestrel_node::{ArchiveWork, ExecutionWork, LogWork, ResolveWork, SnapshotWork, Work};
+use kestrel_replica::{Clock, Event, ExecutionJob, Notice, Standing, Status};
 use kestrel_types::{Height, Timestamp};
 use nix::time::ClockId;
 use parking_lot::Mutex;
@@ -59,7 +59,7 @@ pub(crate) struct Dispatcher {
     pub(crate) log: Mailbox<LogWork>,
     pub(crate) execution: Mailbox<ExecutionWork>,
     pub(crate) archive: Mailbox<ArchiveWork>,
-    pub(crate) resolver: Mailbox<Unresolved>,
+    pub(crate) resolver: Mailbox<ResolveWork>,
     pub(crate) snapshots: Mailbox<SnapshotWork>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) calls: Calls,
@@ -146,7 +146,9 @@ impl Dispatcher {
                 Work::Log(job) => log.push(job),
                 Work::Archive(job) => archive.push(job),
                 Work::Resolve(job) => {
-                    resolving.push(job.call);
+                    if let ResolveWork::Repeats(batch) = &job {
+                        resolving.push(batch.call);
+                    }
                     repeats.push(job);
                 }
                 Work::Snapshot(job) => snapshots.push(job),

@@ -84,6 +84,7 @@ pub(crate) struct Chain {
     /// By height. There is one for each term at most.
     candidates: BTreeMap<Height, Vec<Candidate>>,
     fates: BTreeMap<(ClientId, Seq), Fate>,
+    pub(crate) payment_ids: super::payment_ids::PaymentIds,
     retired: BTreeSet<ClientId>,
 }
 
@@ -98,6 +99,7 @@ impl Chain {
             links,
             candidates,
             fates,
+            payment_ids: Default::default(),
             retired,
         }
     }
@@ -271,6 +273,7 @@ impl Chain {
     /// Notes the fate of each request, and returns the balances that its settled ones lead to.
     fn record_requests(&mut self, executed: &Executed) -> Checked<Vec<i64>> {
         check_timelines(executed)?;
+        self.payment_ids.record(executed, self.floor())?;
         let mut balances = self.tip().balances();
         let mut credit = |account: AccountId, amount| balances[account.0 as usize - 1] += amount;
         for (index, (client, request)) in (0..).zip(executed.body.requests()) {
@@ -279,6 +282,7 @@ impl Chain {
             let fate = self.fates.entry((client, seq)).or_default();
             let effect = executed.effects[index as usize];
             match effect {
+                _ if request.number().is_none() => {}
                 Effect::Recorded(outcome) => {
                     ensure!(!is_retired, AtMostOnce, "{seq} of the retired {client:?} was applied");
                     let place = Place { height: executed.header.height, index };

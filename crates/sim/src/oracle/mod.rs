@@ -14,6 +14,7 @@ mod coming_back;
 mod conduct;
 mod custody;
 mod feeds;
+pub(crate) mod payment_ids;
 mod reads;
 mod retention;
 mod time;

@@ -7,7 +7,7 @@ use kestrel_types::{Executed, Header, Height, Timestamp};
 use super::{
     Unavailable,
     files::Serial,
-    index::{Index, skip::Skips, table::Tables},
+    index::{Index, mentions::Posting, skip::Skips, table::Tables},
     segment::{Placement, Salt, Summary},
 };
 
@@ -39,18 +39,24 @@ pub(super) enum Stage {
 
 impl Segment {
     /// A segment of one block.
-    pub(super) fn new(serial: Serial, salt: Salt, block: &Executed, at: Placement) -> Self {
+    pub(super) fn new(
+        serial: Serial,
+        salt: Salt,
+        block: &Executed,
+        ids: &[Posting],
+        at: Placement,
+    ) -> Self {
         let summary = Summary::starting_with(serial, salt, &block.header);
         let mut segment = Self { summary, stage: Stage::Unsealed(Box::default()) };
-        segment.extend(block, at);
+        segment.extend(block, ids, at);
         segment
     }
 
     /// Takes in an adjoining block, whose frame has been added to the file.
-    pub(super) fn extend(&mut self, block: &Executed, at: Placement) {
+    pub(super) fn extend(&mut self, block: &Executed, ids: &[Posting], at: Placement) {
         let Stage::Unsealed(index) = &mut self.stage else { panic!("a sealed segment grew") };
         self.summary.extend(&block.header, at);
-        index.add(&self.summary, block, at);
+        index.add(&self.summary, block, ids, at);
     }
 
     /// Its index, unless it is sealed.
@@ -95,6 +101,11 @@ impl Catalog {
     /// The first height that readers are shown.
     pub(super) fn oldest(&self) -> Height {
         self.floor.max(self.deleted_through.next())
+    }
+
+    /// The heights that readers are shown.
+    pub(super) fn retained(&self) -> RangeInclusive<u64> {
+        self.oldest().0..=self.newest().0
     }
 
     /// The first height that is retained, or that a snapshot needs.
@@ -155,6 +166,12 @@ impl Catalog {
     pub(super) fn held_below(&self, missing: Height) -> Height {
         let below = self.segments.range(..self.position(missing)).next_back();
         below.map_or(self.deleted_through, |segment| segment.summary.last)
+    }
+
+    /// Where the first segment that begins above this height does, or else the height after the newest.
+    pub(super) fn held_above(&self, missing: Height) -> Height {
+        let mut starts = self.segments_from(missing).map(|segment| segment.summary.first);
+        starts.find(|first| *first > missing).unwrap_or(self.newest().max(missing).next())
     }
 
     /// Adds a segment whose heights the catalog [lacks](Self::lacks).

@@ -25,6 +25,9 @@ impl<D: Disk> History<D> {
     pub fn raise_floor(&mut self, floor: Height) {
         let mut catalog = self.shared.catalog.write();
         catalog.floor = catalog.floor.max(floor);
+        let oldest = catalog.oldest();
+        drop(catalog);
+        self.shared.id_filter.write().trim(oldest);
     }
 
     /// Deletes the oldest segment if it lies wholly below the floor, and says whether anything changed.

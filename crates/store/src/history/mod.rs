@@ -35,12 +35,14 @@ mod varint;
 mod writer;
 
 pub use catalog::Extent;
+pub use index::ids::PaymentName;
 use kestrel_types::Height;
 pub use manifest::HistoryOwner;
 pub use query::feed::{Feed, FeedEntry, FeedEvent, FeedQuery, Sent};
 pub use query::find::Finder;
 pub use query::live::FeedNews;
 pub use query::movement::Movement;
+pub use query::payments::{PaymentQuery, Screening};
 pub use query::reader::HistoryReader;
 pub use query::statement::{Statement, StatementEntry, StatementQuery};
 pub use repair::lineage::Lineage;
@@ -72,6 +74,8 @@ pub struct HistoryOptions {
     pub copy_bytes_per_second: u64,
     /// How fast the blocks are reread in search of decay, at most. Zero turns that off.
     pub scrub_bytes_per_second: u64,
+    /// The most memory for the filters of payment ids. A retained id takes 2.5 bytes.
+    pub id_filter_bytes_max: usize,
 }
 
 impl Default for HistoryOptions {
@@ -86,6 +90,7 @@ impl Default for HistoryOptions {
             message_bytes_max: 4 << 20,
             copy_bytes_per_second: 62_500_000,
             scrub_bytes_per_second: 16 << 20,
+            id_filter_bytes_max: 1 << 30,
         }
     }
 }

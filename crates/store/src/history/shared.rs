@@ -10,6 +10,7 @@ use super::{
     HistoryOptions,
     catalog::Catalog,
     files::Serial,
+    index::id_filter::IdFilter,
     query::{cache::Cache, live::Live},
 };
 
@@ -23,6 +24,7 @@ pub(super) struct Shared<D> {
     pub(super) refuted: Mutex<BTreeSet<Height>>,
     /// Files in which the operating system has refused a read, for the writer to try again.
     pub(super) unreadable: Mutex<BTreeSet<Serial>>,
+    pub(super) id_filter: RwLock<IdFilter>,
     pub(super) cache: RwLock<Cache>,
     pub(super) live: Live,
     pub(super) newest_event: Mutex<Height>,
@@ -35,6 +37,7 @@ impl<D> Shared<D> {
         let (live, newest_event) = Default::default();
         Self {
             disk,
+            id_filter: RwLock::default(),
             options,
             live,
             newest_event,

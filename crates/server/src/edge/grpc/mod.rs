@@ -175,6 +175,7 @@ serve! {
         get_member(GetMemberRequest) -> GetMemberResponse;
         get_hold(GetHoldRequest) -> GetHoldResponse;
         get_request(GetRequestRequest) -> GetRequestResponse;
+        find_payments(FindPaymentsRequest) -> FindPaymentsResponse;
         get_client(GetClientRequest) -> GetClientResponse;
         get_header(GetHeaderRequest) -> GetHeaderResponse;
         get_receipt(GetReceiptRequest) -> Receipt;

@@ -52,6 +52,7 @@ fn endpoints() -> Vec<Endpoint> {
         GET  "/v1/holds/{id}"                       GetHold          get_hold;
         GET  "/v1/clients/{client}"                 GetClient        get_client;
         GET  "/v1/clients/{client}/requests/{seq}"  GetRequest       get_request;
+        GET  "/v1/payments"                         FindPayments     find_payments;
         GET  "/v1/receipts/{height}/{index}"        GetReceipt       get_receipt;
         GET  "/v1/header"                           GetHeader        get_header;
         GET  "/v1/feed"                             ReadFeed         read_feed;

@@ -179,7 +179,7 @@ fn is_empty(page: &pb::FeedPage) -> bool {
     page.entries.is_empty() && page.events.is_empty()
 }
 
-fn event(FeedEvent { height, time, event }: &FeedEvent) -> pb::FeedEvent {
+pub(super) fn event(FeedEvent { height, time, event }: &FeedEvent) -> pb::FeedEvent {
     pb::FeedEvent {
         height: height.0,
         index: event.index,
@@ -188,7 +188,7 @@ fn event(FeedEvent { height, time, event }: &FeedEvent) -> pb::FeedEvent {
     }
 }
 
-fn entry(entry: FeedEntry) -> pb::FeedEntry {
+pub(super) fn entry(entry: FeedEntry) -> pb::FeedEntry {
     let sent = |sent: Sent| (sent.client, &sent.request, Effect::Recorded(sent.outcome)).into();
     let credit = |movement: Movement| pb::Credit {
         leg: movement.leg.into(),

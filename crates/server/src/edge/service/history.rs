@@ -169,8 +169,9 @@ impl Service {
     pub(crate) async fn get_statement(
         &self,
         key: &MemberKey,
-        request: pb::GetStatementRequest,
+        mut request: pb::GetStatementRequest,
     ) -> Result<pb::GetStatementResponse, Problem> {
+        let reference = std::mem::take(&mut request.reference);
         let look = move |view: View<'_>| Ok((view.account(request.account)?, *view.state.header()));
         let mut seen = self.view(key, request.token, look).await;
         // Others may have more of the period than this replica, and the last page may be theirs.
@@ -183,8 +184,9 @@ impl Service {
             0 => STATEMENT_ENTRIES,
             limit => limit.min(STATEMENT_ENTRIES_MAX),
         };
+        let bounds = request.clone();
         let read = move |history: &History| {
-            let (from, through) = period(history, &request, height)?;
+            let (from, through) = period(history, &bounds, height)?;
             let (known, limit) = ((height, account.balance), limit as usize);
             let query = StatementQuery { account: account.id, from, through, limit, known };
             // No one balance would be right for both ends of such a period.
@@ -192,7 +194,10 @@ impl Service {
             (!is_inverted).then(|| Ok((from.height, history.statement(&query)?))).transpose()
         };
         let inverted = Invalid("the period begins after its end, or after the newest block");
-        let (first, page) = self.look_up(key, height, read).await?.ok_or(inverted)?;
+        let (first, mut page) = self.look_up(key, height, read).await?.ok_or(inverted)?;
+        if !reference.is_empty() {
+            page.entries.retain(|it| it.movement.reference.as_deref() == Some(&reference));
+        }
         let has_start =
             request.cursor.is_some() || request.from_height.or(request.from_time_us).is_some();
         Ok(pb::GetStatementResponse {

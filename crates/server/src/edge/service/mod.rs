@@ -31,6 +31,7 @@ mod floor;
 mod history;
 mod keys;
 mod live_feeds;
+mod payments;
 mod state;
 mod status;
 mod stream_watcher;

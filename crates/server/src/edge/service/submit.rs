@@ -86,8 +86,8 @@ impl Service {
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
-                "this replica lacks the history that would hold this number: \
-                 send the same again, under the same number, to another",
+                "this replica lacks the history that would hold this request: \
+                 send the same again, under the same number or payment id, to another",
             )),
             Answer::OverBound => Err(retryable(
                 ProblemCode::Overloaded,
@@ -124,6 +124,7 @@ impl Service {
         key: &MemberKey,
         request: pb::SubmitBatchRequest,
     ) -> Result<Vec<Answer>, Problem> {
+        let since = request.since;
         // First, because an invalid batch can take thirty times the memory that it was charged.
         let batch = self.batch(key.identity, request);
         // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
@@ -136,7 +137,7 @@ impl Service {
         self.check_floors(key, &batch).await?;
         // The replica may have been closed while the key was checked.
         self.gateway.lockout().admit(key.identity)?;
-        let submitted = self.gateway.submit(&batch);
+        let submitted = self.gateway.submit_since(&batch, since);
         let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
             // The cause is not known here: it may be an outage, a long queue or a slow history.
             let detail = "this replica had no answer in time, so the outcome is unknown: \

@@ -126,6 +126,7 @@ pub(crate) struct Storage {
     pub(crate) snapshot_interval_blocks: Option<NonZeroU64>,
     pub(crate) retention_mib: Option<NonZeroU64>,
     pub(crate) retention_days: Option<NonZeroU64>,
+    pub(crate) payment_id_filter_mib: Option<std::num::NonZeroU32>,
 }
 
 /// What an operator may have reason to tune.

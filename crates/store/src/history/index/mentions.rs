@@ -36,14 +36,16 @@ pub(in crate::history) enum Key {
     Member(MemberId),
 }
 
+#[inline]
+pub(super) fn mix(word: u64) -> u64 {
+    let product = u128::from(word) * 0x9e37_79b9_7f4a_7c15;
+    product as u64 ^ (product >> 64) as u64
+}
+
 impl Key {
     /// Its posting at position zero.
     #[inline]
     fn posting(self) -> Posting {
-        fn mix(word: u64) -> u64 {
-            let product = u128::from(word) * 0x9e37_79b9_7f4a_7c15;
-            product as u64 ^ (product >> 64) as u64
-        }
         let (kind, id) = match self {
             Self::Account(account) => (0x243f_6a88_85a3_08d3, account.0),
             Self::Member(member) => (0x1319_8a2e_0370_7344, member.0),
@@ -64,6 +66,17 @@ impl Key {
 pub(in crate::history) struct Posting(u64);
 
 impl Posting {
+    /// That of these 47 bits, at position zero.
+    #[inline]
+    pub(super) fn of_hash(hash: u64) -> Self {
+        Self(hash << POSITION_BITS)
+    }
+
+    #[inline]
+    pub(super) fn hash(self) -> u64 {
+        self.0 >> POSITION_BITS
+    }
+
     #[inline]
     pub(in crate::history) fn position(self) -> u32 {
         self.0 as u32 % BLOCKS_MAX
@@ -183,15 +196,25 @@ impl Postings {
         openings.iter().for_each(|opening| note(opening.owner));
         events.iter().flat_map(|event| [event.payer, event.payee]).for_each(note);
         self.newest.extend(members[..end].iter().map(|id| posting(Key::Member(MemberId(*id)))));
+        self.add_keys(&[], header.height);
+    }
 
-        self.last = self.last.max(header.height);
+    /// Adds the last keys of the block at this height.
+    pub(super) fn add_keys(&mut self, keys: &[Posting], height: Height) {
+        self.newest.extend(keys.iter().map(|key| key.at(height.0 as u32)));
+        self.last = self.last.max(height);
         if self.newest.len() >= CHUNK_POSTINGS {
             self.chunks.push((self.last, Chunk::new(&self.newest, 1)));
             self.newest.clear();
         }
     }
 
-    /// The postings in a range of one key, as the table of a segment that starts at `first` has them.
+    /// Every posting, in no order.
+    pub(super) fn all(&self) -> impl Iterator<Item = Posting> {
+        self.chunks.iter().flat_map(|(_, chunk)| &chunk.postings).chain(&self.newest).copied()
+    }
+
+    /// The postings in a range of keys that share their first 29 bits, as the table of a segment that starts at `first` has them.
     pub(in crate::history) fn range(
         &self,
         first: Height,
@@ -202,11 +225,11 @@ impl Postings {
         let buckets = chunks.iter().map(|(_, chunk)| chunk.get(key.share_of(BUCKETS)));
         let mut found = Vec::new();
         // Every open feed scans the newest, so they are first sifted in a way that vectorises.
-        let top = |posting: &Posting| posting.share_of(1 << 31) as u32;
+        let top = |posting: &Posting| posting.share_of(1 << 29) as u32;
         let may_hold =
             |some: &&[_]| some.iter().fold(false, |any, one| any | (top(one) == top(&key)));
         for postings in buckets.chain(self.newest.chunks(64).filter(may_hold)) {
-            let own = postings.iter().filter(|one| one.at(0) == key);
+            let own = postings.iter().filter(|one| top(one) == top(&key));
             found.extend(own.map(|one| one.counted_from(first)).filter(|one| range.contains(one)));
         }
         found.sort_unstable();

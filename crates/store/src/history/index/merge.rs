@@ -99,6 +99,7 @@ pub(in crate::history) struct Merge<F> {
     draft: Draft<F>,
     runs: TableMerge<Run>,
     postings: TableMerge<Posting>,
+    ids: TableMerge<Posting>,
 }
 
 impl<F: File> Merge<F> {
@@ -116,8 +117,9 @@ impl<F: File> Merge<F> {
             level,
             bounds: children.iter().map(|child| child.first).chain([last.last.next()]).collect(),
             last_origin: last.last_origin,
-            runs: TableMerge::new(children.iter().map(|child| child.tables.runs)),
-            postings: TableMerge::new(children.iter().map(|child| child.tables.postings)),
+            runs: TableMerge::new(children.iter().map(|child| Some(child.tables.runs))),
+            postings: TableMerge::new(children.iter().map(|child| Some(child.tables.postings))),
+            ids: TableMerge::new(children.iter().map(|child| child.tables.ids)),
             children: children.iter().map(open).collect::<Result<_, _>>()?,
             draft: Draft::create(disk, serial).map_err(|error| (serial, error))?,
         })
@@ -126,7 +128,8 @@ impl<F: File> Merge<F> {
     /// Writes another slice, and says whether that was the last.
     pub(in crate::history) fn write_slice(&mut self) -> Result<bool, Failure> {
         let is_done = self.runs.advance(&self.children, &mut self.draft)?
-            && self.postings.advance(&self.children, &mut self.draft)?;
+            && self.postings.advance(&self.children, &mut self.draft)?
+            && self.ids.advance(&self.children, &mut self.draft)?;
         self.draft.flush().map_err(|error| (self.serial, error))?;
         Ok(is_done)
     }
@@ -137,11 +140,14 @@ impl<F: File> Merge<F> {
         disk: &impl Disk,
         salt: Salt,
     ) -> io::Result<(SkipIndex, u64)> {
-        let Self { serial, level, bounds, last_origin, mut draft, runs, postings, .. } = self;
-        let tables =
-            Tables { runs: runs.finish(&mut draft), postings: postings.finish(&mut draft) };
+        let Self { serial, level, bounds, last_origin, mut draft, runs, postings, ids, .. } = self;
+        let tables = Tables {
+            runs: runs.finish(&mut draft),
+            postings: postings.finish(&mut draft),
+            ids: ids.sources.iter().any(|it| it.cursor.is_some()).then(|| ids.finish(&mut draft)),
+        };
         let skip = SkipIndex { serial, level, bounds, last_origin, tables, salt };
-        let bytes = draft.publish(disk, &Head::Skip(skip.clone()))?;
+        let bytes = draft.publish(disk, &Head::Skip(skip.clone()).stored())?;
         Ok((skip, bytes))
     }
 }
@@ -160,7 +166,8 @@ struct TableMerge<R> {
 
 /// One child's table, read a leaf at a time.
 struct Source<R> {
-    cursor: Cursor<R>,
+    /// `None` if the child has no such table.
+    cursor: Option<Cursor<R>>,
     /// The first row of the next leaf.
     next_leaf: Option<R>,
     /// What is left of the last leaf, coarsened, in reverse.
@@ -177,9 +184,10 @@ impl<R: Coarsen> Source<R> {
     ) -> io::Result<Option<R>> {
         while self.rows.is_empty()
             && let Some(target) = self.next_leaf
+            && let Some(cursor) = &mut self.cursor
         {
             let leaf;
-            (leaf, self.next_leaf) = self.cursor.leaf(target, &mut |page| file.page(page))?;
+            (leaf, self.next_leaf) = cursor.leaf(target, &mut |page| file.page(page))?;
             *read += leaf.len() + 1;
             self.rows.extend(leaf.iter().map(|row| row.coarsen(child.into())));
             self.rows.dedup_by(|next, row| row.absorb(*next));
@@ -190,9 +198,9 @@ impl<R: Coarsen> Source<R> {
 }
 
 impl<R: Coarsen> TableMerge<R> {
-    fn new(roots: impl Iterator<Item = Root>) -> Self {
-        let source = |root| Source {
-            cursor: Cursor::new(root),
+    fn new(roots: impl Iterator<Item = Option<Root>>) -> Self {
+        let source = |root: Option<Root>| Source {
+            cursor: root.map(Cursor::new),
             next_leaf: Some(R::default()),
             rows: Vec::new(),
         };

@@ -10,8 +10,12 @@
 //! └──────┴─────────────────────┴─────────────────────┴──────────────────┴──────────┴──────────┘
 //! ```
 //!
-//! The blocks' offsets and their checksums are little-endian.
+//! The blocks' offsets and their checksums are little-endian. A segment that has payment ids has a
+//! third table for them: see [`ids`].
 
+pub(super) mod id_filter;
+pub(super) mod id_loader;
+pub(super) mod ids;
 pub(super) mod mentions;
 pub(super) mod merge;
 pub(super) mod runs;
@@ -29,7 +33,7 @@ use super::{
         mentions::{Posting, Postings, Sorter},
         runs::{Run, Runs},
         skip::SkipIndex,
-        table::{TableWriter, Tables},
+        table::{Root, TableWriter, Tables},
     },
     segment::{Placement, Summary, piece::Piece},
 };
@@ -40,10 +44,46 @@ const SLICE_ROWS: usize = 16 << 10;
 
 /// What an index file is.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Head {
+enum Head {
     Segment(Summary, Tables),
-    /// Such a file holds only the two tables.
+    /// Such a file holds only the tables.
     Skip(SkipIndex),
+    /// The same two, with a table of payment ids. Files without one keep the form of release 0.1.0.
+    SegmentWithIds(Summary, Tables, Root),
+    SkipWithIds(SkipIndex, Root),
+}
+
+impl Head {
+    /// The form in which it is written.
+    fn stored(self) -> Self {
+        match self {
+            Self::Segment(summary, tables @ Tables { ids: Some(ids), .. }) => {
+                Self::SegmentWithIds(summary, tables, ids)
+            }
+            Self::Skip(skip @ SkipIndex { tables: Tables { ids: Some(ids), .. }, .. }) => {
+                Self::SkipWithIds(skip, ids)
+            }
+            other => other,
+        }
+    }
+}
+
+/// An index file's head, once it has been read.
+pub(super) enum Indexed {
+    Segment(Summary, Tables),
+    Skip(SkipIndex),
+}
+
+pub(super) fn read_head(index: &IndexFile<impl File>) -> io::Result<Indexed> {
+    let with = |tables, ids| Tables { ids: Some(ids), ..tables };
+    Ok(match index.head()? {
+        Head::Segment(summary, tables) => Indexed::Segment(summary, tables),
+        Head::Skip(skip) => Indexed::Skip(skip),
+        Head::SegmentWithIds(summary, tables, ids) => Indexed::Segment(summary, with(tables, ids)),
+        Head::SkipWithIds(skip, ids) => {
+            Indexed::Skip(SkipIndex { tables: with(skip.tables, ids), ..skip })
+        }
+    })
 }
 
 /// The index of a segment that is not sealed yet.
@@ -55,6 +95,7 @@ pub(super) struct Index {
     pieces: Vec<u8>,
     pub(super) runs: Runs,
     pub(super) postings: Postings,
+    pub(super) ids: Postings,
 }
 
 fn piece_salt(serial: Serial, place: u32) -> u64 {
@@ -66,8 +107,14 @@ fn offset_checksum(serial: Serial, nth: u64, offset: [u8; 4]) -> [u8; 4] {
 }
 
 impl Index {
-    /// Adds a block. The summary has it at one end already.
-    pub(super) fn add(&mut self, summary: &Summary, block: &Executed, at: Placement) {
+    /// Adds a block. The summary has it at one end already. `ids` are its [keys](ids::keys_in).
+    pub(super) fn add(
+        &mut self,
+        summary: &Summary,
+        block: &Executed,
+        ids: &[Posting],
+        at: Placement,
+    ) {
         let offset = at.offset;
         if block.header.height == summary.last {
             self.offsets.push_back(offset);
@@ -75,6 +122,7 @@ impl Index {
             self.offsets.push_front(offset);
         }
         self.postings.add(block);
+        self.ids.add_keys(ids, block.header.height);
         Piece::cut(block, summary.salt, offset + at.bytes_start, |piece, batches, mut effects| {
             let is_recorded = |effect: &Effect| matches!(effect, Effect::Recorded(_));
             if !effects.iter().any(is_recorded) {
@@ -137,6 +185,8 @@ pub(super) struct IndexWriter<F> {
     runs: TableWriter<Run>,
     sorter: Sorter,
     postings: TableWriter<Posting>,
+    /// Unless the segment has no payment id.
+    ids: Option<(Sorter, TableWriter<Posting>)>,
 }
 
 impl<F: File> IndexWriter<F> {
@@ -152,7 +202,8 @@ impl<F: File> IndexWriter<F> {
         }
         draft.add_bytes(&index.pieces);
         let (clients, (runs, postings)) = (index.runs.clients().into_iter(), Default::default());
-        Ok(Self { draft, clients, runs, sorter: index.postings.sorter(), postings })
+        let ids = index.ids.all().next().map(|_| (index.ids.sorter(), TableWriter::default()));
+        Ok(Self { draft, clients, runs, sorter: index.postings.sorter(), postings, ids })
     }
 
     /// Writes another slice, and says whether that was the last.
@@ -166,6 +217,11 @@ impl<F: File> IndexWriter<F> {
             } else if let Some(postings) = self.sorter.next(&index.postings, summary.first) {
                 rows += postings.len();
                 postings.into_iter().for_each(|one| self.postings.push(one, &mut self.draft));
+            } else if let Some((sorter, table)) = &mut self.ids
+                && let Some(postings) = sorter.next(&index.ids, summary.first)
+            {
+                rows += postings.len();
+                postings.into_iter().for_each(|one| table.push(one, &mut self.draft));
             } else {
                 return Ok(true);
             }
@@ -180,7 +236,12 @@ impl<F: File> IndexWriter<F> {
         summary: &Summary,
     ) -> io::Result<(Tables, u64)> {
         let runs = self.runs.finish(&mut self.draft);
-        let tables = Tables { runs, postings: self.postings.finish(&mut self.draft) };
-        Ok((tables, self.draft.publish(disk, &Head::Segment(*summary, tables))?))
+        let postings = self.postings.finish(&mut self.draft);
+        let tables = Tables {
+            runs,
+            postings,
+            ids: self.ids.map(|(_, table)| table.finish(&mut self.draft)),
+        };
+        Ok((tables, self.draft.publish(disk, &Head::Segment(*summary, tables).stored())?))
     }
 }

@@ -36,11 +36,14 @@ pub(in crate::history) trait Coarsen: Row {
     fn absorb(&mut self, next: Self) -> bool;
 }
 
-/// The two tables of an index file.
+/// The tables of an index file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(in crate::history) struct Tables {
     pub(in crate::history) runs: Root,
     pub(in crate::history) postings: Root,
+    /// That of [payment ids](super::ids), unless there are none. The file's head holds it apart.
+    #[serde(skip)]
+    pub(in crate::history) ids: Option<Root>,
 }
 
 /// Where a table starts.

@@ -114,7 +114,12 @@ impl PageBuilder {
 
     /// Adds what the member may see at one index of a block.
     pub(super) fn add(&mut self, decoded: &Decoded, index: u32) {
-        let (member, executed) = (self.query.member, &decoded.block.executed);
+        self.add_for(self.query.member, decoded, index);
+    }
+
+    /// Likewise for any member.
+    pub(super) fn add_for(&mut self, member: MemberId, decoded: &Decoded, index: u32) {
+        let executed = &decoded.block.executed;
         if !self.query.only_events
             && let Some(recorded) = decoded.at(index)
         {

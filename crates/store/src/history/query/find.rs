@@ -2,7 +2,7 @@
 
 use kestrel_types::{ClientId, Height, Seq};
 
-use super::visit::Visit;
+use super::{payments::AttemptsById, visit::Visit};
 use crate::{
     Disk,
     history::{
@@ -17,16 +17,20 @@ const LOOKUP_BYTES: usize = 64;
 /// Looks up one number after another. It keeps what it last read, so the numbers of one batch cost
 /// little more than the first of them. It also keeps files open, so it should not live long.
 pub struct Finder<'a, D: Disk> {
-    visit: Visit<'a, D>,
+    pub(super) visit: Visit<'a, D>,
     /// Those of the piece in which the last number was found.
     attempts: Attempts,
-    lookups: usize,
+    /// Those of the block in which the last payment id was found.
+    pub(super) by_id: AttemptsById,
+    pub(super) lookups: usize,
+    /// The size of the blocks that it has gone through whole.
+    pub(super) scanned_bytes: usize,
 }
 
 impl<D: Disk> Finder<'_, D> {
     /// The work that it has done, in bytes read. Each read counts for a page of the disk at least.
     pub fn cost(&self) -> usize {
-        self.visit.cost() + self.lookups * LOOKUP_BYTES
+        self.visit.cost() + self.lookups * LOOKUP_BYTES + self.scanned_bytes
     }
 
     /// The request that used up this number. `None` means that the whole history is here and holds
@@ -68,7 +72,13 @@ impl<D: Disk> Finder<'_, D> {
 impl<D: Disk> HistoryReader<D> {
     /// For looking up many numbers.
     pub fn finder(&self) -> Finder<'_, D> {
-        Finder { visit: self.visit(), attempts: Attempts::default(), lookups: 0 }
+        Finder {
+            visit: self.visit(),
+            attempts: Attempts::default(),
+            by_id: AttemptsById::new(),
+            lookups: 0,
+            scanned_bytes: 0,
+        }
     }
 
     /// Looks up one number: see [`Finder::find`].

@@ -30,6 +30,11 @@ impl<D: Disk> HistoryReader<D> {
         Extent { missing_blocks: extent.missing_blocks + unreadable, ..extent }
     }
 
+    /// The first retained height.
+    pub fn oldest(&self) -> Height {
+        self.shared.catalog.read().oldest()
+    }
+
     /// The first height that is retained, or that follows a snapshot which is in use.
     pub fn oldest_needed(&self) -> Height {
         self.shared.catalog.read().oldest_needed()

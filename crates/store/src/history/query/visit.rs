@@ -1,6 +1,6 @@
 //! One call's reading of the history's files.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
 use kestrel_types::{ClientId, Height, Seq};
 
@@ -37,6 +37,8 @@ pub(in crate::history) struct Visit<'a, D: Disk> {
     runs: BTreeMap<Serial, Cursor<Run>>,
     /// Likewise in the postings of each skip index.
     postings: BTreeMap<Serial, Cursor<Posting>>,
+    /// Likewise in each table of payment ids.
+    ids: BTreeMap<Serial, Cursor<Posting>>,
 }
 
 struct Files<'a, D: Disk> {
@@ -70,7 +72,13 @@ impl<D: Disk> Files<'_, D> {
 impl<'a, D: Disk> Visit<'a, D> {
     pub(in crate::history) fn new(shared: &'a Shared<D>) -> Self {
         let files = Files { disk: &shared.disk, blocks: None, index: None, cost: 0 };
-        Self { shared, files, runs: BTreeMap::new(), postings: BTreeMap::new() }
+        Self {
+            shared,
+            files,
+            runs: BTreeMap::new(),
+            postings: BTreeMap::new(),
+            ids: BTreeMap::new(),
+        }
     }
 
     /// The work that it has done, in bytes read.
@@ -162,6 +170,61 @@ impl<'a, D: Disk> Visit<'a, D> {
         };
         let heights = postings.iter().map(|one| Height(first.0 + u64::from(one.position())));
         Ok((summary, heights.collect()))
+    }
+
+    /// The first block between two heights that has one of these postings in the index of payment ids.
+    pub(in crate::history) fn next_block_with(
+        &mut self,
+        postings: &RangeInclusive<Posting>,
+        mut from: Height,
+        through: Height,
+    ) -> Result<Option<Arc<Decoded>>, Unavailable> {
+        while from <= through {
+            if let Some(further) = self.spanning(from).iter().find_map(|skip| {
+                let found = self.id_postings(skip.serial, skip.tables.ids, postings);
+                let found = found.map_err(|error| self.report(skip.serial, from, &error)).ok()?;
+                let children = found.iter().filter_map(|one| skip.child(one.position()));
+                let next =
+                    children.filter(|child| *child.end() >= from).map(|it| *it.start()).min();
+                Some(next.unwrap_or(skip.last().next())).filter(|it| *it > from)
+            }) {
+                from = further;
+                continue;
+            }
+            let catalog = self.shared.catalog.read();
+            catalog.require_retained(from)?;
+            let segment = catalog.segment(from)?;
+            let Summary { serial, first, last, .. } = segment.summary;
+            let found = match &segment.stage {
+                Stage::Unsealed(index) => {
+                    let found = index.ids.range(first, postings.clone());
+                    drop(catalog);
+                    found
+                }
+                &Stage::Sealed { tables, .. } => {
+                    drop(catalog);
+                    let found = self.id_postings(serial, tables.ids, postings);
+                    found.map_err(|error| self.report(serial, from, &error))?
+                }
+            };
+            let heights = found.iter().map(|one| Height(first.0 + u64::from(one.position())));
+            if let Some(height) = heights.filter(|it| (from..=through).contains(it)).min() {
+                return self.decoded(height).map(Some);
+            }
+            from = last.next();
+        }
+        Ok(None)
+    }
+
+    fn id_postings(
+        &mut self,
+        serial: Serial,
+        table: Option<Root>,
+        range: &RangeInclusive<Posting>,
+    ) -> io::Result<Vec<Posting>> {
+        let Some(root) = table else { return Ok(Vec::new()) };
+        let cursor = self.ids.entry(serial).or_insert_with(|| Cursor::new(root));
+        cursor.range(range.clone(), &mut self.files.pages(serial))
     }
 
     /// The segment that holds this height, and its piece in which the number was used, if any.

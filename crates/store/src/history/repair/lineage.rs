@@ -16,7 +16,7 @@ use crate::{
     Disk,
     history::{
         files::{IndexFile, Serial, is_damage},
-        index::Head,
+        index::{Indexed, read_head},
         manifest::Manifest,
         segment::{FileHead, Origin, Salt, Scan, Summary},
     },
@@ -107,11 +107,11 @@ impl Lineage<'_> {
         let mut sealed = Vec::new();
         for serial in Serial::all(disk)? {
             match self.repairing(disk, serial, || sound_head(disk, serial))? {
-                Some(Head::Segment(summary, _)) => {
+                Some(Indexed::Segment(summary, _)) => {
                     self.note_sealed(disk, &summary, &mut survey)?;
                     sealed.push(summary);
                 }
-                Some(Head::Skip(skip)) => {
+                Some(Indexed::Skip(skip)) => {
                     let (origin, height) = (skip.last_origin, skip.last());
                     survey.seen.push(Sighting { file: serial.index_file(), origin, height });
                     self.read_through(disk, serial, &mut survey)?;
@@ -234,12 +234,14 @@ impl Lineage<'_> {
 }
 
 /// The head of an index, unless it is damaged or was made from another file of blocks.
-fn sound_head(disk: &impl Disk, serial: Serial) -> io::Result<Option<Head>> {
+fn sound_head(disk: &impl Disk, serial: Serial) -> io::Result<Option<Indexed>> {
     let read = || {
-        let head = IndexFile::open(disk, serial)?.head()?;
+        let head = read_head(&IndexFile::open(disk, serial)?)?;
         let is_sound = match &head {
-            Head::Segment(summary, _) => summary.describes(&disk.open(&serial.blocks_file())?)?,
-            Head::Skip(skip) => skip.is_well_formed(),
+            Indexed::Segment(summary, _) => {
+                summary.describes(&disk.open(&serial.blocks_file())?)?
+            }
+            Indexed::Skip(skip) => skip.is_well_formed(),
         };
         Ok(is_sound.then_some(head))
     };

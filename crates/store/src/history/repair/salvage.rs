@@ -5,6 +5,7 @@ use std::io;
 use kestrel_types::{FinalBlock, Header, RulesSet};
 
 use super::scrub::repair_at_once;
+use crate::history::index::ids::keys_in;
 use crate::{
     Disk, File,
     history::{
@@ -51,10 +52,16 @@ impl<D: Disk> History<D> {
             let is_next = at.offset == end && self.shared.catalog.read().lacks(height, height);
             match (&mut kept, scan.head) {
                 (None, Some(head)) if is_next => {
-                    kept = Some(Segment::new(serial, head.salt, &block.executed, *at));
+                    kept = Some(Segment::new(
+                        serial,
+                        head.salt,
+                        &block.executed,
+                        &keys_in(&block.executed),
+                        *at,
+                    ));
                 }
                 (Some(segment), _) if is_next && segment.summary.adjoins(height) => {
-                    segment.extend(&block.executed, *at);
+                    segment.extend(&block.executed, &keys_in(&block.executed), *at);
                 }
                 _ => break,
             }

@@ -24,7 +24,7 @@ use crate::{
     history::{
         Extent, History, StoredBlock,
         files::{IndexFile, Serial},
-        index::Head,
+        index::{Indexed, read_head},
         manifest::Manifest,
         segment::Scan,
     },
@@ -270,7 +270,8 @@ pub(in crate::history) fn repair_at_once(
 /// The highest block that a file may hold. A block that follows a lower one was the highest when it was written.
 /// So it is the highest that can be read, if that follows another and no bad page follows it.
 fn highest(disk: &impl Disk, serial: Serial, pages: &Pages) -> BlockId {
-    if let Ok(Head::Segment(summary, _)) = IndexFile::open(disk, serial).and_then(|it| it.head())
+    if let Ok(Indexed::Segment(summary, _)) =
+        IndexFile::open(disk, serial).and_then(|it| read_head(&it))
         && summary.bytes as usize == pages.bytes.len()
     {
         return BlockId { term: summary.last_origin.term, height: summary.last };

@@ -1,0 +1,123 @@
+//! Paying under a payment id, and finding such payments again.
+
+use kestrel_api::pb;
+use kestrel_types::{Height, MemberId, Operation, PaymentId, Seq, TimelineId};
+
+use crate::{
+    Client, Decision, Error, FeedEntry, FeedEvent, Freshness, Recorded, call::ledger, feed,
+    protocol::Origin,
+};
+
+/// Which payments to find.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PaymentSearch(pub(crate) pb::FindPaymentsRequest);
+
+impl PaymentSearch {
+    /// Those with this id. Each member has its own ids, so there may be several.
+    pub fn by_id(id: PaymentId) -> Self {
+        Self(pb::FindPaymentsRequest { payment_id: Some(id.to_string()), ..Default::default() })
+    }
+
+    /// Those with an id that have exactly this reference.
+    pub fn by_reference(reference: &str) -> Self {
+        Self(pb::FindPaymentsRequest { reference: reference.into(), ..Default::default() })
+    }
+
+    /// Only those that this member sent.
+    #[must_use]
+    pub fn sent_by(self, payer: MemberId) -> Self {
+        Self(pb::FindPaymentsRequest { payer: Some(payer.0), ..self.0 })
+    }
+
+    /// Only those above this height.
+    #[must_use]
+    pub fn since(self, height: Height) -> Self {
+        Self(pb::FindPaymentsRequest { since: Some(height.0), ..self.0 })
+    }
+}
+
+/// What the member's feed shows of some payments. The operator is shown what the payer's does.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FoundPayments {
+    /// In the order of the log.
+    pub entries: Vec<FeedEntry>,
+    /// Likewise.
+    pub events: Vec<FeedEvent>,
+    /// The first retained height, if older history is past retention and may have had more.
+    pub truncated_before: Option<Height>,
+}
+
+impl Client {
+    /// Sends `operation` under a payment id, with no sequence number, and waits for the decision.
+    ///
+    /// Any process of the member may call it again, and gets the first decision, for as long as the history
+    /// retains that. As with [`submit`](Self::submit), the call queues the request.
+    pub fn pay(
+        &self,
+        id: PaymentId,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        self.submit(0, Seq(0), operation.with_id(id))
+    }
+
+    /// Likewise, but safe for ever. Save the [`timeline`](Self::timeline) and any recent final height before
+    /// the first attempt, and pass them to each. It is [`Error::TooOld`] once the history above `since` is past
+    /// retention, and [`Error::Recovered`] once the timeline has ended.
+    pub fn pay_in(
+        &self,
+        timeline: TimelineId,
+        since: Height,
+        id: PaymentId,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        let origin = Origin { since: Some(since.0), ..Origin::named(0, timeline, 0) };
+        self.submit_from(origin, Seq(0), operation.with_id(id))
+    }
+
+    /// What became of the member's own payment of this id. `None` does not rule out an attempt that is on its
+    /// way. If there is none in the retained history and older history is gone, it is [`Error::TooOld`].
+    pub async fn payment(
+        &self,
+        id: PaymentId,
+        freshness: Freshness,
+    ) -> Result<Option<Recorded>, Error> {
+        let search = PaymentSearch::by_id(id).sent_by(self.identity().member);
+        let found = self.find_payments(&search, freshness).await?;
+        Ok(found.entries.into_iter().find_map(|FeedEntry { sent, place, .. }| {
+            let sent = sent.filter(|sent| sent.request.operation.payment_id() == Some(id))?;
+            Some(Recorded {
+                operation: sent.request.operation,
+                decision: Decision { outcome: sent.outcome, place },
+            })
+        }))
+    }
+
+    /// The payments with an id that the member sent or was paid by. The operator finds those of all.
+    pub async fn find_payments(
+        &self,
+        search: &PaymentSearch,
+        freshness: Freshness,
+    ) -> Result<FoundPayments, Error> {
+        let (mut found, mut cursor) = (FoundPayments::default(), search.0.cursor);
+        loop {
+            let request = |token| pb::FindPaymentsRequest { token, cursor, ..search.0.clone() };
+            let (read, page) = self
+                .read(freshness, request, |to, it| async { ledger(to).find_payments(it).await })
+                .await?;
+            for entry in page.entries {
+                found.entries.push(feed::entry(entry)?);
+            }
+            for event in &page.events {
+                found.events.push(feed::event(event)?);
+            }
+            let last =
+                found.entries.last().map(|it| it.place).max(found.events.last().map(|it| it.place));
+            self.finish_read(read, last.map_or(0, |place| place.height.0).max(page.height));
+            found.truncated_before = found.truncated_before.or(page.truncated_before.map(Height));
+            cursor = page.next;
+            if cursor.is_none() {
+                return Ok(found);
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! A gateway's search of its history for the payment ids of a batch, before the batch is ordered.
+//!
+//! Filters in memory rule out nearly every new id at once, on the caller's thread. A batch with any
+//! other id goes to the [`Resolver`](super::Resolver), which may wait for the disk.
+
+use kestrel_replica::{Event, Reply, Retry, Submission};
+use kestrel_store::{Disk, HistoryReader, history::Finder};
+use kestrel_types::{Answer, Batch, PaymentId, codec};
+
+use super::ResolveWork;
+use crate::Work;
+
+/// A batch whose ids are being searched for.
+pub struct IdSearch {
+    submission: Submission,
+    /// Its annex has the height through which the search will hold.
+    pub(super) batch: Batch,
+    /// The ids that are yet to be searched for, the last first, each with its request's position.
+    doubtful: Vec<(u16, PaymentId)>,
+    /// The positions of the requests whose ids were found.
+    found: Vec<u16>,
+    /// Whether the history lacks a block that may have one of the ids.
+    has_failed: bool,
+}
+
+/// The work that takes an admitted batch towards the log. Every batch must enter this way.
+#[inline]
+pub fn submit<D: Disk>(history: &HistoryReader<D>, submission: Submission) -> Work {
+    if !submission.has_ids {
+        return Work::Replica(Event::Submit(submission));
+    }
+    let mut batch: Batch = codec::decode(submission.bytes()).expect("this replica encoded it");
+    let ids = Vec::from_iter(ids_of(&batch));
+    let screening = history.screen_ids(batch.client.member, ids.iter().map(|(_, id)| *id));
+    batch.annex.absent_through = screening.absent_through;
+    let doubtful = screening.doubtful.iter().rev().map(|nth| ids[*nth]).collect();
+    let search = IdSearch { submission, batch, doubtful, found: Vec::new(), has_failed: false };
+    if search.is_done() {
+        search.finish(history)
+    } else {
+        Work::Resolve(ResolveWork::Ids(Box::new(search)))
+    }
+}
+
+fn ids_of(batch: &Batch) -> impl Iterator<Item = (u16, PaymentId)> {
+    (0..).zip(&batch.requests).filter_map(|(at, it)| Some((at, it.operation.payment_id()?)))
+}
+
+impl IdSearch {
+    pub(super) fn encoded_bytes(&self) -> usize {
+        self.submission.size()
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.doubtful.is_empty() || self.has_failed || self.submission.is_abandoned()
+    }
+
+    /// Searches for one more id.
+    pub(super) fn step<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
+        let Some((at, id)) = self.doubtful.pop_if(|_| !self.submission.is_abandoned()) else {
+            return;
+        };
+        match finder.find_id(self.batch.client.member, id) {
+            Ok(attempt) => self.found.extend(attempt.map(|_| at)),
+            Err(_) => self.has_failed = true,
+        }
+    }
+
+    /// Sends the batch on with what was found, or turns it away if the search is incomplete.
+    pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
+        let Self { submission, mut batch, doubtful, found, has_failed } = self;
+        if has_failed || !doubtful.is_empty() {
+            return Work::Reply(match submission.is_abandoned() {
+                true => Reply::Retry(submission.call(), Retry::Abandoned),
+                false => Reply::Answered(
+                    submission.call(),
+                    vec![Answer::HistoryMissing; batch.requests.len()],
+                ),
+            });
+        }
+        // The floor is read last, since it may have risen during the search.
+        let is_too_old = submission.since.is_some_and(|since| since < history.oldest().previous());
+        batch.annex.repeats =
+            if is_too_old { ids_of(&batch).map(|(at, _)| at).collect() } else { found.into() };
+        Work::Replica(Event::Submit(submission.annexed(&batch)))
+    }
+}

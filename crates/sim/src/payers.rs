@@ -1,0 +1,55 @@
+//! Processes that keep no state: they send payment ids, new and old, to any replica, and never retry.
+
+use kestrel_types::{
+    Batch, ClientId, Height, Identified, MemberId, Operation, PaymentId, Request, Seq,
+};
+
+use crate::{
+    clients::Call,
+    oracle::payment_ids::is_sent_with_since,
+    rng::Rng,
+    workload::{self, LASTING_KEY, MEMBERS},
+    world::World,
+};
+
+impl World {
+    /// Sends one batch of payments with ids.
+    pub(crate) fn pay_by_id(&mut self) {
+        let replica = self.rng.pick(&self.clients.gateways);
+        if self.machines[replica.index()].process.is_none() {
+            return;
+        }
+        let (member, has_since) = (MemberId(self.rng.within(1..=MEMBERS)), self.rng.chance(0.3));
+        let requests = (0..self.rng.within(1..=3)).map(|_| self.draw_payment(member, has_since));
+        let batch = Batch {
+            client: ClientId { member, number: 0 },
+            key: LASTING_KEY,
+            requests: requests.collect(),
+            timeline: self.port(replica).timeline(),
+            annex: Default::default(),
+        };
+        let (now, call) = (self.now(), self.clients.next_call());
+        let Some(Ok(mut submission)) = self.port(replica).admit(now, call, &batch) else { return };
+        submission.since = has_since.then_some(Height(0));
+        let process = self.process(replica);
+        process.calls.insert(call, Call::ById(batch));
+        let work = kestrel_node::submit(&process.node.history, submission);
+        self.enqueue(replica, work);
+    }
+
+    /// The ids in use grow in number with the calls, so that many are new and many are not.
+    fn draw_payment(&mut self, member: MemberId, has_since: bool) -> Request {
+        let number =
+            2 * self.rng.within(0..=self.clients.last_errand().0 / 32) + u64::from(has_since);
+        let id = PaymentId(u128::from(number).to_le_bytes());
+        assert_eq!(is_sent_with_since(id), has_since);
+        let content = if self.rng.chance(0.1) { self.rng.any() } else { number };
+        let operation = Operation::Transfer(workload::transfer(member, &mut Rng::new(content)));
+        let now_s = self.true_time().as_secs() as u32;
+        let created_s = self.rng.pick(&[0, 0, now_s, now_s, now_s - 50]);
+        Request {
+            seq: Seq(0),
+            operation: Operation::Identified(Box::new(Identified { id, created_s, operation })),
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Finding payments by id or by reference: for a gateway, which must know that an id is new, and for
+//! the parties.
+
+use hashbrown::HashMap;
+use kestrel_types::{Height, MemberId, PaymentId, Place};
+use rangemap::RangeInclusiveSet;
+
+use super::{
+    cache::Decoded,
+    feed::{Feed, FeedQuery, PageBuilder},
+    find::Finder,
+};
+use crate::{
+    Disk,
+    history::{
+        Attempt, HistoryReader, Unavailable,
+        index::ids::{PaymentName, ids_of, keys_of, postings_of, postings_of_any_payer},
+    },
+};
+
+/// A page of payments ends with the place that brings it to this many transfers.
+const PAGE_TRANSFERS: usize = 100;
+
+/// What memory alone says of some ids.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Screening {
+    /// No retained block up to this height has any id but the doubtful ones.
+    pub absent_through: Height,
+    /// The positions of those ids, rising.
+    pub doubtful: Vec<usize>,
+}
+
+/// Asks for one page of the payments that have a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaymentQuery<'a> {
+    /// Who asks. A member is shown what its feed shows, and the operator what the payer's does.
+    pub reader: MemberId,
+    /// The id or the reference.
+    pub name: PaymentName<'a>,
+    /// The member that sent them, or `None` for any.
+    pub payer: Option<MemberId>,
+    /// The first place to include.
+    pub from: Place,
+}
+
+/// The attempts of one payer in one block.
+pub(super) type AttemptsById = HashMap<(MemberId, PaymentId), Attempt>;
+
+impl<D: Disk> Finder<'_, D> {
+    /// The request that used up this id. `None` means that no retained block has one, up to the newest
+    /// at the time of the call.
+    pub fn find_id(
+        &mut self,
+        payer: MemberId,
+        id: PaymentId,
+    ) -> Result<Option<&Attempt>, Unavailable> {
+        self.lookups += 1;
+        if !self.by_id.contains_key(&(payer, id)) {
+            let mut by_id = AttemptsById::new();
+            self.search_payment(payer, id, |decoded| {
+                by_id = attempts_of(payer, decoded);
+                by_id.contains_key(&(payer, id))
+            })?;
+            self.by_id = by_id;
+        }
+        let oldest = self.visit.shared.catalog.read().oldest();
+        Ok(self.by_id.get(&(payer, id)).filter(|attempt| attempt.place.height >= oldest))
+    }
+
+    /// Reads the retained blocks that may mention the payment, in order, until one `is_wanted`. Only a
+    /// search that finds none fails for a gap.
+    fn search_payment(
+        &mut self,
+        payer: MemberId,
+        id: PaymentId,
+        mut is_wanted: impl FnMut(&Decoded) -> bool,
+    ) -> Result<(), Unavailable> {
+        let (shared, key) = (self.visit.shared, keys_of(&[(payer, PaymentName::Id(id))])[0]);
+        let retained = shared.catalog.read().retained();
+        let filter = shared.id_filter.read();
+        let suspects =
+            RangeInclusiveSet::from_iter(filter.matches(key).chain(filter.uncovered(&retained)));
+        drop(filter);
+
+        let mut verdict = Ok(());
+        for heights in suspects {
+            let (mut from, through) =
+                (Height(*heights.start()), Height(*heights.end().min(retained.end())));
+            loop {
+                from = match self.visit.next_block_with(&postings_of(key), from, through) {
+                    Ok(Some(decoded)) => {
+                        self.scanned_bytes += decoded.block.executed.block.bytes.len();
+                        if is_wanted(&decoded) {
+                            return Ok(());
+                        }
+                        decoded.block.executed.header.height.next()
+                    }
+                    Ok(None) => break,
+                    Err(Unavailable::Expired { oldest }) => oldest.max(from.next()),
+                    Err(Unavailable::Missing(height)) => {
+                        verdict = Err(Unavailable::Missing(height));
+                        shared.catalog.read().held_above(height)
+                    }
+                    Err(unreadable) => return Err(unreadable),
+                };
+            }
+        }
+        verdict
+    }
+}
+
+fn attempts_of(payer: MemberId, decoded: &Decoded) -> AttemptsById {
+    let time = decoded.block.executed.header.time;
+    let own = decoded.recorded().filter(|it| it.client.member == payer).filter_map(|it| {
+        let (id, operation) = (it.request.operation.payment_id()?, it.request.operation.clone());
+        Some(((payer, id), Attempt { place: it.place, time, outcome: it.outcome, operation }))
+    });
+    own.collect()
+}
+
+impl<D: Disk> HistoryReader<D> {
+    /// Rules out those of a payer's ids that the filters can. It never waits for the disk.
+    pub fn screen_ids(&self, payer: MemberId, ids: impl Iterator<Item = PaymentId>) -> Screening {
+        let keys = keys_of(&Vec::from_iter(ids.map(|id| (payer, PaymentName::Id(id)))));
+        let retained = self.shared.catalog.read().retained();
+        let filter = self.shared.id_filter.read();
+        let is_covered = filter.uncovered(&retained).is_empty();
+        let is_doubtful = |nth: &usize| !is_covered || filter.matches(keys[*nth]).next().is_some();
+        Screening {
+            absent_through: Height(*retained.end()),
+            doubtful: (0..keys.len()).filter(is_doubtful).collect(),
+        }
+    }
+
+    /// The memory that the filters of payment ids take.
+    pub fn id_filter_bytes(&self) -> usize {
+        self.shared.id_filter.read().bytes()
+    }
+
+    /// One page of the places that are about these payments, in the order of the log.
+    pub fn find_payments(&self, query: PaymentQuery<'_>) -> Result<Feed, Unavailable> {
+        let PaymentQuery { reader, name, payer, from } = query;
+        let key = keys_of(&[(payer.unwrap_or_default(), name)])[0];
+        let postings = if payer.is_some() { postings_of(key) } else { postings_of_any_payer(key) };
+        let (mut visit, newest) = (self.visit(), self.newest());
+        let mut page = PageBuilder::new(FeedQuery::new(reader, from, PAGE_TRANSFERS));
+        let (mut next, mut scanned) = (from.height.max(Height(1)), 0);
+        while let Some(decoded) = visit.next_block_with(&postings, next, newest)? {
+            let (height, mut found) = (decoded.block.executed.header.height, Vec::new());
+            if scanned >= self.shared.options.page_scan_requests_max {
+                return Ok(page.cut(Place { height, index: 0 }));
+            }
+            ids_of(&decoded.block.executed, |it| {
+                // A payee of one leg of a link must not be able to guess the references of the others.
+                let is_shown = |to| {
+                    [MemberId::OPERATOR, it.payer].contains(&reader)
+                        || it.transfers.len() == 1
+                        || decoded.owner(to) == Some(reader)
+                };
+                let is_named = match name {
+                    PaymentName::Id(id) => id == it.id,
+                    PaymentName::Reference(text) => it
+                        .transfers
+                        .iter()
+                        .any(|leg| leg.reference.as_deref() == Some(text) && is_shown(leg.to)),
+                };
+                if is_named && payer.is_none_or(|payer| payer == it.payer) {
+                    found.push((Place { height, index: it.index }, it.payer));
+                }
+            });
+            found.sort_unstable();
+            found.dedup();
+            for (place, payer) in found.into_iter().filter(|(place, _)| *place >= from) {
+                if page.is_full() {
+                    return Ok(page.cut(place));
+                }
+                page.add_for(
+                    if reader == MemberId::OPERATOR { payer } else { reader },
+                    &decoded,
+                    place.index,
+                );
+            }
+            (next, scanned) = (height.next(), scanned + decoded.requests());
+        }
+        Ok(page.complete(newest))
+    }
+}
