@@ -1,17 +1,18 @@
-//! Sends one request, under a number that the user gave or that is found for them.
+//! Sends one request, under a payment id or a number that the user gave, or that is found for them.
 //!
 //! Two commands that took the same number for equal transfers would both be told "settled" of one
-//! payment. So each command has a client number of its own while it runs, under a [`Lease`].
+//! payment. So each command has a client number of its own while it runs, under a [`Lease`]. A payment also
+//! gets a random id, which tells it from that of a machine with a clone of the lease.
 //!
 //! A command that takes several requests still has one number, that of the first. The numbers of its
 //! later *steps* follow from that. So a repeat gets the first answer to every step that was taken, and
 //! takes only those that were not.
 
-use std::{env, path::PathBuf, process::ExitCode};
+use std::{env, fmt, path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_client::{Decision, Error, Freshness, Lease, Recorded};
-use kestrel_types::{Operation, Outcome, Place, Seq, TimelineId};
+use kestrel_types::{Operation, Outcome, PaymentId, Place, Seq, TimelineId};
 use serde_json::{Value, json};
 
 use super::session::Session;
@@ -24,6 +25,10 @@ pub(super) const STEP_CLIENTS: u64 = 1 << 52;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Numbering")]
 pub(super) struct Numbering {
+    /// Your id for the payment, such as a UETR. It is paid at most once, so the command is safe to
+    /// repeat, and needs no --client or --seq.
+    #[arg(id = "payment_id", long = "id", global = true, value_name = "UUID")]
+    id: Option<PaymentId>,
     /// Your number for the client that sends.
     #[arg(long, global = true, requires = "seq")]
     client: Option<u64>,
@@ -33,41 +38,69 @@ pub(super) struct Numbering {
     seq: Option<Seq>,
     /// Send it only in this timeline, which --json showed at the first run. A repeat then cannot settle
     /// after a recovery has forgotten that the request was refused.
-    #[arg(long, global = true, requires = "seq")]
+    #[arg(long, global = true)]
     timeline: Option<TimelineId>,
+}
+
+/// What makes a request safe to repeat.
+#[derive(Clone, Copy)]
+pub(super) struct Key {
+    client: u64,
+    seq: Seq,
+    id: Option<PaymentId>,
+}
+
+impl Key {
+    fn has_number(self) -> bool {
+        self.id.is_none() || self.seq != Seq(0)
+    }
+}
+
+/// The options that repeat the request.
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.id {
+            Some(id) if !self.has_number() => write!(f, "--id {id}"),
+            _ => write!(f, "--client {} --seq {}", self.client, self.seq),
+        }
+    }
 }
 
 /// A request and its end.
 pub(super) struct Submitted {
-    pub(super) client: u64,
-    pub(super) seq: Seq,
+    pub(super) key: Key,
     /// The timeline that was named, or else the one that answered. Later steps are bound to it.
     pub(super) timeline: TimelineId,
     pub(super) result: Result<Decision, Error>,
 }
 
 impl Numbering {
-    pub(super) fn given(&self) -> Option<(u64, Seq)> {
-        self.client.zip(self.seq)
+    pub(super) fn given(&self) -> Option<Key> {
+        let (client, seq) = self.client.zip(self.seq).or(self.id.map(|_| (0, Seq(0))))?;
+        Some(Key { client, seq, id: self.id })
     }
 
-    fn ended(
-        &self,
-        session: &Session,
-        client: u64,
-        seq: Seq,
-        result: Result<Decision, Error>,
-    ) -> Submitted {
+    fn ended(&self, session: &Session, key: Key, result: Result<Decision, Error>) -> Submitted {
         let timeline = self.timeline.unwrap_or_else(|| session.client.timeline());
-        Submitted { client, seq, timeline, result }
+        Submitted { key, timeline, result }
     }
 
     /// What the given number was used for, if the command is being repeated. Whatever a command
     /// fills in from the ledger must come from here then, since the ledger has moved on.
     pub(super) async fn first_use(&self, session: &Session) -> Result<Option<Recorded>, Error> {
-        let Some((client, seq)) = self.given() else { return Ok(None) };
-        let status = session.client.status(client, seq, Freshness::Linearizable);
-        session.wait("the request", status).await
+        let Some(key @ Key { client, seq, id }) = self.given() else { return Ok(None) };
+        let status = async {
+            match id.filter(|_| !key.has_number()) {
+                None => session.client.status(client, seq, Freshness::Linearizable).await,
+                // An id that the retained history lacks is sent as a new one.
+                Some(id) => match session.client.payment(id, Freshness::Linearizable).await {
+                    Err(Error::TooOld) => Ok(None),
+                    found => found,
+                },
+            }
+        };
+        let first = session.wait("the request", status).await?;
+        Ok(first.map(|it| Recorded { operation: it.operation.inner().clone(), ..it }))
     }
 
     /// Ends a command that has found its [first use](Self::first_use) to be about something else, or
@@ -78,16 +111,16 @@ impl Numbering {
         error: Error,
         note: String,
     ) -> Result<ExitCode> {
-        let (client, seq) = self.given().expect("only a given number has a first use");
-        self.ended(session, client, seq, Err(error)).report(session, &[("note", note)])
+        let key = self.given().expect("only a given number has a first use");
+        self.ended(session, key, Err(error)).report(session, &[("note", note)])
     }
 
     /// Ends a command that could not read what it needs for its request. If it is a repeat, its
     /// first run may have settled, and "nothing was sent" would mislead.
     pub(super) fn give_up(&self, session: &Session, error: Error) -> Result<ExitCode> {
         match self.given() {
-            Some((client, seq)) if !matches!(error, Error::NotFound(_) | Error::Forbidden(_)) => {
-                self.ended(session, client, seq, Err(error)).report(session, &[])
+            Some(key) if !matches!(error, Error::NotFound(_) | Error::Forbidden(_)) => {
+                self.ended(session, key, Err(error)).report(session, &[])
             }
             _ => Err(error).context("nothing was sent"),
         }
@@ -98,34 +131,51 @@ impl Numbering {
         session: &Session,
         operation: Operation,
     ) -> Result<Submitted> {
-        let begin = async |client, seq| {
+        ensure!(
+            self.id.is_none() || operation.takes_id(),
+            "this command takes no --id: give --client and --seq"
+        );
+        let begin = async |key: Key| {
             session.catch_signals().context("nothing was sent")?;
-            let result = send(session, self.timeline, client, seq, operation.clone()).await;
-            anyhow::Ok(self.ended(session, client, seq, result))
+            let result = send(session, self.timeline, key, operation.clone()).await;
+            anyhow::Ok(self.ended(session, key, result))
         };
-        if let Some((client, seq)) = self.given() {
-            return begin(client, seq).await;
+        if let Some(key) = self.given() {
+            return begin(key).await;
         }
-        let lease = take_lease(session).context("no client number: give --client and --seq")?;
-        let sender = session.wait("a fresh number", session.client.leased_sender(lease)).await;
-        let mut sender = sender.context("nothing was sent")?;
-        let fresh = sender.number(operation.clone());
-        let submitted = begin(fresh.client_number(), fresh.seq()).await?;
-        if submitted.result.is_err() {
-            // The user takes the client number over, to repeat the request or to look into it.
-            sender.abandon();
+        ensure!(self.timeline.is_none(), "--timeline needs --id, or --client and --seq");
+        let id = operation.takes_id().then(|| PaymentId::from_random(rand::random()));
+        loop {
+            let lease = take_lease(session).context("no client number: give --client and --seq")?;
+            let sender = session.wait("a fresh number", async {
+                match id {
+                    Some(_) => session.client.leased_sender_for_ids(lease).await,
+                    None => session.client.leased_sender(lease).await,
+                }
+            });
+            let mut sender = sender.await.context("nothing was sent")?;
+            let fresh = sender.number(operation.clone());
+            let submitted =
+                begin(Key { client: fresh.client_number(), seq: fresh.seq(), id }).await?;
+            if submitted.result.is_err() {
+                // The user takes the client number over, to repeat the request or to look into it.
+                sender.abandon();
+            }
+            // The id is new, so a conflict means that a clone of this machine has used the number.
+            if id.is_none() || submitted.result != Err(Error::Conflict) {
+                return Ok(submitted);
+            }
         }
-        Ok(submitted)
     }
 }
 
 async fn send(
     session: &Session,
     timeline: Option<TimelineId>,
-    client: u64,
-    seq: Seq,
+    key @ Key { client, seq, id }: Key,
     operation: Operation,
 ) -> Result<Decision, Error> {
+    let operation = id.into_iter().fold(operation, Operation::with_id);
     // The block puts off the queueing, so a command that has been told to stop sends nothing more.
     let answer = async {
         match timeline {
@@ -133,7 +183,7 @@ async fn send(
             None => session.client.submit(client, seq, operation).await,
         }
     };
-    session.wait(format!("the answer to --client {client} --seq {seq}"), answer).await
+    session.wait(format!("the answer to {key}"), answer).await
 }
 
 fn take_lease(session: &Session) -> Result<Lease> {
@@ -173,10 +223,12 @@ impl Submitted {
         step: u64,
         operation: Operation,
     ) -> Result<Decision, Error> {
-        let hash = blake3::hash(format!("steps of {} {}", self.client, self.seq).as_bytes());
+        let hash =
+            blake3::hash(format!("steps of {} {}", self.key.client, self.key.seq).as_bytes());
         let bits = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
         let client = STEP_CLIENTS + bits % STEP_CLIENTS;
-        send(session, Some(self.timeline), client, Seq(step), operation).await
+        send(session, Some(self.timeline), Key { client, seq: Seq(step), id: None }, operation)
+            .await
     }
 
     /// Ends the command that this request began, after a later step has gone wrong.
@@ -198,17 +250,17 @@ impl Submitted {
 
     /// The error of a command that cannot go on after this request, its first, was decided.
     pub(super) fn unfinished(&self, error: anyhow::Error) -> anyhow::Error {
-        let Self { client, seq, .. } = self;
+        let key = self.key;
         let ended = if self.is_settled() { "settled" } else { "was refused" };
         error.context(format!(
-            "the command's first request {ended} under --client {client} --seq {seq}, but a later \
+            "the command's first request {ended} under {key}, but a later \
              step failed"
         ))
     }
 
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
-        let Self { client, seq, .. } = self;
+        let key = self.key;
         let undecided =
             |outcome, error: &Error| json!({ "outcome": outcome, "detail": error.to_string() });
         let (code, (mut json, mut text)) = match self.result {
@@ -216,7 +268,7 @@ impl Submitted {
             Err(error @ Error::Conflict) => (4, (undecided("conflict", &error), error.to_string())),
             Err(error @ Error::Retired) => (4, (undecided("retired", &error), error.to_string())),
             Err(error @ Error::Invalid(_)) => {
-                return Err(error).context(format!("--client {client} --seq {seq}"));
+                return Err(error).context(key.to_string());
             }
             Err(error @ Error::TooOld) => {
                 let advice = "It may have settled. Check your own records before you pay it again.";
@@ -229,13 +281,19 @@ impl Submitted {
             Err(error @ Error::Forked(_)) => (5, (undecided("forked", &error), error.to_string())),
             // The client may have sent it to several replicas, and this is the word of only one.
             Err(error) => {
-                let advice = "It may still settle. Repeat the command with these two options:";
+                let options = if key.has_number() { "these two options" } else { "this option" };
+                let advice = format!("It may still settle. Repeat the command with {options}:");
                 (5, (undecided("unknown", &error), format!("{error}\n{advice}")))
             }
         };
-        (json["client"], json["seq"]) = (json!(client), json!(seq));
+        if key.has_number() {
+            (json["client"], json["seq"]) = (json!(key.client), json!(key.seq));
+        }
+        if let Some(id) = key.id {
+            json["payment_id"] = json!(id.to_string());
+        }
         json["timeline"] = json!(self.timeline.to_string());
-        text += &format!("\n  --client {client} --seq {seq}");
+        text += &format!("\n  {key}");
         for (name, value) in more {
             json[name] = json!(value);
             text += &format!("\n  {}: {value}", name.replace('_', " "));

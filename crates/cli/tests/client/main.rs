@@ -9,6 +9,7 @@ mod flood;
 mod impostor;
 mod missing_history;
 mod numbering;
+mod payment_ids;
 mod reading;
 mod repeats;
 mod sessions;

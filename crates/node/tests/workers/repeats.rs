@@ -70,7 +70,11 @@ fn resolve(
             replies.push((call, answers, disk.bytes_read() - before));
         }
     };
-    while resolver.run(Duration::ZERO, mem::take(&mut jobs), out).unwrap().is_some() {}
+    while resolver
+        .run(Duration::ZERO, mem::take(&mut jobs).into_iter().map(Into::into).collect(), out)
+        .unwrap()
+        .is_some()
+    {}
     replies
 }
 
@@ -114,7 +118,12 @@ fn nothing_more_is_read_for_batches_whose_caller_has_gone() {
     let (mut resolver, listener) = (Resolver::new(history.reader()), Listener::default());
     let job = |call| Unresolved { interest: listener.interest(), ..repeat(call, &scattered) };
     let (jobs, mut done) = (Vec::from_iter((0..100).map(job)), Vec::new());
-    assert!(resolver.run(Duration::ZERO, jobs, &mut |_| {}).unwrap().is_some());
+    assert!(
+        resolver
+            .run(Duration::ZERO, Vec::into_iter(jobs).map(Unresolved::into).collect(), &mut |_| {})
+            .unwrap()
+            .is_some()
+    );
 
     drop(listener);
     let before = disk.bytes_read();

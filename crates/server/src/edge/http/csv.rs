@@ -48,7 +48,7 @@ pub(super) async fn statement(
     if !is_paged {
         request.limit = u32::MAX;
     }
-    let page = service.get_statement(&key, request).await?;
+    let page = service.get_statement(&key, request.clone()).await?;
     let (currency, opening) = (page.currency.clone(), page.opening_balance);
     let csv = StatementCsv::open_at(Vec::new(), currency, opening, page.truncated_before);
     let csv = csv.expect("writing to memory cannot fail");
@@ -83,7 +83,7 @@ impl Download {
         }
         let deadline = Instant::now() + RETRY_FOR;
         let page = loop {
-            match self.service.get_statement(&self.key, self.request).await {
+            match self.service.get_statement(&self.key, self.request.clone()).await {
                 Err(problem) if problem.code.is_retryable() && Instant::now() < deadline => {
                     sleep(RETRY_INTERVAL).await;
                 }
