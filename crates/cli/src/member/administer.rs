@@ -205,7 +205,7 @@ async fn give_first_key(
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     }
     let mark = match timeline(session).await {
-        Ok(timeline) => mark_text(&timeline, (admitted.client, admitted.seq)),
+        Ok(timeline) => mark_text(&timeline, (admitted.key.client, admitted.key.seq)),
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     };
     let key = out.read_or_make(connection, Some(mark), identity);
@@ -261,12 +261,16 @@ async fn add_key(
     let next = highest.map_or(Some(first), |id| id.0.checked_add(1).map(KeyId));
     let identity = Identity { member, key: next.context("no key id is left")? };
     ensure!(identity.is_archiver() == is_archiver, "no key id of that kind is left");
-    let mark = numbering.given().map(|number| mark_text(&timeline, number));
+    let mark =
+        numbering.given().map(|it| (it.client, it.seq)).map(|number| mark_text(&timeline, number));
     let key = out.read_or_make(connection, mark, identity)?;
     let added = numbering.submit(session, key.addition()).await?;
     if out.out.is_none() && added.result.is_err() {
         // Without the mark, a repeat only has to name the file.
-        _ = fs::write(pending_mark(&key.path), mark_text(&timeline, (added.client, added.seq)));
+        _ = fs::write(
+            pending_mark(&key.path),
+            mark_text(&timeline, (added.key.client, added.key.seq)),
+        );
     }
     let file = key.keep_unless_turned_down(&added.result);
     added.report(session, file.as_slice())

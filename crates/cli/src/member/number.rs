@@ -45,8 +45,8 @@ pub(super) struct Numbering {
 /// What makes a request safe to repeat.
 #[derive(Clone, Copy)]
 pub(super) struct Key {
-    client: u64,
-    seq: Seq,
+    pub(super) client: u64,
+    pub(super) seq: Seq,
     id: Option<PaymentId>,
 }
 

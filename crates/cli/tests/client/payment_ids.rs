@@ -37,10 +37,10 @@ async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
         payroll(bank, first).await.unwrap();
     }
     let [restarted, emptied] = [1, 2].map(ReplicaId);
-    cluster.kill(restarted).unwrap();
+    cluster.kill(restarted);
     cluster.start(restarted).unwrap();
     cluster.ready().await.unwrap();
-    cluster.kill(emptied).unwrap();
+    cluster.kill(emptied);
     cluster.wipe(emptied).unwrap();
     cluster.start(emptied).unwrap();
     cluster.whole().await.unwrap();
@@ -48,8 +48,12 @@ async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
         let again = (0..300).map(|nth| (nth, 1)).chain([(0, 2)]);
         let again = again
             .map(|(nth, amount)| Request { seq: Seq(0), operation: pay(amount).with_id(id(nth)) });
-        let answers =
-            cluster.direct(gateway, BANK).unwrap().submit(0, &Vec::from_iter(again)).await.unwrap();
+        let answers = cluster
+            .direct(gateway, &cluster.key(BANK).unwrap())
+            .unwrap()
+            .submit(0, &Vec::from_iter(again))
+            .await
+            .unwrap();
         let first = runs[0].iter().map(|it| Answer::Final(it.outcome, it.place));
         assert_eq!(answers, Vec::from_iter(first.chain([Answer::Conflict])));
     }
@@ -96,7 +100,7 @@ async fn only_its_parties_and_the_operator_find_a_payment() {
         let found = found.into_iter().map(|it| it.unwrap().entries.len());
         assert_eq!(Vec::from_iter(found), counts, "{search:?}");
     }
-    let (receipt, _) = members[2].receipt(linked.place).await.unwrap();
+    let (_, receipt) = members[2].receipt(linked.place).await.unwrap();
     assert_eq!(receipt.payment_id, Some((id(1), 0)));
     let forged = Receipt { payment_id: Some((id(2), 0)), ..receipt };
     assert!(forged.verify(&cluster.profile().keys()).is_err());

@@ -2,7 +2,7 @@
 
 use kestrel_store::{
     HistoryReader, SimDisk,
-    history::{StatementQuery, Unavailable},
+    history::{Attempt, PaymentName, PaymentQuery, StatementQuery, Unavailable},
 };
 use kestrel_types::*;
 
@@ -20,6 +20,9 @@ pub(crate) fn unanswered(history: &HistoryReader<SimDisk>, chain: &Chain) -> usi
     for (&(client, seq), attempt) in &chain.attempts {
         results
             .push(history.find(client, seq).map(|found| assert_eq!(found.as_ref(), Some(attempt))));
+        results.extend(
+            attempt.operation.payment_id().map(|id| payment(history, client.member, id, attempt)),
+        );
         let unused =
             Some(Seq(seq.0 ^ 1)).filter(|seq| !chain.attempts.contains_key(&(client, *seq)));
         results
@@ -42,6 +45,28 @@ type Checked = Result<(), Unavailable>;
 fn block(history: &HistoryReader<SimDisk>, chain: &Chain, height: u64) -> Checked {
     assert_eq!(history.header(Height(height))?, chain.header(height));
     assert_eq!(&history.block(Height(height))?, chain.block(height));
+    Ok(())
+}
+
+/// An id that is retained is never called new, whatever is missing or damaged.
+fn payment(
+    history: &HistoryReader<SimDisk>,
+    payer: MemberId,
+    id: PaymentId,
+    attempt: &Attempt,
+) -> Checked {
+    let screening = history.screen_ids(payer, [id].into_iter());
+    let is_retained = (history.oldest()..=screening.absent_through).contains(&attempt.place.height);
+    assert!(!is_retained || screening.doubtful == [0]);
+    assert_eq!(history.finder().find_id(payer, id)?, is_retained.then_some(attempt));
+    let query = PaymentQuery {
+        reader: payer,
+        name: PaymentName::Id(id),
+        payer: None,
+        from: Place::default(),
+    };
+    let found = history.find_payments(query)?.entries;
+    assert_eq!(found.first().map(|it| it.place), is_retained.then_some(attempt.place));
     Ok(())
 }
 
