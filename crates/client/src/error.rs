@@ -17,7 +17,7 @@ pub enum Error {
     #[error("not yet known: {0}")]
     Unknown(Arc<Delay>),
     /// The number was already used for a different operation. This one was not applied under it.
-    #[error("conflict: this sequence number was already used for a different operation")]
+    #[error("conflict: this sequence number or payment id was already used for a different operation")]
     Conflict,
     /// The payment's [logbook](crate::Logbook) cannot go on, as when a copy of its file has taken
     /// over. The payment **may have settled**, from either copy and under any number.
@@ -47,7 +47,8 @@ pub enum Error {
     /// acknowledged **may be missing**: stop, and tell the operator.
     #[error("forked: {0}")]
     Forked(Arc<str>),
-    /// Only the operator may ask this.
+    /// The key may not do this, or not without approvals. This says nothing of earlier attempts under the
+    /// same number.
     #[error("not permitted: {0}")]
     Forbidden(Arc<str>),
     /// There is no such thing, or it is another member's.
@@ -69,6 +70,11 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn mistimed() -> Self {
+        let (waited, troubles) = (Duration::ZERO, Troubles::default());
+        Self::Unknown(Arc::new(Delay { waited, obstacle: Obstacle::Mistimed, troubles }))
+    }
+
     /// The error for a replica that serves a timeline which is known to have ended.
     pub(crate) fn second_ledger() -> Self {
         Self::Forked("the replica serves a timeline from before the last recovery".into())
@@ -130,12 +136,18 @@ pub enum Obstacle {
          same again, under the same number"
     )]
     OverBound,
+    /// The payment's creation time is too far from the ledger's date.
+    #[error("{}", kestrel_api::MISTIMED)]
+    Mistimed,
     /// A recovery ended the timeline in which the request was first sent.
     #[error(
         "the cluster has been recovered, and may have forgotten a refusal. Send the request again only \
          if you have not replaced it"
     )]
     Recovered,
+    /// The ledger's date had passed that of the signature when the request got its place.
+    #[error("its signature expired: compare this machine's clock with the ledger's date")]
+    SignatureExpired,
     /// The replica turned the call away for now.
     #[error("replica {0} said: {1}")]
     TurnedAway(ReplicaId, Arc<str>),

@@ -79,9 +79,10 @@ impl RequestHasher {
 
     pub(crate) fn leaf(&mut self, Request { seq, operation }: &Request) -> Node {
         let mut buffer = std::mem::take(&mut self.buffer);
-        if let Operation::Linked(transfers) = operation {
+        if let Operation::Linked(transfers) = operation.inner() {
             let leg = |(nth, transfer)| signed_leg(&self.stamp(*seq, nth + 1), transfer);
-            buffer.clear().link(transfers.iter().enumerate().map(leg));
+            buffer.clear().payment_id(operation.identified().map(|it| (it.id, it.created_s)));
+            buffer.link(transfers.iter().enumerate().map(leg));
         } else {
             buffer.clear().operation(operation);
         }

@@ -23,7 +23,7 @@ from .errors import (
     Unauthenticated,
     Unknown,
 )
-from .events import Event, FeedPage
+from .events import Event, FeedPage, FoundPayments
 from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
 from .logbook import Logbook
 from .model import (
@@ -47,6 +47,7 @@ from .model import (
     Release,
     Statement,
     Transfer,
+    payment_id_of,
 )
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt
@@ -69,6 +70,7 @@ __all__ = [
     "FeedPage",
     "Forbidden",
     "Forked",
+    "FoundPayments",
     "Freshness",
     "Held",
     "Hold",
@@ -105,4 +107,5 @@ __all__ = [
     "Unauthenticated",
     "Unknown",
     "Unpaid",
+    "payment_id_of",
 ]

@@ -18,7 +18,7 @@ from . import errors
 from .continuity import Continuity
 from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
-from .outbox import End, Outbox
+from .outbox import End, Outbox, Sign
 from .profile import Profile
 from .route import HANG_UP_MIN_S, Action, Replica, Route, Stream
 from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
@@ -99,6 +99,7 @@ class Driver:
         key: str,
         certificate: str | None,
         continuity: Continuity | None = None,
+        sign: Sign | None = None,
     ) -> None:
         self._continuity = continuity or Continuity()
         for timeline in profile.timeline_ids():
@@ -107,7 +108,7 @@ class Driver:
         self._tls = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
         self._profile, self._key = profile, key
         self._route = Route(time.monotonic(), len(profile.replicas), random.SystemRandom().random())
-        self._outbox, self._links = Outbox(self._continuity.ended), dict[int, Link]()
+        self._outbox, self._links = Outbox(self._continuity.ended, sign), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
         self._is_closed = False
@@ -137,10 +138,11 @@ class Driver:
         deadline_s: float,
         timeline: int | None = None,
         after_height: int = 0,
+        since: int | None = None,
     ) -> list[End]:
         """Sends a batch until each of its requests has an end."""
         return shielded(
-            lambda deadline: self._submit(client, requests, timeline, after_height, deadline),
+            lambda deadline: self._submit(client, requests, timeline, after_height, since, deadline),
             deadline_s,
         )
 
@@ -150,12 +152,13 @@ class Driver:
         requests: Sequence[Request],
         timeline: int | None,
         after_height: int,
+        since: int | None,
         deadline: Deadline,
     ) -> list[End]:
         with self._lock:
             if not self._outbox.batches:
                 self._got_busy.notify()
-            batch = self._outbox.add(client, requests, timeline, after_height)
+            batch = self._outbox.add(client, requests, timeline, after_height, since)
             self._advance()
         try:
             while (left_s := deadline.left_s()) and not batch.is_done.is_set():

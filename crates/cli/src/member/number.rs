@@ -258,6 +258,14 @@ impl Submitted {
         ))
     }
 
+    /// Like [`Self::report`], for a request whose numbers are in an order's file.
+    pub(super) fn report_order(self, session: &Session) -> Result<ExitCode> {
+        let note =
+            ("note", "the order's file holds those options, so just submit it again".to_owned());
+        let note = matches!(self.result, Err(Error::Unknown(_))).then_some(note);
+        self.report(session, note.as_slice())
+    }
+
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
         let key = self.key;
@@ -267,7 +275,7 @@ impl Submitted {
             Ok(decision) => (if self.is_settled() { 0 } else { 3 }, describe(decision)),
             Err(error @ Error::Conflict) => (4, (undecided("conflict", &error), error.to_string())),
             Err(error @ Error::Retired) => (4, (undecided("retired", &error), error.to_string())),
-            Err(error @ Error::Invalid(_)) => {
+            Err(error @ (Error::Invalid(_) | Error::Forbidden(_))) => {
                 return Err(error).context(key.to_string());
             }
             Err(error @ Error::TooOld) => {
