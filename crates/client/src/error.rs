@@ -17,7 +17,9 @@ pub enum Error {
     #[error("not yet known: {0}")]
     Unknown(Arc<Delay>),
     /// The number was already used for a different operation. This one was not applied under it.
-    #[error("conflict: this sequence number or payment id was already used for a different operation")]
+    #[error(
+        "conflict: this sequence number or payment id was already used for a different operation"
+    )]
     Conflict,
     /// The payment's [logbook](crate::Logbook) cannot go on, as when a copy of its file has taken
     /// over. The payment **may have settled**, from either copy and under any number.

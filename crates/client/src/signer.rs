@@ -26,7 +26,9 @@ impl Signer {
         }
         let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32;
         for request in requests {
-            if let Operation::Identified(payment) = &mut request.operation && payment.created_s == 0 {
+            if let Operation::Identified(payment) = &mut request.operation
+                && payment.created_s == 0
+            {
                 payment.created_s = now_s;
             }
         }

@@ -24,7 +24,17 @@ from .errors import (
     Unknown,
 )
 from .events import Event, FeedPage, FoundPayments
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+)
 from .logbook import Logbook
 from .model import (
     Account,

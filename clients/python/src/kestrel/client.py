@@ -59,7 +59,10 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
         errors.Forbidden,
         "needs a signing key, another role, or approvals",
     ),
-    operation_pb2.VERDICT_MISTIMED: (errors.Unknown, "is dated too far from the ledger's date: check your clock, and send it again"),
+    operation_pb2.VERDICT_MISTIMED: (
+        errors.Unknown,
+        "is dated too far from the ledger's date: check your clock, and send it again",
+    ),
     operation_pb2.VERDICT_RETIRED: (errors.Retired, "was never used, and its client is retired"),
 }
 
@@ -162,7 +165,14 @@ class Client:
         """Sends up to 1,024 numbered operations in one round trip, and gives each one's result."""
         return self._send(client, [model.wire_request(*it) for it in requests], timeline)
 
-    def pay(self, payment_id: str | uuid.UUID, operation: Operation, *, timeline: int | None = None, since: int | None = None) -> Decision:
+    def pay(
+        self,
+        payment_id: str | uuid.UUID,
+        operation: Operation,
+        *,
+        timeline: int | None = None,
+        since: int | None = None,
+    ) -> Decision:
         """Sends `operation` under a payment id, such as a UETR, with no sequence number.
 
         Any process of the member may call it again, and gets the first decision, for as long as the
@@ -175,7 +185,13 @@ class Client:
             raise result
         return result
 
-    def pay_batch(self, payments: Sequence[tuple[str | uuid.UUID, Operation]], *, timeline: int | None = None, since: int | None = None) -> list[Decision | errors.KestrelError]:
+    def pay_batch(
+        self,
+        payments: Sequence[tuple[str | uuid.UUID, Operation]],
+        *,
+        timeline: int | None = None,
+        since: int | None = None,
+    ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 operations, each under its id, and gives each one's result."""
         return self._send(0, [model.wire_payment(*it) for it in payments], timeline, since=since)
 
@@ -189,7 +205,9 @@ class Client:
     ) -> list[Decision | errors.KestrelError]:
         # A bad number must raise here, and not in whichever thread sends the batch.
         ledger_pb2.Batch(
-            client=whole(client), timeline=None if timeline is None else whole(timeline), since=since
+            client=whole(client),
+            timeline=None if timeline is None else whole(timeline),
+            since=since,
         )
         if not wire:
             return []
@@ -210,7 +228,9 @@ class Client:
             raise result
         return result
 
-    def _result(self, request: operation_pb2.Request, answer: End) -> Decision | errors.KestrelError:
+    def _result(
+        self, request: operation_pb2.Request, answer: End
+    ) -> Decision | errors.KestrelError:
         if isinstance(answer, errors.KestrelError):
             return self._note_error(answer)
         if answer.verdict in FINAL_ERRORS:
@@ -255,9 +275,13 @@ class Client:
             return None
         answer = reply.answer
         decided = model.decision(Place(answer.height, answer.index), answer.verdict, answer.refusal)
-        return Recorded(client, seq, model.operation(reply.request), decided, reply.request.payment_id or None)
+        return Recorded(
+            client, seq, model.operation(reply.request), decided, reply.request.payment_id or None
+        )
 
-    def payment(self, payment_id: str | uuid.UUID, freshness: Freshness = "session") -> Recorded | None:
+    def payment(
+        self, payment_id: str | uuid.UUID, freshness: Freshness = "session"
+    ) -> Recorded | None:
         """What became of the member's own payment. `None` does not rule out an attempt on its way.
 
         If the retained history has none and older history is gone, it raises `TooOld`.
@@ -265,17 +289,29 @@ class Client:
         found = self.find_payments(payment_id, payer=self.member, freshness=freshness)
         return next((it.sent for it in found.entries if it.sent and it.sent.payment_id), None)
 
-    def find_payments(self, payment_id: str | uuid.UUID | None = None, *, reference: str = "", payer: int | None = None, since: int | None = None, freshness: Freshness = "session") -> FoundPayments:
+    def find_payments(
+        self,
+        payment_id: str | uuid.UUID | None = None,
+        *,
+        reference: str = "",
+        payer: int | None = None,
+        since: int | None = None,
+        freshness: Freshness = "session",
+    ) -> FoundPayments:
         """The payments that have this id, or else an id and this reference, as the feed shows them.
 
         The operator finds those of all members. Give `since` to search only above that height.
         """
-        request = ledger_pb2.FindPaymentsRequest(reference=reference, payer=payer, since=since, token=self._token_for(freshness))
+        request = ledger_pb2.FindPaymentsRequest(
+            reference=reference, payer=payer, since=since, token=self._token_for(freshness)
+        )
         if payment_id is not None:
             request.payment_id = str(payment_id)
         found = ledger_pb2.FindPaymentsResponse()
         while True:
-            page = self._read_at(freshness, "Ledger/FindPayments", request, ledger_pb2.FindPaymentsResponse)
+            page = self._read_at(
+                freshness, "Ledger/FindPayments", request, ledger_pb2.FindPaymentsResponse
+            )
             found.MergeFrom(page)
             if not page.HasField("next"):
                 break

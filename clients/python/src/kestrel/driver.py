@@ -142,7 +142,9 @@ class Driver:
     ) -> list[End]:
         """Sends a batch until each of its requests has an end."""
         return shielded(
-            lambda deadline: self._submit(client, requests, timeline, after_height, since, deadline),
+            lambda deadline: self._submit(
+                client, requests, timeline, after_height, since, deadline
+            ),
             deadline_s,
         )
 

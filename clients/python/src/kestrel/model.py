@@ -295,7 +295,9 @@ def operation(request: operation_pb2.Request) -> Operation:
         case "linked":
             return Linked(tuple(map(read_transfer, request.linked.transfers)))
         case "hold":
-            return Hold(request.hold.id, read_transfer(request.hold.transfer), request.hold.lifetime_ms)
+            return Hold(
+                request.hold.id, read_transfer(request.hold.transfer), request.hold.lifetime_ms
+            )
         case "confirm":
             return Confirm(request.confirm.id, read_transfer(request.confirm.transfer))
         case "release":
@@ -351,7 +353,13 @@ def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement
 
 def _recorded(place: Place, wire: ledger_pb2.LogEntry) -> Recorded:
     decided = decision(place, wire.verdict, wire.refusal)
-    return Recorded(wire.client, wire.request.seq, operation(wire.request), decided, wire.request.payment_id or None)
+    return Recorded(
+        wire.client,
+        wire.request.seq,
+        operation(wire.request),
+        decided,
+        wire.request.payment_id or None,
+    )
 
 
 def log_entries(block: ledger_pb2.LogBlock) -> list[LogEntry]:

@@ -90,7 +90,10 @@ class Outbox:
         batch.size_bytes = (
             BATCH_OVERHEAD_BYTES
             + ledger_pb2.Batch(
-                requests=requests, timeline=batch.timeline, after_height=batch.after_height, since=batch.since
+                requests=requests,
+                timeline=batch.timeline,
+                after_height=batch.after_height,
+                since=batch.since,
             ).ByteSize()
         )
         self.batches[batch.id] = batch

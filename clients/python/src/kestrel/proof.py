@@ -14,7 +14,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from . import events, jsonform, model
 from .errors import InvalidProof, KestrelError
-from .fact import Administered, Fact, Held, PartlyHidden, Payment, Refused, Released, Settled, Unpaid
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+)
 from .model import Confirm, Hold, Linked, Operation, Place, Release, Transfer
 from .profile import TIMELINE_TERMS, Profile
 from .v1 import operation_pb2, proof_pb2

@@ -47,7 +47,7 @@ pub(super) struct Numbering {
 pub(super) struct Key {
     pub(super) client: u64,
     pub(super) seq: Seq,
-    id: Option<PaymentId>,
+    pub(super) id: Option<PaymentId>,
 }
 
 impl Key {

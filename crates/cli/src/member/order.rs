@@ -132,7 +132,12 @@ async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
     let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
     let result = result.map(|all| all[nth]);
-    Submitted { client, seq: requests[nth].seq, timeline, result }.report_order(session)
+    Submitted {
+        key: super::number::Key { client, seq: requests[nth].seq, id: None },
+        timeline,
+        result,
+    }
+    .report_order(session)
 }
 
 async fn operator(session: &Session) -> Result<Member> {

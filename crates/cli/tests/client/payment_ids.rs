@@ -115,7 +115,7 @@ async fn a_mistimed_attempt_leaves_its_id_unused_and_a_late_repeat_is_answered()
         let dated = Identified { id: id(1), created_s, operation: pay(5) };
         bank.submit(0, Seq(0), Operation::Identified(dated.into()))
     };
-    assert!(matches!(send(now_s - 600).await, Err(Error::Invalid(_))));
+    assert!(matches!(send(now_s - 600).await, Err(Error::Unknown(_))));
     let settled = send(now_s).await.unwrap();
     assert_eq!((send(now_s - 600).await, paid(&bank).await), (Ok(settled), 5));
 }
