@@ -112,6 +112,7 @@ pub fn turned_away(retry: Retry) -> Problem {
         Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
+        Retry::HistoryMissing => (ProblemCode::HistoryMissing, RETRY_AFTER),
         Retry::DateInDoubt => (ProblemCode::Stalled, RETRY_AFTER),
         Retry::Stalled | Retry::NotInRules | Retry::Abandoned | Retry::Recovered => {
             (ProblemCode::Stalled, RETRY_AFTER)

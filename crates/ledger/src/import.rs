@@ -122,7 +122,7 @@ impl Import {
     /// Adds a range of used numbers, which touches no other of the client's.
     pub fn used_numbers(&mut self, client: ClientId, numbers: RangeInclusive<Seq>) {
         let (Seq(first), Seq(last)) = numbers.into_inner();
-        self.state.ranges.push(RangeRow { client, first, last });
+        self.state.ranges.push(RangeRow { client, first, last, id_sum: 0 });
         self.state.edit_member(client.member).ranges += 1;
     }
 

@@ -1,6 +1,6 @@
 //! The payment ids that the ledger remembers, as a plain queue.
 
-use kestrel_types::{Batch, Effect, Height, Identified, MemberId, PaymentId, Timestamp};
+use kestrel_types::{Batch, ClientId, Effect, Height, Identified, MemberId, PaymentId, Timestamp};
 
 use crate::Model;
 
@@ -56,6 +56,17 @@ impl Model {
         }
         window.newest_slot = gone.map_or(queue.len() as u32, |(slot, _)| slot);
         queue.push_back((window.newest_slot, entry));
+    }
+
+    pub(crate) fn id_sum(&self, client: ClientId, first: u64, last: u64) -> u64 {
+        let own = self
+            .numbered_ids
+            .iter()
+            .filter(|one| one.0 == client && (first..=last).contains(&one.1));
+        let terms = own.map(|(_, seq, id)| {
+            (u128::from_be_bytes(id.0) >> 64).wrapping_mul(2 * u128::from(*seq) + 1)
+        });
+        terms.fold(0, u128::wrapping_add) as u64
     }
 
     /// The numbers and the bytes of each row, by slot.

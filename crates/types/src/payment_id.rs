@@ -48,6 +48,11 @@ impl PaymentId {
         Self::with_version(4, bytes)
     }
 
+    /// What it adds to the checksum of a range of used numbers, when it is recorded under `seq`.
+    pub fn checksum(self, seq: Seq) -> u64 {
+        u64::from_be_bytes(self.0.as_chunks().0[0]).wrapping_mul(seq.0 << 1 | 1)
+    }
+
     fn with_version(version: u8, mut bytes: [u8; 16]) -> Self {
         bytes[6] = version << 4 | bytes[6] & 0x0f;
         bytes[8] = 0x80 | bytes[8] & 0x3f;

@@ -124,7 +124,8 @@ impl Rules<'_> {
             (Some(below), None) => ranges.edit(below).last = seq,
             (None, Some(above)) => ranges.replace(above, RangeRow { first: seq, ..ranges[above] }),
             (Some(below), Some(above)) => {
-                ranges.edit(below).last = ranges[above].last;
+                let (RangeRow { last, id_sum, .. }, joined) = (ranges[above], ranges.edit(below));
+                (joined.last, joined.id_sum) = (last, joined.id_sum.wrapping_add(id_sum));
                 ranges.swap_remove(above);
                 self.state.edit_member(client.member).ranges -= 1;
             }
@@ -136,7 +137,7 @@ impl Rules<'_> {
                     return Err(Effect::OverBound);
                 }
                 self.state.edit_member(client.member).ranges += 1;
-                self.state.ranges.push(RangeRow { client, first: seq, last: seq });
+                self.state.ranges.push(RangeRow { client, first: seq, last: seq, id_sum: 0 });
             }
         }
         Ok(())

@@ -42,6 +42,10 @@ impl Rules<'_> {
         }
         if let Some(seq) = request.number() {
             self.use_number(batch.client, seq, &batch.requests[at + 1..], highest)?;
+            let ranges = &mut self.state.ranges;
+            let range =
+                ranges.edit(ranges.slots().at_or_below(batch.client, seq.0).expect("it is used"));
+            range.id_sum = range.id_sum.wrapping_add(payment.id.checksum(seq));
         }
         let (table, window) = (&mut self.state.payment_ids, &mut self.globals.payment_ids);
         IdQueue { table, window, rows_max: ID_ROWS_MAX }.remember(key, self.height, self.now);

@@ -4,8 +4,11 @@
 //! other id goes to the [`Resolver`](super::Resolver), which may wait for the disk.
 
 use kestrel_replica::{Event, Reply, Retry, Submission};
-use kestrel_store::{Disk, HistoryReader, history::Finder};
-use kestrel_types::{Answer, Batch, PaymentId, codec};
+use kestrel_store::{
+    Disk, HistoryReader,
+    history::{Finder, Unavailable},
+};
+use kestrel_types::{Batch, PaymentId, codec};
 
 use super::ResolveWork;
 use crate::Work;
@@ -62,6 +65,8 @@ impl IdSearch {
         };
         match finder.find_id(self.batch.client.member, id) {
             Ok(attempt) => self.found.extend(attempt.map(|_| at)),
+            // The sender has said that the id cannot be in that gap.
+            Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}
             Err(_) => self.has_failed = true,
         }
     }
@@ -70,13 +75,9 @@ impl IdSearch {
     pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
         let Self { submission, mut batch, doubtful, found, has_failed } = self;
         if has_failed || !doubtful.is_empty() {
-            return Work::Reply(match submission.is_abandoned() {
-                true => Reply::Retry(submission.call(), Retry::Abandoned),
-                false => Reply::Answered(
-                    submission.call(),
-                    vec![Answer::HistoryMissing; batch.requests.len()],
-                ),
-            });
+            let why =
+                if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };
+            return Work::Reply(Reply::Retry(submission.call(), why));
         }
         // The floor is read last, since it may have risen during the search.
         let is_too_old = submission.since.is_some_and(|since| since < history.oldest().previous());

@@ -152,6 +152,7 @@ impl Metrics {
             Retry::Draining => "draining",
             Retry::Stalled => "stalled",
             Retry::NotInRules => "not_in_rules",
+            Retry::HistoryMissing => "history_missing",
             Retry::DateInDoubt => "date_in_doubt",
             Retry::Abandoned => "abandoned",
             Retry::Recovered => "recovered",

@@ -78,13 +78,9 @@ impl PaymentIds {
                     is_sent_with_since(sent.id) && oldest > Height(1)
                         || uses.iter().any(|(.., place)| place.height < oldest)
                 }
-                Answer::HistoryMissing => {
-                    marks.hit(Mark::PaymentIdInAGap);
-                    true
-                }
                 Answer::Mistimed => sent.created_s != 0,
                 // These say nothing of the id.
-                Answer::OverBound | Answer::Suspended => true,
+                Answer::HistoryMissing | Answer::OverBound | Answer::Suspended => true,
                 _ => false,
             };
             ensure!(is_right, OnlyFinal, "{request:?} got {answer:?}; the log has {uses:?}");

@@ -138,10 +138,14 @@ impl Service {
                               look each up, or send it again under the same number";
                 return Err(Problem::new(ProblemCode::Retired, detail));
             }
-            let ranges = view.state.used(client, USED_RANGES_MAX + 1);
+            let ranges = view.state.used_with_id_sums(client, USED_RANGES_MAX + 1);
             let is_truncated = ranges.len() > USED_RANGES_MAX;
             let used: Vec<_> = (ranges.iter().skip(is_truncated.into()))
-                .map(|range| pb::SeqRange { first: range.start().0, last: range.end().0 })
+                .map(|(range, id_sum)| pb::SeqRange {
+                    first: range.start().0,
+                    last: range.end().0,
+                    id_sum: Some(*id_sum).filter(|sum| *sum != 0),
+                })
                 .collect();
             let next_seq = used.last().map_or(1, |range| range.last.wrapping_add(1));
             let truncated = is_truncated.then_some(true);

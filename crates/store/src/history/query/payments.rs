@@ -48,7 +48,7 @@ pub(super) type AttemptsById = HashMap<(MemberId, PaymentId), Attempt>;
 
 impl<D: Disk> Finder<'_, D> {
     /// The request that used up this id. `None` means that no retained block has one, up to the newest
-    /// at the time of the call.
+    /// at the time of the call. If blocks are missing, the error names the highest.
     pub fn find_id(
         &mut self,
         payer: MemberId,
@@ -98,8 +98,9 @@ impl<D: Disk> Finder<'_, D> {
                     Ok(None) => break,
                     Err(Unavailable::Expired { oldest }) => oldest.max(from.next()),
                     Err(Unavailable::Missing(height)) => {
-                        verdict = Err(Unavailable::Missing(height));
-                        shared.catalog.read().held_above(height)
+                        let next = shared.catalog.read().held_above(height);
+                        verdict = Err(Unavailable::Missing(next.previous()));
+                        next
                     }
                     Err(unreadable) => return Err(unreadable),
                 };
