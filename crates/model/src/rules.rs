@@ -2,16 +2,16 @@
 
 use kestrel_types::{
     Account, AccountId,
-    AccountStatus::{Closed, Frozen, Open},
+    AccountStatus::{Closed, CreditsBlocked, DebitsBlocked, Frozen, Open},
     Admin, Amount, Confirm, Credential, Currency, EventKind, HoldId, LedgerEvent, LimitsChange,
     MemberId, MemberLimits, Operation, Reference,
     Refusal::{self, *},
-    RulesVersion, Timestamp, Transfer,
+    RulesVersion, Timestamp, Transfer, Withdrawal,
 };
 
 use crate::{Hold, Model};
 
-type Verdict = Result<(), Refusal>;
+pub(crate) type Verdict = Result<(), Refusal>;
 
 /// The first reason that applies.
 pub(crate) fn refuse_if<const N: usize>(reasons: [(bool, Refusal); N]) -> Verdict {
@@ -29,7 +29,7 @@ fn unreserved(account: &Account) -> i128 {
 
 impl Model {
     pub(crate) fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
-        match operation {
+        match operation.inner() {
             Operation::Transfer(one) => {
                 self.may_pay(sender, one)?;
                 refuse_if([(!self.is_payable(one), UnknownPayee)]).map(|()| self.pay(one))
@@ -48,9 +48,14 @@ impl Model {
             Operation::Hold(hold) => self.reserve(sender, hold),
             Operation::Confirm(confirm) => self.confirm(sender, confirm),
             Operation::Release(id) => self.hold(sender, *id).map(|nth| self.end_hold(nth)),
+            Operation::Withdraw(withdrawal) => self.withdraw(sender, withdrawal),
             Operation::Admin(admin) if sender.0 != 0 => self.manage_own_keys(sender, admin),
             Operation::Admin(admin) => self.administer(admin),
-            Operation::Identified(it) => self.apply(sender, &it.operation),
+            Operation::Identified(_) => unreachable!("an id inside an id does not decode"),
+            Operation::Offer { transfer, lifetime_ms } => {
+                self.offer(sender, operation.payment_id(), transfer, *lifetime_ms)
+            }
+            Operation::Accept { .. } | Operation::Reject { .. } => self.answer(sender, operation),
         }
     }
 
@@ -84,17 +89,18 @@ impl Model {
     /// What the sender's own accounts have against a transfer, whatever their balances.
     fn own_accounts(&self, sender: MemberId, transfer: &Transfer) -> Result<Account, Refusal> {
         let from = self.own(sender, transfer.from).ok_or(NotOwner)?;
-        let to = self.own(sender, transfer.to).unwrap_or(from);
+        let to = self.own(sender, transfer.to).unwrap_or(Account { status: Open, ..from });
         refuse_if([
             (from.status == Closed || to.status == Closed, AccountClosed),
             (from.status == Frozen || to.status == Frozen, AccountFrozen),
+            (from.status == DebitsBlocked || to.status == CreditsBlocked, AccountFrozen),
             (from.currency != to.currency, CurrencyMismatch),
         ])?;
         Ok(from)
     }
 
     /// Looks at no other member's account.
-    fn may_pay(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
+    pub(crate) fn may_pay(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
         let amount = i128::from(transfer.amount.0);
         let is_too_small = amount == 0 || (amount == 1 && self.header.rules == RulesVersion::TRIAL);
         refuse_if([(is_too_small, ZeroAmount), (transfer.from == transfer.to, SameAccount)])?;
@@ -110,13 +116,15 @@ impl Model {
         ])
     }
 
-    fn is_payable(&self, transfer: &Transfer) -> bool {
+    pub(crate) fn is_payable(&self, transfer: &Transfer) -> bool {
         let accounts = self.account(transfer.from).zip(self.account(transfer.to));
-        accounts.is_some_and(|(from, to)| to.status == Open && to.currency == from.currency)
+        accounts.is_some_and(|(from, to)| {
+            matches!(to.status, Open | DebitsBlocked) && to.currency == from.currency
+        })
     }
 
     /// A link's trial may pay an account that cannot be paid. That money goes nowhere.
-    fn pay(&mut self, transfer: &Transfer) {
+    pub(crate) fn pay(&mut self, transfer: &Transfer) {
         let payee = self.is_payable(transfer).then_some((transfer.to, 1));
         for (id, sign) in [(transfer.from, -1)].into_iter().chain(payee) {
             let change = sign * i128::from(transfer.amount.0);
@@ -160,6 +168,33 @@ impl Model {
         Ok(())
     }
 
+    fn withdraw(&mut self, sender: MemberId, withdrawal: &Withdrawal) -> Verdict {
+        let Withdrawal { account, amount, ref reference } = *withdrawal;
+        refuse_if([(amount.0 == 0, ZeroAmount)])?;
+        let (old, sum) = (self.own(sender, account).ok_or(NotOwner)?, i128::from(amount.0));
+        refuse_if([
+            (old.status == Closed, AccountClosed),
+            (matches!(old.status, Frozen | DebitsBlocked), AccountFrozen),
+            (sum > unreserved(&old), InsufficientFunds),
+            (sum > *self.money(old.currency), SupplyExceeded),
+        ])?;
+        self.edit(account).balance.0 -= amount.0 as i64;
+        *self.money(old.currency) -= sum;
+        *self.retired.entry(old.currency).or_default() += sum;
+        self.event = Some(LedgerEvent {
+            index: 0,
+            kind: EventKind::Withdrawn,
+            payer: sender,
+            payee: MemberId(0),
+            from: account,
+            to: AccountId(0),
+            amount,
+            currency: old.currency,
+            reference: Reference::new(Some(reference)),
+        });
+        Ok(())
+    }
+
     fn administer(&mut self, admin: &Admin) -> Verdict {
         match *admin {
             Admin::AddMember { member, ref name } => {
@@ -184,26 +219,35 @@ impl Model {
                 self.unclosed(account)?;
                 self.edit(account).status = if frozen { Frozen } else { Open };
             }
+            Admin::SetBlocked { account, debits, credits } => {
+                self.unclosed(account)?;
+                self.edit(account).status = [[Open, CreditsBlocked], [DebitsBlocked, Frozen]]
+                    [usize::from(debits)][usize::from(credits)];
+            }
             Admin::CloseAccount { account } => {
                 let old = self.unclosed(account)?;
                 refuse_if([(old.balance.0 != 0 || old.held.0 != 0, AccountNotEmpty)])?;
                 *self.edit(account) = Account { status: Closed, overdraft: Amount(0), ..old };
             }
-            Admin::Issue { account, amount } => {
+            Admin::Issue { account, amount }
+            | Admin::IssueWithReference { account, amount, .. } => {
                 refuse_if([(amount.0 == 0, ZeroAmount)])?;
                 let old = self.unclosed(account)?;
                 let overflows = self.would_overflow(old.currency, amount.0.into());
-                refuse_if([(old.status == Frozen, AccountFrozen), (overflows, SupplyExceeded)])?;
+                refuse_if([
+                    (matches!(old.status, Frozen | CreditsBlocked), AccountFrozen),
+                    (overflows, SupplyExceeded),
+                ])?;
                 self.edit(account).balance.0 += amount.0 as i64;
                 *self.money(old.currency) += i128::from(amount.0);
             }
             Admin::SetOverdraft { account, limit } => {
                 let old = self.unclosed(account)?;
                 let more = i128::from(limit.0) - i128::from(old.overdraft.0);
-                refuse_if([
-                    (self.would_overflow(old.currency, more), SupplyExceeded),
-                    (unreserved(&old) < -i128::from(limit.0), OverdraftInUse),
-                ])?;
+                refuse_if([(self.would_overflow(old.currency, more), SupplyExceeded)])?;
+                let uncovered = |limit: Amount| (-unreserved(&old) - i128::from(limit.0)).max(0);
+                *self.retired.entry(old.currency).or_default() +=
+                    (uncovered(limit) - uncovered(old.overdraft)).max(0);
                 self.edit(account).overdraft = limit;
             }
             Admin::SetDebitCap { member, currency, cap } => {
@@ -246,6 +290,10 @@ impl Model {
             }
             Admin::ConfirmDate { date } => self.globals.confirmed_date = date,
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
+            Admin::SetOfferLimit { member, offers_max } => {
+                self.member(member)?;
+                self.offer_limits.insert(member, offers_max);
+            }
             Admin::RetireClients { member, first, last } => self.retire(member, first, last)?,
             Admin::ReleaseHolds { member, lasting_until } => {
                 self.release_all(member, lasting_until)?;
@@ -311,7 +359,11 @@ impl Model {
 
     fn would_overflow(&self, currency: Currency, more: i128) -> bool {
         let funds = |one: &Account| i128::from(one.balance.0) + i128::from(one.overdraft.0);
-        self.total(currency, funds) + more > i64::MAX.into()
+        self.total(currency, funds) + self.retired(currency) + more > i64::MAX.into()
+    }
+
+    pub(crate) fn retired(&self, currency: Currency) -> i128 {
+        self.retired.get(&currency).copied().unwrap_or(0)
     }
 
     fn member(&self, id: MemberId) -> Result<MemberLimits, Refusal> {
@@ -332,7 +384,7 @@ impl Model {
         self.edit(hold.from).held.0 -= hold.amount.0;
     }
 
-    fn edit(&mut self, id: AccountId) -> &mut Account {
+    pub(crate) fn edit(&mut self, id: AccountId) -> &mut Account {
         self.accounts.iter_mut().find(|account| account.id == id).expect("the account exists")
     }
 }

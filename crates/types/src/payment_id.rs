@@ -11,7 +11,7 @@ use serde::{
     de::{self, IntoDeserializer, value::EnumAccessDeserializer},
 };
 
-use crate::{Admin, Height, Operation, Request, Seq, Timestamp};
+use crate::{Height, Operation, Request, Seq, Timestamp};
 
 /// How long before the date of its block a payment may have been created.
 pub const PAYMENT_AGE_MAX: Duration = Duration::from_secs(45);
@@ -164,7 +164,7 @@ impl Operation {
     /// Whether it may be given a payment id.
     pub fn takes_id(&self) -> bool {
         match self {
-            Self::Admin(admin) => matches!(**admin, Admin::Issue { .. }),
+            Self::Admin(admin) => admin.issue().is_some(),
             other => other.dedup() == Dedup::Number,
         }
     }
@@ -178,7 +178,10 @@ impl Operation {
             | Self::Hold(_)
             | Self::Confirm(_)
             | Self::Release(_)
+            | Self::Withdraw(_)
+            | Self::Offer { .. }
             | Self::Admin(_) => Dedup::Number,
+            Self::Accept { .. } | Self::Reject { .. } => Dedup::None,
             Self::Identified(_) => Dedup::Id,
         }
     }
@@ -245,7 +248,7 @@ fn decode_inner<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Erro
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{AccountId, HoldId, codec};
+    use crate::{AccountId, Admin, HoldId, codec};
 
     const UETR: &str = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
 

@@ -24,19 +24,10 @@ from .errors import (
     Unknown,
 )
 from .events import Event, FeedPage, FoundPayments
-from .fact import (
-    Administered,
-    Fact,
-    Held,
-    PartlyHidden,
-    Payment,
-    Refused,
-    Released,
-    Settled,
-    Unpaid,
-)
+from .fact import Administered, Fact, Held, Offered, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
 from .logbook import Logbook
 from .model import (
+    Accept,
     Account,
     BalancePage,
     Confirm,
@@ -49,20 +40,24 @@ from .model import (
     Linked,
     LogEntry,
     Member,
+    Offer,
     OpenHold,
     Operation,
     Place,
     Position,
     Recorded,
+    Reject,
     Release,
     Statement,
     Transfer,
+    Withdraw,
     payment_id_of,
 )
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt
 
 __all__ = [
+    "Accept",
     "Account",
     "Administered",
     "BalancePage",
@@ -94,6 +89,8 @@ __all__ = [
     "LogbookError",
     "Member",
     "NotFound",
+    "Offer",
+    "Offered",
     "OpenHold",
     "Operation",
     "PartlyHidden",
@@ -105,6 +102,7 @@ __all__ = [
     "Recorded",
     "Recovered",
     "Refused",
+    "Reject",
     "Release",
     "Released",
     "Replica",
@@ -117,5 +115,7 @@ __all__ = [
     "Unauthenticated",
     "Unknown",
     "Unpaid",
+    "Withdraw",
+    "Withdrawn",
     "payment_id_of",
 ]
