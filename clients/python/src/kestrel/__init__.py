@@ -24,7 +24,19 @@ from .errors import (
     Unknown,
 )
 from .events import Event, FeedPage, FoundPayments
-from .fact import Administered, Fact, Held, Offered, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    Offered,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+    Withdrawn,
+)
 from .logbook import Logbook
 from .model import (
     Accept,
@@ -54,7 +66,7 @@ from .model import (
     payment_id_of,
 )
 from .profile import Profile, Replica
-from .proof import BalanceProof, Receipt
+from .proof import BalanceProof, Receipt, Signer
 
 __all__ = [
     "Accept",
@@ -108,6 +120,7 @@ __all__ = [
     "Replica",
     "Retired",
     "Settled",
+    "Signer",
     "Statement",
     "Suspended",
     "TooOld",

@@ -13,6 +13,7 @@ mod redo;
 mod rollback;
 mod rules;
 mod seals;
+mod signatures;
 mod streaming;
 mod timelines;
 mod versions;
