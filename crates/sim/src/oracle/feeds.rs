@@ -181,7 +181,8 @@ impl World {
         let is_true = receipt.as_ref().is_some_and(|it| {
             (it.member, it.outcome, it.place(), it.finality.header) == (client.member, outcome, place, truth.header)
                 && matches!(it.numbers, Numbers::Shown(number, seq, _) if (number, seq) == (client.number, request.seq))
-                && is_about(it, &request.operation, &truth)
+                && it.payment_id == request.operation.identified().map(|it| (it.id, it.created_s))
+                && is_about(it, request.operation.inner(), &truth)
         });
         ensure!(
             is_true,

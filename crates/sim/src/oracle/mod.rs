@@ -15,6 +15,7 @@ mod conduct;
 mod custody;
 mod feeds;
 mod memory;
+pub(crate) mod payment_ids;
 mod reads;
 mod retention;
 mod time;
