@@ -96,6 +96,6 @@ fn a_snapshot_is_written_without_pauses_once_the_ledger_is_far_beyond_it() {
         };
         rig.node.execution.run(Duration::ZERO, jobs, out).unwrap();
         let again = rig.node.snapshots.run(Duration::ZERO, saving, &mut drop).unwrap();
-        assert_eq!(again.unwrap() > Duration::ZERO, is_paced);
+        assert_eq!(again > Some(Duration::ZERO), is_paced);
     }
 }
