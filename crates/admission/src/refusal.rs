@@ -35,6 +35,8 @@ pub enum Refusal {
     Unsigned,
     /// The signature is not that of the key, for this batch.
     BadSignature,
+    /// A member's batch registers a weak public key, or several.
+    BadRegistration,
     /// A key of this role may not send the batch.
     Role(Role),
 }
@@ -51,6 +53,7 @@ impl Refusal {
             Self::MemoryFull(_) => "memory_full",
             Self::Unsigned => "unsigned",
             Self::BadSignature => "bad_signature",
+            Self::BadRegistration => "bad_registration",
             Self::Role(_) => "wrong_role",
             Self::Quota(_) => "too_many_calls",
         }
@@ -81,6 +84,11 @@ impl From<Refusal> for Problem {
                 let detail =
                     "the signature is not this key's, for this batch, cluster and timeline";
                 return Self::new(ProblemCode::Unauthenticated, detail);
+            }
+            Refusal::BadRegistration => {
+                let detail =
+                    "a member's batch may register one public key, which must have prime order";
+                return Self::new(ProblemCode::Invalid, detail);
             }
             Refusal::Role(role) => {
                 let detail = format!("a key with the role `{role}` may not send that");

@@ -4,7 +4,10 @@
 //! A key's credential never changes. So what passes here cannot be forged in the eyes of execution, and
 //! a forged batch in the log shows that a replica is at fault.
 
-use kestrel_types::{Batch, ClusterId, Credential, Digest, MemberId, Policy, Role, VerifyingKey};
+use kestrel_types::{
+    Batch, ClusterId, Credential, Digest, MemberId, Operation, Policy, PublicKey, Role, Signature,
+    SignedMessage, VerifyingKey,
+};
 
 use crate::Refusal;
 
@@ -13,6 +16,15 @@ use crate::Refusal;
 pub struct SignatureCheck {
     role: Role,
     signer: Option<(ClusterId, Digest, VerifyingKey)>,
+}
+
+/// The part of a batch's check that takes curve arithmetic, and so tens of microseconds.
+pub(crate) struct Unverified {
+    message: SignedMessage,
+    signature: Signature,
+    /// A public key that a member registers. Execution takes as long to refuse a weak one, on the one
+    /// thread that all members share, so none may reach it.
+    new_key: Option<PublicKey>,
 }
 
 impl SignatureCheck {
@@ -25,6 +37,11 @@ impl SignatureCheck {
 
     /// Refuses a batch that no policy would let its key send.
     pub fn check(&self, batch: &Batch) -> Result<(), Refusal> {
+        self.screen(batch)?.map_or(Ok(()), |rest| self.verify(&rest))
+    }
+
+    /// The part of the check whose cost is in proportion to the batch's bytes.
+    pub(crate) fn screen(&self, batch: &Batch) -> Result<Option<Box<Unverified>>, Refusal> {
         // The policy may change before the batch has its place, so assume the one that suits it best.
         let has_approval = batch.annex.approval.is_some();
         let policy = Policy { requires_signatures: true, approvals: has_approval.into() };
@@ -34,13 +51,33 @@ impl SignatureCheck {
             return Err(Refusal::Role(self.role));
         }
         match (&self.signer, &batch.annex.signature) {
-            (None, None) => Ok(()),
+            (None, None) => Ok(None),
             (Some(_), None) => Err(Refusal::Unsigned),
             (None, Some(_)) => Err(Refusal::BadSignature),
-            (Some((cluster, salt, key)), Some(signed)) => {
-                let message = batch.signed_message(*cluster, *salt, signed.expires);
-                key.verify_strict(&message, &signed.signature).map_err(|_| Refusal::BadSignature)
-            }
+            (Some((cluster, salt, _)), Some(signed)) => Ok(Some(Box::new(Unverified {
+                new_key: own_new_key(batch)?,
+                message: batch.signed_message(*cluster, *salt, signed.expires),
+                signature: signed.signature,
+            }))),
         }
     }
+
+    pub(crate) fn verify(&self, rest: &Unverified) -> Result<(), Refusal> {
+        let (.., key) = self.signer.as_ref().ok_or(Refusal::BadSignature)?;
+        key.verify_strict(&rest.message, &rest.signature).map_err(|_| Refusal::BadSignature)?;
+        let is_weak = rest.new_key.is_some_and(|it| it.checked().is_none());
+        if is_weak { Err(Refusal::BadRegistration) } else { Ok(()) }
+    }
+}
+
+/// The one public key that a member's batch may register.
+fn own_new_key(batch: &Batch) -> Result<Option<PublicKey>, Refusal> {
+    let mut keys = batch.requests.iter().filter_map(|request| match &request.operation {
+        Operation::Admin(it) if batch.client.member != MemberId::OPERATOR => {
+            it.added_key()?.1.public_key
+        }
+        _ => None,
+    });
+    let first = keys.next();
+    keys.next().map_or(Ok(first), |_| Err(Refusal::BadRegistration))
 }

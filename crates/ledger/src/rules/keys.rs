@@ -83,9 +83,10 @@ impl State {
     ) -> bool {
         let is_operator = identity.member == MemberId::OPERATOR;
         let is_taken = || self.operator_keys().any(|row| row.credential.public_key == public_key);
-        public_key.is_none_or(|key| key.checked().is_some() && !(is_operator && is_taken()))
-            && (role != Role::Approver || is_operator && public_key.is_some())
+        // The check of the point is slow, so it comes last.
+        (role != Role::Approver || is_operator && public_key.is_some())
             && (role == Role::Full || !identity.is_archiver())
+            && public_key.is_none_or(|key| key.checked().is_some() && !(is_operator && is_taken()))
     }
 
     fn operator_keys(&self) -> impl Iterator<Item = &KeyRow> {

@@ -245,6 +245,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                     None => self.ending = Some(Ok(())),
                 },
                 Some(first) = self.finished.recv() => break self.finish(first),
+                () = std::future::ready(()), if self.session.needs_verifying() => {}
             }
         }
         self.routing.mark_unchanged();
@@ -278,6 +279,9 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     fn admit(&mut self) {
         let gateway = &self.service.gateway;
         while self.session.is_waiting() && self.may_go_on().is_ok() {
+            if let Err(refusal) = self.session.verify() {
+                self.ending = Some(Err(gateway.refuse(self.sender.member, refusal).into()));
+            }
             let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
             match verdict {
                 Some(Ok((taken, submission))) => {
