@@ -48,8 +48,10 @@ leader = min(SITES, key=lambda leader: max(wait(g, leader) for g in SITES))
 print(f"\nWaits in ms by site on the reference network, with replica {leader} leading")
 print("three hops", [wait(g, leader) for g in SITES])
 for more in [1, 2, 3]:
+
     def choices(g):
-        return itertools.combinations([r for r in SITES if r != g], more)
+        return itertools.combinations([r for r in SITES if r != g], more)  # noqa: B023
+
     print(f"gateway and the best {more} more", [min(wait(g, leader, c) for c in choices(g)) for g in SITES])
     print(f"gateway and the worst {more} more", [max(wait(g, leader, c) for c in choices(g)) for g in SITES])
 for cost in [1, 5]:

@@ -99,7 +99,10 @@ if __name__ == "__main__":
 
     if sys.argv[1:] == ["--vectors"]:
         fixed = dict(
-            zip(["cluster", "timeline", "member", "key", "expires"], heading, strict=False), salt=salt, client=client, seed=seed
+            zip(["cluster", "timeline", "member", "key", "expires"], heading, strict=True),
+            salt=salt,
+            client=client,
+            seed=seed,
         )
         print(json.dumps(fixed | dict(cases=cases), default=bytes.hex, indent=1))
     else:

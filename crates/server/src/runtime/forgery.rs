@@ -2,18 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_types::{Executed, Height, ReplicaId};
+use kestrel_types::{Executed, Height, REPLICAS_MAX, ReplicaId};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 
 /// The forged batches that this process has seen, by the gateway that their parcel names.
-#[derive(Default)]
 pub(crate) struct Forgeries {
     pub(crate) batches: Family<[(&'static str, u32); 1], Counter>,
     first_heights: Mutex<BTreeMap<ReplicaId, Height>>,
 }
 
 impl Forgeries {
+    pub(crate) fn new() -> Self {
+        let batches = Family::<_, Counter>::default();
+        (0..REPLICAS_MAX as u32).for_each(|id| drop(batches.get_or_create(&[("gateway", id)])));
+        Self { batches, first_heights: Mutex::default() }
+    }
+
     /// Only a gateway's first is logged, so a forger cannot fill the log.
     pub(crate) fn note(&self, block: &Executed) {
         let height = block.header.height;

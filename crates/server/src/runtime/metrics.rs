@@ -68,7 +68,7 @@ impl Metrics {
             blocks_executed: Counter::default(),
             connections: Gauge::default(),
             usage: Usage::default(),
-            forgeries: Forgeries::default(),
+            forgeries: Forgeries::new(),
             policy: Mutex::default(),
             answers: Family::default(),
             refusals: Family::default(),
