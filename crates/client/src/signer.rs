@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_api::pb;
-use kestrel_types::{ClusterId, Expiry, MemberKey, Order, Request, TimelineId};
+use kestrel_types::{ClusterId, Expiry, MemberKey, Operation, Order, Request, TimelineId};
 
 /// A key with all else that its signatures bind. The default signs nothing, and reads no clock.
 #[derive(Clone, Default)]
@@ -16,6 +16,22 @@ impl Signer {
 
     pub(crate) fn has_key(&self) -> bool {
         self.0.is_some()
+    }
+
+    /// Dates the payments with an id that have no date yet. Every retry keeps that date, so no gateway can
+    /// have one call paid twice.
+    pub(crate) fn date(&self, requests: &mut [Request]) {
+        if !self.has_key() {
+            return;
+        }
+        let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32;
+        for request in requests {
+            if let Operation::Identified(payment) = &mut request.operation
+                && payment.created_s == 0
+            {
+                payment.created_s = now_s;
+            }
+        }
     }
 
     /// The expiry goes by this machine's clock. If it went by a gateway's word, that gateway could get a

@@ -23,7 +23,7 @@ from .errors import (
     Unauthenticated,
     Unknown,
 )
-from .events import Event, FeedPage
+from .events import Event, FeedPage, FoundPayments
 from .fact import (
     Administered,
     Fact,
@@ -63,6 +63,7 @@ from .model import (
     Statement,
     Transfer,
     Withdraw,
+    payment_id_of,
 )
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt, Signer
@@ -86,6 +87,7 @@ __all__ = [
     "FeedPage",
     "Forbidden",
     "Forked",
+    "FoundPayments",
     "Freshness",
     "Held",
     "Hold",
@@ -128,4 +130,5 @@ __all__ = [
     "Unpaid",
     "Withdraw",
     "Withdrawn",
+    "payment_id_of",
 ]

@@ -40,6 +40,8 @@ class Batch:
     timeline: int | None = None
     # The block that a log must hold before it takes them.
     after_height: int = 0
+    # A height above which any earlier use of their payment ids must lie.
+    since: int | None = None
     ends: dict[int, End] = field(default_factory=dict)
     is_done: threading.Event = field(default_factory=threading.Event)
     # The timeline of its first send. A recovery may forget a number, so every copy names this one.
@@ -72,8 +74,9 @@ class Outbox:
         requests: Sequence[Request],
         timeline: int | None = None,
         after_height: int = 0,
+        since: int | None = None,
     ) -> Batch:
-        batch = Batch(client, dict(enumerate(requests)), timeline, after_height)
+        batch = Batch(client, dict(enumerate(requests)), timeline, after_height, since)
         self._insert(batch)
         # It would end the stream, and with it the calls of other threads.
         if batch.size_bytes > MESSAGE_BYTES_MAX:
@@ -87,7 +90,10 @@ class Outbox:
         batch.size_bytes = (
             BATCH_OVERHEAD_BYTES
             + ledger_pb2.Batch(
-                requests=requests, timeline=batch.timeline, after_height=batch.after_height
+                requests=requests,
+                timeline=batch.timeline,
+                after_height=batch.after_height,
+                since=batch.since,
             ).ByteSize()
         )
         self.batches[batch.id] = batch
@@ -145,6 +151,7 @@ class Outbox:
                 requests=batch.requests.values(),
                 timeline=batch.sent_in,
                 after_height=batch.after_height,
+                since=batch.since,
                 signature=signature,
             )
         return message if message.batches else None

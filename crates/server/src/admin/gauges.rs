@@ -177,7 +177,7 @@ impl Gauges {
         page.gauges("peer_link_up", "Whether the link that it dialed is up.", "peer", up)?;
         let paths = peers.links().map(|link| (link.peer, link.has_path.into()));
         page.gauges("peer_datagrams_up", "Whether UDP passes both ways.", "peer", paths)?;
-        let help = "Whether packets have lately been lost, so that it sends copies.";
+        let help = "Whether packets have lately been lost, so that it sends parity.";
         page.gauge("peer_redundancy", help, peers.is_redundant().into())?;
         let help = "UDP packets that came to the peer port uninvited.";
         page.counter("peer_stray_packets", help, peers.stray_packets())?;
@@ -195,6 +195,12 @@ impl Gauges {
         let lost = count(&Copies(&reports).lost()) as f64;
         page.gauge("history_lost_blocks", "Retained blocks that no replica holds.", lost)?;
         page.gauge("history_floor", "The first retained height.", history.oldest.0 as f64)?;
+        let filters = self.history.id_filter_bytes() as f64;
+        page.gauge(
+            "payment_id_filter_bytes",
+            "The memory of the filters of payment ids.",
+            filters,
+        )?;
         let refuses = self.dispatcher.status.borrow().storage.refuses_members;
         page.gauge(
             "disks_full",
