@@ -17,7 +17,7 @@ const HOT: AccountId = AccountId(1);
 const AMOUNT_MAX: u64 = 100;
 const CHAIN_LENGTH: usize = 1000;
 
-/// A prime that scatters popular accounts over the table, so that they share no part of the tree.
+/// A prime that scatters popular accounts over the table, so that they share no cache line or page.
 const SCATTER: u64 = 2_654_435_761;
 
 /// A kind of traffic. Accounts are drawn by Zipf's law unless it says otherwise.
@@ -26,6 +26,8 @@ const SCATTER: u64 = 2_654_435_761;
 pub enum Workload {
     /// Every account is as likely as any other
     Uniform,
+    /// The same, and each transfer has a reference of 32 bytes
+    References,
     /// No account is hotter than Zipf's law makes it
     Zipf,
     /// 5% go to the fee account
@@ -120,13 +122,19 @@ impl Source {
     fn operation(&mut self) -> (MemberId, Operation) {
         let (mut from, mut to) = (self.zipf(), self.zipf());
         match (self.workload, self.random.random_range(0..100)) {
-            (Workload::Uniform, _) => (from, to) = (self.uniform(), self.uniform()),
+            (Workload::Uniform | Workload::References, _) => {
+                (from, to) = (self.uniform(), self.uniform())
+            }
             (Workload::Hot5, ..5) | (Workload::Hot50, ..50) | (Workload::Hot100, _) => to = HOT,
             (Workload::HotPayer, ..25) => to = HOT,
             (Workload::HotPayer, 25..50) => from = HOT,
             _ => {}
         }
-        let transfer = Transfer::new(from, to, Amount(self.random.random_range(1..=AMOUNT_MAX)));
+        let mut transfer =
+            Transfer::new(from, to, Amount(self.random.random_range(1..=AMOUNT_MAX)));
+        if self.workload == Workload::References {
+            transfer.reference = Some(format!("{:032x}", self.random.random::<u128>()).into());
+        }
         let operation = match (self.workload, self.random.random_range(0..100)) {
             (Workload::Linked, _) | (Workload::LinkedHolds, ..50) => {
                 Operation::Linked([transfer, Transfer::new(from, HOT, Amount(1))].into())
