@@ -4,9 +4,9 @@
 //! the ledger refuses it, and the refusal has a place in the log.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId, KeyId,
-    LINKED_TRANSFERS_MAX, MemberId, Operation, REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq,
-    TEXT_BYTES_MAX, Timestamp, Transfer,
+    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId,
+    Identified, InvalidPaymentId, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation, PaymentId,
+    REPLICAS_MAX, ReplicaId, Request, RulesVersion, Seq, TEXT_BYTES_MAX, Timestamp, Transfer,
 };
 
 use crate::{
@@ -70,7 +70,7 @@ impl TryFrom<pb::Transfer> for Transfer {
 
 impl From<&Request> for pb::Request {
     fn from(request: &Request) -> Self {
-        let operation = match &request.operation {
+        let operation = match request.operation.inner() {
             Operation::Transfer(transfer) => Wire::Transfer(transfer.into()),
             Operation::Linked(transfers) => {
                 Wire::Linked(pb::Linked { transfers: transfers.iter().map(Into::into).collect() })
@@ -86,8 +86,16 @@ impl From<&Request> for pb::Request {
             })),
             Operation::Release(id) => Wire::Release(pb::Release { id: id.0 }),
             Operation::Admin(admin) => Wire::Admin(Box::new(admin.as_ref().into())),
+            // An id inside an id has no form on the wire, and a request with no operation is invalid.
+            Operation::Identified(_) => return Self::default(),
         };
-        Self { seq: request.seq.0, operation: Some(operation) }
+        let identified = request.operation.identified();
+        Self {
+            seq: request.seq.0,
+            payment_id: identified.map(|it| it.id.to_string()),
+            created_s: identified.map(|it| it.created_s).filter(|created_s| *created_s != 0),
+            operation: Some(operation),
+        }
     }
 }
 
@@ -116,7 +124,31 @@ impl TryFrom<pb::Request> for Request {
             Wire::Release(release) => Operation::Release(HoldId(release.id)),
             Wire::Admin(admin) => Operation::Admin(Box::new((*admin).try_into()?)),
         };
-        Ok(Self { seq: Seq(request.seq), operation })
+        let id = request.payment_id.as_deref().map(payment_id).transpose()?;
+        Ok(Self { seq: Seq(request.seq), operation: identify(operation, id, request.created_s)? })
+    }
+}
+
+/// Checks a payment id.
+pub fn payment_id(text: &str) -> Result<PaymentId, Invalid> {
+    text.parse().map_err(|_| Invalid(InvalidPaymentId::TEXT))
+}
+
+#[inline]
+fn identify(
+    operation: Operation,
+    id: Option<PaymentId>,
+    created_s: Option<u32>,
+) -> Result<Operation, Invalid> {
+    match (id, created_s.unwrap_or(0)) {
+        (None, 0) => Ok(operation),
+        (None, _) => Err(Invalid("`created_s` needs a `payment_id`")),
+        (Some(_), _) if !operation.takes_id() => {
+            Err(Invalid("this operation takes no `payment_id`"))
+        }
+        (Some(id), created_s) => {
+            Ok(Operation::Identified(Box::new(Identified { id, created_s, operation })))
+        }
     }
 }
 
@@ -129,6 +161,16 @@ impl From<&Admin> for pb::Admin {
             Admin::AddKey { member, key, hash } => {
                 Command::AddKey(pb::AddKey { member: member.0, key: key.0, hash: hash.0.into() })
             }
+            Admin::RegisterKey { member, key, credential } => {
+                Command::RegisterKey(pb::RegisterKey {
+                    member: member.0,
+                    key: key.0,
+                    hash: credential.hash.0.into(),
+                    role: crate::role_number(credential.role),
+                    public_key: crate::public_key_bytes(credential.public_key),
+                })
+            }
+            Admin::SetPolicy { policy } => Command::SetPolicy(policy.into()),
             Admin::RevokeKey { member, key } => {
                 Command::RevokeKey(pb::RevokeKey { member: member.0, key: key.0 })
             }
@@ -188,6 +230,12 @@ impl TryFrom<pb::Admin> for Admin {
             Command::AddKey(pb::AddKey { member, key, hash }) => {
                 Self::AddKey { member: MemberId(member), key: KeyId(key), hash: digest(&hash)? }
             }
+            Command::RegisterKey(it) => Self::RegisterKey {
+                member: MemberId(it.member),
+                key: KeyId(it.key),
+                credential: (&it).try_into()?,
+            },
+            Command::SetPolicy(policy) => Self::SetPolicy { policy: policy.try_into()? },
             Command::RevokeKey(pb::RevokeKey { member, key }) => {
                 Self::RevokeKey { member: MemberId(member), key: KeyId(key) }
             }
@@ -237,7 +285,7 @@ impl TryFrom<pb::Admin> for Admin {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::{Digest, LimitsChange};
+    use kestrel_types::{Digest, Identity, LimitsChange, MemberKey, Policy, Role};
 
     use super::*;
 
@@ -255,10 +303,13 @@ mod tests {
         let (member, key, account, amount) = (MemberId(1), KeyId(2), AccountId(3), Amount(4));
         let (id, currency) = (HoldId(5), Currency::EUR);
         let change = LimitsChange { holds_max: Some(0), weight: Some(2), ..Default::default() };
+        let signing = MemberKey::signing(Identity { member, key }, [1; 32]);
         let commands = [
             Admin::AddMember { member, name: "Bank".into() },
             Admin::AddKey { member, key, hash: Digest([7; 32]) },
             Admin::RevokeKey { member, key },
+            Admin::RegisterKey { member, key, credential: signing.credential(Role::Daily) },
+            Admin::SetPolicy { policy: Policy { requires_signatures: true, approvals: 2 } },
             Admin::OpenAccount { account, owner: member, currency },
             Admin::SetFrozen { account, frozen: true },
             Admin::CloseAccount { account },

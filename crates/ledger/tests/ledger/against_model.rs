@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use kestrel_ledger::{FinalState, OpenHold};
 use kestrel_model::{Model, key};
 use kestrel_types::{
-    AccountId, ClientId, Effect, Height, HoldId, KeyId, MemberId, Outcome, Refusal, Seq, Timestamp,
+    AccountId, ClientId, Credential, Denial, Effect, Height, HoldId, KeyId, MemberId, Outcome,
+    Refusal, Seq, Timestamp,
 };
 use proptest::prelude::*;
 
@@ -103,6 +104,9 @@ fn the_traffic_meets_every_rule() {
         Effect::Suspended,
         Effect::Retired,
         Effect::OtherTimeline,
+        Effect::Denied(Denial::Forged),
+        Effect::Denied(Denial::Expired),
+        Effect::Denied(Denial::NotPermitted),
     ];
     for effect in outcomes.map(Effect::Recorded).chain(unrecorded) {
         assert!(seen.contains(&effect), "{effect:?} never happened");
@@ -131,7 +135,8 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
 
         for id in (0..3).map(KeyId) {
             let key = key(member, id);
-            let is_genuine = model.keys.contains(&(member, id, key.hash(), false));
+            let is_genuine =
+                model.keys.contains(&(member, id, Credential::bearer(key.hash()), false));
             assert_eq!(state.authenticate(&key), is_genuine.then_some(key.identity));
         }
         for id in (0..8).map(HoldId) {
