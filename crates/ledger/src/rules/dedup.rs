@@ -23,7 +23,7 @@ impl Rules<'_> {
 
     /// Uses up a number, or says why not. `later` is the rest of its batch. `highest` is, and stays, the client's
     /// [`highest_range`](Self::highest_range).
-    #[inline]
+    #[inline(always)]
     pub(crate) fn use_number(
         &mut self,
         client: ClientId,
@@ -105,6 +105,7 @@ impl Rules<'_> {
         false
     }
 
+    #[inline(never)]
     fn use_number_out_of_order(
         &mut self,
         client: ClientId,

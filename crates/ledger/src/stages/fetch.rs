@@ -1,0 +1,62 @@
+//! Bringing a block's rows into the cache before the rules need them. None of this bears on any result.
+//!
+//! A transfer's trips to memory depend on each other, and those of different transfers do not. So each step
+//! is taken for many transfers at once, and the processor overlaps their misses.
+
+use kestrel_types::Batch;
+
+use crate::{
+    rules::{Guess, Rules},
+    state::State,
+    storage::{BURST, Slot, prefetch},
+};
+
+/// Each transfer names two accounts.
+const TRANSFERS_AT_ONCE: usize = BURST / 2;
+
+/// Fetches the keys, members and ranges of the first [`BURST`] of `batches`, and their first requests.
+pub(super) fn fetch_senders(rules: &Rules<'_>, batches: &[Batch]) {
+    let State { keys, members, ranges, .. } = &*rules.state;
+    let batches = || batches.iter().take(BURST);
+    batches().flat_map(|batch| batch.requests.iter().take(4)).for_each(prefetch);
+    let key = |batch: &Batch| keys.slots().get(&(batch.client.member, batch.key));
+    batches().filter_map(key).for_each(|slot| keys.prefetch(*slot));
+    let member = |batch: &Batch| members.slots().get(&batch.client.member);
+    batches().filter_map(member).for_each(|slot| members.prefetch(*slot));
+    let range = |batch: &Batch| rules.highest_range(batch.client);
+    batches().filter_map(range).for_each(|slot| ranges.prefetch(slot));
+}
+
+/// Fetches the accounts of a block's transfers, and then their owners' positions.
+pub(super) struct PartyFetcher<'a> {
+    /// Those whose accounts are on their way.
+    arriving: &'a [Guess],
+    /// All that follow.
+    later: &'a [Guess],
+}
+
+impl<'a> PartyFetcher<'a> {
+    pub(super) fn new(state: &State, guesses: &'a [Guess]) -> Self {
+        let mut fetcher = Self { arriving: &[], later: guesses };
+        fetcher.step(state);
+        fetcher
+    }
+
+    /// Stays ahead of the rules, which have so many transfers `left`.
+    #[inline]
+    pub(super) fn keep_ahead(&mut self, state: &State, left: usize) {
+        while self.arriving.len() + self.later.len() > left.saturating_sub(TRANSFERS_AT_ONCE / 4) {
+            self.step(state);
+        }
+    }
+
+    #[inline(never)]
+    fn step(&mut self, State { accounts, positions, .. }: &State) {
+        let (next, later) = self.later.split_at(self.later.len().min(TRANSFERS_AT_ONCE));
+        let account = |slot: &Slot| accounts.rows().get(*slot as usize);
+        let arrived = self.arriving.as_flattened().iter().filter_map(account);
+        arrived.for_each(|account| positions.prefetch(account.position));
+        next.as_flattened().iter().for_each(|slot| accounts.prefetch(*slot));
+        *self = Self { arriving: next, later };
+    }
+}
