@@ -18,7 +18,9 @@ use serde::{
     ser::{self, SerializeTuple},
 };
 
-use crate::{Batch, ClientId, Height, KeyId, MemberId, Query, Signature, TimelineId, Timestamp};
+use crate::{
+    Batch, ClientId, Height, KeyId, MemberId, Query, Request, Signature, TimelineId, Timestamp,
+};
 
 const COUNT_BITS: u32 = 16;
 const HAS_SIGNATURE: u32 = 1;
@@ -189,7 +191,7 @@ impl<'de, A: SeqAccess<'de>> Parts<'de> for Elements<A> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{HoldId, Operation, Request, Seq, codec};
+    use crate::{HoldId, Operation, Seq, codec};
 
     const CLIENT: ClientId = ClientId { member: MemberId(3), number: 4 };
 

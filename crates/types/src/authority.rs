@@ -164,6 +164,10 @@ impl Need {
             | Operation::Linked(_)
             | Operation::Hold(_)
             | Operation::Confirm(_)
+            | Operation::Offer { .. }
+            | Operation::Accept { .. }
+            | Operation::Reject { .. }
+            | Operation::Withdraw(_)
             | Operation::Release(_) => return if is_operator { Self::Full } else { Self::Daily },
         };
         match **admin {
@@ -174,6 +178,8 @@ impl Need {
             _ if !is_operator => Self::Full,
             Admin::OpenAccount { .. }
             | Admin::SetFrozen { .. }
+            | Admin::SetBlocked { .. }
+            | Admin::SetOfferLimit { .. }
             | Admin::CloseAccount { .. }
             | Admin::SetLimits { .. } => Self::Daily,
             _ if admin.needs_approval() => Self::Approval,
@@ -192,6 +198,8 @@ impl Admin {
             Self::AddMember { .. }
             | Self::OpenAccount { .. }
             | Self::SetFrozen { .. }
+            | Self::SetBlocked { .. }
+            | Self::SetOfferLimit { .. }
             | Self::CloseAccount { .. }
             | Self::SetDebitCap { .. }
             | Self::SetLimits { .. }

@@ -8,7 +8,7 @@ use std::num::NonZero;
 use serde::Deserialize;
 
 use crate::{
-    AccountId, Amount, Batch, Identified, Operation, PaymentId, Request, Seq, Transfer,
+    AccountId, Amount, Batch, Identified, MemberId, Operation, PaymentId, Request, Seq, Transfer,
     annex::{Parts, read_batch},
     codec::{self, Malformed},
 };
@@ -16,6 +16,8 @@ use crate::{
 // Positions among the variants of `Operation`.
 const TRANSFER: u8 = 0;
 const IDENTIFIED: u8 = 6;
+const OFFER: u8 = 8;
+const ACCEPT: u8 = 9;
 
 /// What [`codec::decode_prefix`] gives for a batch.
 #[inline]
@@ -65,9 +67,22 @@ impl Reader<'_> {
     }
 
     fn operation(&mut self) -> Option<Operation> {
-        self.variant(IDENTIFIED)?;
-        let (id, created_s) = (PaymentId(self.bytes()?), self.varint()?.try_into().ok()?);
-        let operation = Operation::Transfer(self.variant(TRANSFER)?.transfer()?);
+        if self.attempt(|it| it.variant(ACCEPT).map(drop)).is_some() {
+            return Some(Operation::Accept {
+                payer: MemberId(self.varint()?),
+                id: PaymentId(self.bytes()?),
+            });
+        }
+        let id = PaymentId(self.variant(IDENTIFIED)?.bytes()?);
+        let created_s = u32::from_le_bytes(self.bytes()?);
+        let operation = match self.bytes()? {
+            [TRANSFER] => Operation::Transfer(self.transfer()?),
+            [OFFER] => Operation::Offer {
+                transfer: self.transfer()?,
+                lifetime_ms: self.varint()?.try_into().ok()?,
+            },
+            _ => return None,
+        };
         Some(Operation::Identified(Box::new(Identified { id, created_s, operation })))
     }
 
@@ -109,5 +124,63 @@ impl Reader<'_> {
         let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
         let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
         Some(word & 0x0000_0000_0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::{Annex, ClientId, Height, HoldId, KeyId, TimelineId};
+
+    fn number(random: &mut StdRng) -> u64 {
+        random.random::<u64>() >> random.random_range(0..64)
+    }
+
+    fn operation(random: &mut StdRng) -> Operation {
+        let [from, to, amount] = [(); 3].map(|()| number(random));
+        let mut transfer = Transfer::new(AccountId(from), AccountId(to), Amount(amount));
+        transfer.reference =
+            random.random_bool(0.5).then(|| "é".repeat(random.random_range(0..70)).into());
+        let (id, created_s) = (PaymentId(random.random()), random.random());
+        let identified =
+            |operation| Operation::Identified(Identified { id, created_s, operation }.into());
+        match random.random_range(0..6) {
+            0 => Operation::Release(HoldId(to)),
+            1 => identified(Operation::Release(HoldId(to))),
+            2 => identified(Operation::Transfer(transfer)),
+            3 => identified(Operation::Offer { transfer, lifetime_ms: number(random) as u32 }),
+            4 => Operation::Accept { payer: MemberId(from), id },
+            _ => Operation::Transfer(transfer),
+        }
+    }
+
+    #[test]
+    fn it_reads_what_the_general_decoder_does_from_sound_and_from_damaged_bytes() {
+        let (random, mut accepted) = (&mut StdRng::seed_from_u64(0), 0);
+        for _ in 0..500_000 {
+            let requests = (0..random.random_range(0..5))
+                .map(|_| Request { seq: Seq(number(random)), operation: operation(random) });
+            let mut bytes = codec::encode(&Batch {
+                requests: requests.collect(),
+                client: ClientId { member: MemberId(number(random)), number: number(random) },
+                key: KeyId(number(random) as u32),
+                timeline: TimelineId(number(random)),
+                annex: Annex {
+                    absent_through: Height(random.random_range(0..2)),
+                    ..Annex::default()
+                },
+            });
+            bytes.resize_with(bytes.len() + random.random_range(0..12) - 2, || random.random());
+            for _ in 0..random.random_range(0..3) {
+                let at = random.random_range(0..bytes.len());
+                let byte = [0, 1, IDENTIFIED, 0x80, random.random()][random.random_range(0..5)];
+                bytes.splice(at..at + random.random_range(0..2), [byte]);
+            }
+            assert_eq!(decode_batch(&bytes), codec::decode_prefix(&bytes));
+            accepted += u32::from(decode_batch(&bytes).is_ok());
+        }
+        assert!((100_000..400_000).contains(&accepted), "{accepted}");
     }
 }

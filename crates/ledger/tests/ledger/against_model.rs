@@ -95,7 +95,18 @@ fn the_traffic_meets_every_rule() {
             seen.extend(&executed.effects);
         }
     }
-    let refusals = Refusal::ALL.iter().filter(|refusal| **refusal != Refusal::LedgerFull);
+    // These need 2^30 rows, the first rules or a mass expiry (see `offers`), or are only told by gateways.
+    let refusals = Refusal::ALL.iter().filter(|it| {
+        !matches!(
+            it,
+            Refusal::LedgerFull
+                | Refusal::OverdraftInUse
+                | Refusal::OfferAccepted
+                | Refusal::OfferRejected
+                | Refusal::UnknownOffer
+                | Refusal::OfferExpired
+        )
+    });
     let outcomes = refusals.map(|refusal| Outcome::Refused(*refusal)).chain([Outcome::Settled]);
     let unrecorded = [
         Effect::Duplicate,

@@ -1,7 +1,9 @@
 //! Sockets, TLS, and the budgets that bound what each connection may cost.
 
+pub(crate) mod alarm;
 pub(crate) mod arrival;
 pub(crate) mod backlog;
+pub(crate) mod beat;
 pub(crate) mod budget;
 pub(crate) mod capped;
 pub(crate) mod identity;

@@ -1,6 +1,7 @@
 //! The protocol's behaviour in time, as scripts. Time is virtual, so each figure is exact and the
 //! same on any machine. Safety under random faults is the simulator's business.
 
+mod batching;
 mod failover;
 mod flow;
 mod isolation;
@@ -102,8 +103,11 @@ fn a_voter_that_missed_the_last_blocks_does_not_delay_a_bare_majority() {
         cluster.run(missed, trickle);
         cluster.sites[6].cut_off = false;
         (1..=3).for_each(|site| cluster.sites[site].cut_off = true);
+        let lost_at = cluster.now;
         cluster.run(1500 * MS, trickle);
-        longest_stall(&cluster)
+        assert_within(longest_stall(&cluster), 0..=700);
+        // When the last answers of the old term come depends on which votes were lost, so this is timed from the fault.
+        worst_latency(&mut cluster, |call| call.made_at >= lost_at)
     };
     let (abreast, behind) = (stall(Duration::ZERO), stall(10 * MS));
     assert_within(abreast, 0..=700);
@@ -112,7 +116,8 @@ fn a_voter_that_missed_the_last_blocks_does_not_delay_a_bare_majority() {
 
 #[test]
 fn a_deposed_leader_rolls_back_and_its_clients_are_answered() {
-    let mut cluster = launch(&Tuning::default());
+    // The count of blocks below is for one in every 2 ms.
+    let mut cluster = launch(&Tuning { relaxed_interval: 2 * MS, ..Tuning::default() });
     cluster.sites[3].cut_off = true;
     cluster.run(200 * MS, |cluster| _ = cluster.submit(3, 3, 1));
     cluster.run(1000 * MS, trickle);
