@@ -44,16 +44,14 @@ impl Costs {
         lookup: us(100),
     };
 
-    /// The real ledger on a large machine, as traced in a cluster (`journal/decisions/streaming-executor.md`).
-    pub const LEDGER: Self = Self { execute: Duration::ZERO, ledger: us(2200), ..Self::MEASURED };
+    /// The real ledger on a large machine, whose caches are shared (`journal/decisions/execution-roofline.md`).
+    pub const LEDGER: Self = Self { execute: Duration::ZERO, ledger: us(500), ..Self::MEASURED };
 
     /// What a block of this many transfers costs the thread that applies it, and those that hash it
-    /// meanwhile, beyond what any block does. A large block is much cheaper for each transfer: its accounts share more of the
-    /// tree, and more threads share the work.
+    /// meanwhile, beyond what any block does.
     pub(crate) fn stages(&self, transfers: usize) -> (Duration, Duration) {
-        const SHARED_FROM: usize = 1500;
-        let whole = self.ledger.mul_f64((transfers as f64 / 1000.0).powf(0.6));
-        let whole = whole.saturating_sub(self.block);
+        const SHARED_FROM: usize = 6000;
+        let whole = self.ledger.mul_f64(transfers as f64 / 1000.0);
         if transfers < SHARED_FROM {
             (whole, Duration::ZERO)
         } else {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// What is assumed until there is evidence: this many transfers in this many seconds. It weighs
 /// about as much as one block at peak.
-const PRIOR: (f64, f64) = (64.0, 0.000_256);
+const PRIOR: (f64, f64) = (128.0, 0.000_128);
 /// The part of the mean's evidence that is kept at each heartbeat.
 const KEPT: f64 = 7.0 / 8.0;
 /// For how many heartbeats the best sample is remembered.
