@@ -10,10 +10,10 @@ use super::{
     archived::{continuation, last_archived},
     decide::{Replayed, Verdict, begins_above},
     inspect::Inspected,
-    replay::replay,
+    replay::{Unsaved, replay},
 };
 use crate::{
-    ExecutionWorker, Fatal, Options, SnapshotWork, divergence::Reporter, snapshots::SnapshotStore,
+    ExecutionWorker, Fatal, Options, divergence::Reporter, snapshots::SnapshotStore,
     space::release_ballast,
 };
 
@@ -60,7 +60,7 @@ impl<D: Disk> Files<D> {
         execution: &mut ExecutionWorker,
         options: &Options,
         (verifier, reporter): (&dyn Verifier, &Reporter<D>),
-    ) -> Result<(Replayed, Option<SnapshotWork>), Fatal> {
+    ) -> Result<(Replayed, Option<Unsaved>), Fatal> {
         let Self { log, contents, history, .. } = self;
         let start = *execution.final_state().header();
         history.skip_to(start);
@@ -77,7 +77,7 @@ impl<D: Disk> Files<D> {
         };
 
         execution.finality().into_iter().for_each(|snapshot| history.skip_to_snapshot(snapshot));
-        let (tail, save) = replay(reporter, blocks, execution, history)?;
+        let (tail, save) = replay(reporter, (log, &blocks), execution, history)?;
         execution.ledger().set_options(options.ledger);
         // The next snapshot will remove the older one, which that replay may have needed.
         history.sync()?;
