@@ -1,6 +1,6 @@
 # The state digest, and how the final state is read beneath speculation
 
-**Status:** current.
+**Status:** partly replaced by [keyed sums](keyed-sums.md).
 
 **Summary:** Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records.
 

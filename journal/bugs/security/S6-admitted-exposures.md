@@ -18,7 +18,7 @@ A flood of handshakes kept new connections out. And whoever holds a replica's wh
 
 ### Proofs
 
-Proofs go through [a second tree](../../../crates/ledger/src/groups.rs), in which each member's accounts form a subtree of their own. The lower part of a path thus shows only its owner's accounts.
+Proofs go through a second tree ([since replaced](../../decisions/keyed-sums.md)), in which each member's accounts form a subtree of their own. The lower part of a path thus shows only its owner's accounts.
 Each subtree's root is hashed together with `rest`, which covers the whole state, before it joins the others. So all of the upper part changes whenever anything does, whoever paid whom.
 That takes a hash for each member in each block, where [fresh blinds for all accounts](../../decisions/hard-bounds.md#balance-proofs) would take millions. Verifiers need no change.
 

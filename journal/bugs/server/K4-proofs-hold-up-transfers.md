@@ -17,4 +17,4 @@ The top tree is kept from when its block was hashed.
 
 ## Test
 
-`a_proof_takes_about_as_long_among_ten_thousand_members_as_among_ten` in `crates/ledger/tests/ledger/groups.rs`.
+`a_proof_takes_about_as_long_among_ten_thousand_members_as_among_ten` in `crates/ledger/tests/ledger/balances.rs`.
