@@ -138,10 +138,13 @@ class Driver:
         deadline_s: float,
         timeline: int | None = None,
         after_height: int = 0,
+        since: int | None = None,
     ) -> list[End]:
         """Sends a batch until each of its requests has an end."""
         return shielded(
-            lambda deadline: self._submit(client, requests, timeline, after_height, deadline),
+            lambda deadline: self._submit(
+                client, requests, timeline, after_height, since, deadline
+            ),
             deadline_s,
         )
 
@@ -151,12 +154,13 @@ class Driver:
         requests: Sequence[Request],
         timeline: int | None,
         after_height: int,
+        since: int | None,
         deadline: Deadline,
     ) -> list[End]:
         with self._lock:
             if not self._outbox.batches:
                 self._got_busy.notify()
-            batch = self._outbox.add(client, requests, timeline, after_height)
+            batch = self._outbox.add(client, requests, timeline, after_height, since)
             self._advance()
         try:
             while (left_s := deadline.left_s()) and not batch.is_done.is_set():

@@ -37,6 +37,13 @@ class FeedPage:
     events: list[Event]
 
 
+@dataclass(frozen=True)
+class FoundPayments(FeedPage):
+    """What a feed shows of some payments. History below `truncated_before` is past retention."""
+
+    truncated_before: int | None = None
+
+
 def event(wire: operation_pb2.Event, place: Place, time_us: int) -> Event:
     """Never takes a kind that it does not know for another."""
     known = operation_pb2.EventKind.DESCRIPTOR.values_by_number.get(wire.kind)

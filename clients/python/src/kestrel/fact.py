@@ -92,4 +92,6 @@ class Offered:
     lifetime_ms: int
 
 
-Fact = Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid | Withdrawn | Offered
+Fact = (
+    Settled | PartlyHidden | Held | Released | Administered | Refused | Unpaid | Withdrawn | Offered
+)
