@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember};
 use kestrel_types::{
-    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Batch, Block, BlockId, ClientId, Confirm,
-    Currency, Digest, Height, Hold, HoldId, Incarnation, KeyId, MemberId, Operation, Parcel,
-    ReplicaId, Request, Seq, Term, Ticket, TimelineId, Timestamp, Transfer, codec,
+    AccountId, Admin, Amount, Annex, BATCH_REQUESTS_MAX, Batch, Block, BlockId, ClientId, Confirm,
+    Currency, Dedup, Digest, Height, Hold, HoldId, Identified, Incarnation, KeyId, MemberId,
+    Operation, Parcel, PaymentId, ReplicaId, Request, Seq, Term, Ticket, TimelineId, Timestamp,
+    Transfer, codec,
 };
 use rand::{prelude::*, rngs::StdRng};
 use serde::Serialize;
@@ -16,8 +17,10 @@ const GATEWAYS: usize = 7;
 const HOT: AccountId = AccountId(1);
 const AMOUNT_MAX: u64 = 100;
 const CHAIN_LENGTH: usize = 1000;
+/// As many as are made in 120 ms, at 500,000 a second.
+const OPEN_OFFERS: usize = 60_000;
 
-/// A prime that scatters popular accounts over the table, so that they share no part of the tree.
+/// A prime that scatters popular accounts over the table, so that they share no cache line or page.
 const SCATTER: u64 = 2_654_435_761;
 
 /// A kind of traffic. Accounts are drawn by Zipf's law unless it says otherwise.
@@ -26,6 +29,8 @@ const SCATTER: u64 = 2_654_435_761;
 pub enum Workload {
     /// Every account is as likely as any other
     Uniform,
+    /// The same, and each transfer has a reference of 32 bytes
+    References,
     /// No account is hotter than Zipf's law makes it
     Zipf,
     /// 5% go to the fee account
@@ -46,6 +51,8 @@ pub enum Workload {
     Linked,
     /// Half are such links; the rest place holds and end them
     LinkedHolds,
+    /// Half offer uniform payments, each with an id and a reference; the rest accept earlier offers
+    Offers,
 }
 
 /// Makes a workload's genesis and blocks.
@@ -56,12 +63,22 @@ pub(super) struct Source {
     height: Height,
     next_seqs: Vec<u64>,
     holds: VecDeque<Hold>,
+    /// The acceptance of each open offer, with its sender.
+    acceptances: VecDeque<(MemberId, Operation)>,
 }
 
 impl Source {
     pub(super) fn new(workload: Workload, accounts: u64, seed: u64) -> Self {
         let (random, next_seqs) = (StdRng::seed_from_u64(seed), vec![0; MEMBERS as usize + 1]);
-        Self { workload, accounts, random, height: Height(0), next_seqs, holds: VecDeque::new() }
+        Self {
+            workload,
+            accounts,
+            random,
+            height: Height(0),
+            next_seqs,
+            holds: VecDeque::new(),
+            acceptances: VecDeque::new(),
+        }
     }
 
     pub(super) fn genesis(&self) -> Genesis {
@@ -120,13 +137,19 @@ impl Source {
     fn operation(&mut self) -> (MemberId, Operation) {
         let (mut from, mut to) = (self.zipf(), self.zipf());
         match (self.workload, self.random.random_range(0..100)) {
-            (Workload::Uniform, _) => (from, to) = (self.uniform(), self.uniform()),
+            (Workload::Uniform | Workload::References | Workload::Offers, _) => {
+                (from, to) = (self.uniform(), self.uniform())
+            }
             (Workload::Hot5, ..5) | (Workload::Hot50, ..50) | (Workload::Hot100, _) => to = HOT,
             (Workload::HotPayer, ..25) => to = HOT,
             (Workload::HotPayer, 25..50) => from = HOT,
             _ => {}
         }
-        let transfer = Transfer::new(from, to, Amount(self.random.random_range(1..=AMOUNT_MAX)));
+        let mut transfer =
+            Transfer::new(from, to, Amount(self.random.random_range(1..=AMOUNT_MAX)));
+        if matches!(self.workload, Workload::References | Workload::Offers) {
+            transfer.reference = Some(format!("{:032x}", self.random.random::<u128>()).into());
+        }
         let operation = match (self.workload, self.random.random_range(0..100)) {
             (Workload::Linked, _) | (Workload::LinkedHolds, ..50) => {
                 Operation::Linked([transfer, Transfer::new(from, HOT, Amount(1))].into())
@@ -141,6 +164,18 @@ impl Source {
                 let hold = Hold { id: HoldId(self.random.random()), transfer, lifetime_ms: 1000 };
                 self.holds.push_back(hold.clone());
                 Operation::Hold(Box::new(hold))
+            }
+            (Workload::Offers, _) if self.acceptances.len() > OPEN_OFFERS => {
+                return self.acceptances.pop_front().expect("there are many");
+            }
+            (Workload::Offers, _) => {
+                let (id, operation) = (
+                    PaymentId(self.random.random()),
+                    Operation::Offer { transfer, lifetime_ms: 10_000 },
+                );
+                self.acceptances
+                    .push_back((owner(to), Operation::Accept { payer: owner(from), id }));
+                Operation::Identified(Identified { id, created_s: 0, operation }.into())
             }
             _ => Operation::Transfer(transfer),
         };
@@ -157,12 +192,18 @@ impl Source {
     }
 
     fn pack(&mut self, operations: Vec<(MemberId, Operation)>) -> Block {
+        let absent_through =
+            if self.workload == Workload::Offers { self.height } else { Height(0) };
         let senders = operations.chunk_by(|first, second| first.0 == second.0);
         let batches = senders.flat_map(|own| own.chunks(BATCH_REQUESTS_MAX)).map(|own| {
             let (member, next_seq) = (own[0].0, &mut self.next_seqs[own[0].0.0 as usize]);
             let requests = own.iter().map(|(_, operation)| {
-                *next_seq += 1;
-                Request { seq: Seq(*next_seq), operation: operation.clone() }
+                let is_numbered = operation.dedup() == Dedup::Number;
+                *next_seq += u64::from(is_numbered);
+                Request {
+                    seq: Seq(if is_numbered { *next_seq } else { 0 }),
+                    operation: operation.clone(),
+                }
             });
             let client = ClientId { member, number: 1 };
             codec::encode(&Batch {
@@ -170,7 +211,7 @@ impl Source {
                 key: KeyId(0),
                 timeline: TimelineId::FIRST,
                 requests: requests.collect(),
-                annex: Default::default(),
+                annex: Annex { absent_through, ..Annex::default() },
             })
         });
         let batches: Vec<_> = batches.collect();
