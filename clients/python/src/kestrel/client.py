@@ -2,6 +2,7 @@
 
 import math
 import threading
+import uuid
 import weakref
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal, Self
@@ -11,7 +12,7 @@ from google.protobuf.message import Message
 from . import errors, model
 from .continuity import Continuity, height_of
 from .driver import Driver, M
-from .events import FeedPage, feed_page
+from .events import FeedPage, FoundPayments, feed_page
 from .model import (
     Account,
     BalancePage,
@@ -58,6 +59,10 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
         errors.Forbidden,
         "needs a signing key, another role, or approvals",
     ),
+    operation_pb2.VERDICT_MISTIMED: (
+        errors.Unknown,
+        "is dated too far from the ledger's date: check your clock, and send it again",
+    ),
     operation_pb2.VERDICT_RETIRED: (errors.Retired, "was never used, and its client is retired"),
 }
 
@@ -103,6 +108,7 @@ class Client:
             own.sign,
             asks="observers first" if prefer_observers else "voters",
         )
+        self._date = own.date
         self._close = weakref.finalize(self, self._driver.close)
         self._token, self._token_lock = 0, threading.Lock()
         # How many things the application was told that have no height, and how many of them the
@@ -173,43 +179,80 @@ class Client:
         self, client: int, requests: Sequence[tuple[int, Operation]], *, timeline: int | None = None
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 numbered operations in one round trip, and gives each one's result."""
-        return self._send(client, requests, timeline)
+        return self._send(client, [model.wire_request(*it) for it in requests], timeline)
+
+    def pay(
+        self,
+        payment_id: str | uuid.UUID,
+        operation: Operation,
+        *,
+        timeline: int | None = None,
+        since: int | None = None,
+    ) -> Decision:
+        """Sends `operation` under a payment id, such as a UETR, with no sequence number.
+
+        Any process of the member may call it again, and gets the first decision, for as long as the
+        history retains that. To be safe for ever, save `timeline()` and then `token` before the
+        first attempt, and pass them as `timeline` and `since` to each. The call then raises
+        `TooOld` once the history above `since` is past retention.
+        """
+        [result] = self.pay_batch([(payment_id, operation)], timeline=timeline, since=since)
+        if isinstance(result, errors.KestrelError):
+            raise result
+        return result
+
+    def pay_batch(
+        self,
+        payments: Sequence[tuple[str | uuid.UUID, Operation]],
+        *,
+        timeline: int | None = None,
+        since: int | None = None,
+    ) -> list[Decision | errors.KestrelError]:
+        """Sends up to 1,024 operations, each under its id, and gives each one's result."""
+        return self._send(0, [model.wire_payment(*it) for it in payments], timeline, since=since)
 
     def _send(
         self,
         client: int,
-        requests: Sequence[tuple[int, Operation]],
+        wire: Sequence[operation_pb2.Request],
         timeline: int | None,
         after_height: int = 0,
+        since: int | None = None,
     ) -> list[Decision | errors.KestrelError]:
         # A bad number must raise here, and not in whichever thread sends the batch.
         ledger_pb2.Batch(
-            client=whole(client), timeline=None if timeline is None else whole(timeline)
+            client=whole(client),
+            timeline=None if timeline is None else whole(timeline),
+            since=since,
         )
-        if not (wire := [model.wire_request(*request) for request in requests]):
+        if not wire:
             return []
         # A second ledger may still serve that timeline, and would record them.
         if timeline in self._continuity.ended:
             detail = "the cluster has been recovered since the request's timeline"
             return [self._note_error(errors.Recovered(detail)) for _ in wire]
-        ends = self._driver.submit(client, wire, self._deadline_s, timeline, after_height)
-        return [self._result(request.seq, end) for request, end in zip(wire, ends, strict=True)]
+        self._date(wire)
+        ends = self._driver.submit(client, wire, self._deadline_s, timeline, after_height, since)
+        return [self._result(request, end) for request, end in zip(wire, ends, strict=True)]
 
     def _submit_in(
         self, timeline: int, client: int, seq: int, operation: Operation, after_height: int = 0
     ) -> Decision:
         """As `submit`, but it is ordered only in a log that holds the block at `after_height`."""
-        [result] = self._send(client, [(seq, operation)], timeline, after_height)
+        [result] = self._send(client, [model.wire_request(seq, operation)], timeline, after_height)
         if isinstance(result, errors.KestrelError):
             raise result
         return result
 
-    def _result(self, seq: int, answer: End) -> Decision | errors.KestrelError:
+    def _result(
+        self, request: operation_pb2.Request, answer: End
+    ) -> Decision | errors.KestrelError:
         if isinstance(answer, errors.KestrelError):
             return self._note_error(answer)
         if answer.verdict in FINAL_ERRORS:
             error, what = FINAL_ERRORS[answer.verdict]
-            return self._note_error(error(f"number {seq} {what}"))
+            name = f"payment {id}" if (id := request.payment_id) else f"number {request.seq}"
+            return self._note_error(error(f"{name} {what}"))
         place = Place(self._observe(answer.height), answer.index)
         return model.decision(place, answer.verdict, answer.refusal)
 
@@ -248,7 +291,51 @@ class Client:
             return None
         answer = reply.answer
         decided = model.decision(Place(answer.height, answer.index), answer.verdict, answer.refusal)
-        return Recorded(client, seq, model.operation(reply.request), decided)
+        return Recorded(
+            client, seq, model.operation(reply.request), decided, reply.request.payment_id or None
+        )
+
+    def payment(
+        self, payment_id: str | uuid.UUID, freshness: Freshness = "session"
+    ) -> Recorded | None:
+        """What became of the member's own payment. `None` does not rule out an attempt on its way.
+
+        If the retained history has none and older history is gone, it raises `TooOld`.
+        """
+        found = self.find_payments(payment_id, payer=self.member, freshness=freshness)
+        return next((it.sent for it in found.entries if it.sent and it.sent.payment_id), None)
+
+    def find_payments(
+        self,
+        payment_id: str | uuid.UUID | None = None,
+        *,
+        reference: str = "",
+        payer: int | None = None,
+        since: int | None = None,
+        freshness: Freshness = "session",
+    ) -> FoundPayments:
+        """The payments that have this id, or else an id and this reference, as the feed shows them.
+
+        The operator finds those of all members. Give `since` to search only above that height.
+        """
+        request = ledger_pb2.FindPaymentsRequest(
+            reference=reference, payer=payer, since=since, token=self._token_for(freshness)
+        )
+        if payment_id is not None:
+            request.payment_id = str(payment_id)
+        found = ledger_pb2.FindPaymentsResponse()
+        while True:
+            page = self._read_at(
+                freshness, "Ledger/FindPayments", request, ledger_pb2.FindPaymentsResponse
+            )
+            found.MergeFrom(page)
+            if not page.HasField("next"):
+                break
+            request.cursor.CopyFrom(page.next)
+        shown = feed_page(ledger_pb2.FeedPage(entries=found.entries, events=found.events))
+        heights = [it.height for it in found.entries] + [it.height for it in found.events]
+        self._observe(max([found.height, *heights]))
+        return FoundPayments(shown.entries, shown.events, found.truncated_before or None)
 
     def next_seq(self, client: int) -> int:
         """One above the highest number that `client` has used, read linearizably.
