@@ -1,6 +1,7 @@
 """The client signs with the key file of a ledger that requires it, and receipts show that."""
 
 import json
+import uuid
 from collections.abc import Iterator
 from typing import Any
 
@@ -9,6 +10,7 @@ from cluster import Dev, dev
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from kestrel import (
+    Accept,
     Client,
     Confirm,
     Decision,
@@ -17,6 +19,7 @@ from kestrel import (
     Invalid,
     InvalidProof,
     Linked,
+    Offer,
     Receipt,
     Release,
     Transfer,
@@ -94,3 +97,12 @@ def test_what_lacks_authority_or_cannot_be_signed_fails_alone(signed: Dev) -> No
             with pytest.raises(Invalid):
                 bank.submit(3, 1, operation)
         assert bank.submit(3, 1, CENT).refusal is None
+
+
+def test_both_sides_of_an_offer_are_signed(signed: Dev) -> None:
+    name = str(uuid.uuid4())
+    with signed.client(1) as payer, signed.client(2) as payee:
+        offered = payer.pay(name, Offer(CENT, 60_000))
+        accepted = payee.submit(4, 0, Accept(1, name))
+        signers = [payer.receipt(it.place).signed_by for it in (offered, accepted)]
+    assert None not in signers and signers[0] != signers[1]

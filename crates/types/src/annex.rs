@@ -3,7 +3,7 @@
 //! ```text
 //! client
 //! varint(timeline << 32 | key)
-//! varint(flags << 16 | number of requests)
+//! varint(flags << 20 | number of requests)
 //! requests
 //! each part of the annex whose flag is set, in the order of the flags
 //! ```
@@ -22,7 +22,8 @@ use crate::{
     Batch, ClientId, Height, KeyId, MemberId, Query, Request, Signature, TimelineId, Timestamp,
 };
 
-const COUNT_BITS: u32 = 16;
+const COUNT_BITS: u32 = 20;
+const COUNT_MAX: u32 = (1 << COUNT_BITS) - 1;
 const HAS_SIGNATURE: u32 = 1;
 const HAS_ABSENT_THROUGH: u32 = 2;
 const HAS_APPROVAL: u32 = 4;
@@ -94,12 +95,13 @@ impl Annex {
 impl Serialize for Batch {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { client, key, timeline, requests, annex } = self;
-        let count = u16::try_from(requests.len()).map_err(ser::Error::custom)?;
+        let count = u32::try_from(requests.len()).ok().filter(|count| *count <= COUNT_MAX);
+        let count = count.ok_or_else(|| ser::Error::custom("the batch has too many requests"))?;
         // The encoding writes no length for a tuple.
         let mut parts = to.serialize_tuple(usize::MAX)?;
         parts.serialize_element(client)?;
         parts.serialize_element(&(u128::from(timeline.0) << u32::BITS | u128::from(key.0)))?;
-        parts.serialize_element(&(annex.flags() << COUNT_BITS | u32::from(count)))?;
+        parts.serialize_element(&(annex.flags() << COUNT_BITS | count))?;
         requests.iter().try_for_each(|request| parts.serialize_element(request))?;
         annex.signature.iter().try_for_each(|it| parts.serialize_element(it))?;
         if annex.absent_through != Height(0) {
@@ -160,7 +162,7 @@ pub(crate) fn read_batch<'de, P: Parts<'de>>(parts: &mut P) -> Result<Option<Bat
     let client = ClientId { member: MemberId(parts.number()?), number: parts.number()? };
     let (packed, counted): (u128, u32) = (parts.number()?, parts.number()?);
     let Ok(timeline) = u64::try_from(packed >> u32::BITS) else { return Ok(None) };
-    let (flags, count) = (counted >> COUNT_BITS, usize::from(counted as u16));
+    let (flags, count) = (counted >> COUNT_BITS, (counted & COUNT_MAX) as usize);
     let mut requests = Vec::with_capacity(count.min(crate::BATCH_REQUESTS_MAX));
     for _ in 0..count {
         parts.request(&mut requests)?;
@@ -220,7 +222,7 @@ mod tests {
             });
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
         }
-        let unknown = codec::encode(&(CLIENT, 5u32, 1u32 << 15 << COUNT_BITS));
+        let unknown = codec::encode(&(CLIENT, 5u32, 1u32 << 11 << COUNT_BITS));
         assert!(codec::decode::<Batch>(&unknown).is_err());
     }
 }

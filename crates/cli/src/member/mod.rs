@@ -5,6 +5,7 @@
 //! with 1 if it could not do its work. Once a request is sent, neither a signal to stop nor output that cannot be
 //! written changes that.
 
+mod add_key;
 mod administer;
 mod date;
 mod describe;

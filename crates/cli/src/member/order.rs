@@ -53,7 +53,7 @@ enum Command {
 #[command(next_help_heading = "Approval")]
 pub(crate) struct Proposal {
     /// Send nothing, but write an order to this new file, for `kestrel order approve`.
-    #[arg(long, global = true, value_name = "FILE", conflicts_with = "seq")]
+    #[arg(long, global = true, value_name = "FILE", conflicts_with_all = ["seq", "payment_id", "timeline"])]
     propose: Option<PathBuf>,
     /// For how many hours the order can be submitted.
     #[arg(long, global = true, default_value_t = 72, value_name = "HOURS")]

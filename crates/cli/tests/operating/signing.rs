@@ -98,6 +98,8 @@ async fn each_role_does_its_own_work_and_no_other() -> Result<()> {
     assert_fails(&cluster, "account freeze 10 --key approvers/approver-1.key", "role `approver`");
     assert_fails(&cluster, "member keys add 1 --out taken.key", "takes 2 approvals");
 
+    assert_fails(&cluster, "member suspend 1 --propose order.json", "needs no order");
+
     run(&cluster, "member keys add 1 --as 1 --role read --out reader.key")?;
     run(&cluster, "member keys add 1 --as 1 --role daily --out payer.key")?;
     run(&cluster, "balance 10 --key reader.key")?;
