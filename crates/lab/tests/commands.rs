@@ -151,3 +151,13 @@ async fn nothing_outlives_a_lab_that_is_killed() {
     let gone = || async { (!replica_runs() && sandboxes(dir.path()).is_empty()).then_some(()) };
     eventually(gone).await.expect("a replica or its data is left");
 }
+
+#[test]
+fn several_load_processes_share_the_members_and_one_audit() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "--load-processes 3 --reads-per-second 100 --feeds 20";
+    let report = report(&format!("bench {SMALL} --rate 1000 --seconds 2 {flags}"), dir.path());
+    assert_eq!([&report["offered"], &report["answered"], &report["wrong"]], [2000, 2000, 0]);
+    assert_eq!([&report["reads"]["offered"], &report["reads"]["answered"]], [200, 200]);
+    assert!(report["feeds"]["entries"].as_u64().unwrap() >= 2000);
+}

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kestrel_types::{Height, Outcome, Place, Refusal};
+use serde::{Deserialize, Serialize};
 
 use super::traffic::RowId;
 
@@ -14,7 +15,7 @@ pub(super) enum Verdict {
 }
 
 /// An `Option<Verdict>` as `height:34 | index:22 | kind:8`.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Packed(u64);
 
 const CONFLICT: u64 = 1;
@@ -63,6 +64,12 @@ impl Answers {
         let [packed, time] = &self.0[id as usize];
         time.store(at_us, Ordering::Relaxed);
         packed.store(Packed::from(verdict).0, Ordering::Release);
+    }
+
+    /// The rows that have a verdict.
+    pub(super) fn given(&self) -> impl Iterator<Item = (RowId, Packed, u64)> {
+        let row = |id| self.get(id).map(|(verdict, at_us)| (id, verdict.into(), at_us));
+        (0..self.0.len() as RowId).filter_map(row)
     }
 
     pub(super) fn get(&self, id: RowId) -> Option<(Verdict, u64)> {

@@ -11,15 +11,18 @@ use std::{
 
 use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
-use kestrel_client::{Client, Feed};
+use kestrel_client::Feed;
 use kestrel_types::{Height, MemberId, Place};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-use super::load::Load;
+use super::{
+    load::Load,
+    quantiles::{Recorded, summarize},
+};
 
 /// How the feeds went.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub(super) struct Fed {
     pub(super) entries: u64,
     /// From the moment that the leader cut a block until its entry reached the reader.
@@ -30,6 +33,23 @@ pub(super) struct Fed {
     pub(super) entries_by_member: HashMap<MemberId, u64>,
     #[serde(skip)]
     pub(super) problems: Vec<String>,
+}
+
+/// What one process's feeds have seen.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FeedCounts {
+    lags_us: Recorded,
+    entries_by_member: HashMap<MemberId, u64>,
+    problems: Vec<String>,
+}
+
+impl Fed {
+    pub(super) fn of(parts: &[&FeedCounts]) -> Self {
+        let (entries, [lag_p50_ms, lag_p99_ms]) = summarize(parts.iter().map(|it| &it.lags_us));
+        let entries_by_member = parts.iter().flat_map(|it| it.entries_by_member.clone()).collect();
+        let problems = parts.iter().flat_map(|it| it.problems.clone()).collect();
+        Self { entries, lag_p50_ms, lag_p99_ms, entries_by_member, problems }
+    }
 }
 
 pub(super) struct Feeds {
@@ -53,29 +73,25 @@ impl Feeds {
         Self { through, readers }
     }
 
-    /// Waits for the feeds to pass the last answer, while one does so at least every `time_limit`.
-    pub(super) async fn finish(mut self, load: &Load, time_limit: Duration) -> Fed {
-        let last = load.clients.values().map(Client::token).max().unwrap_or_default();
+    /// Waits for the feeds to pass the `last` answer, while one does so at least every `time_limit`.
+    pub(super) async fn finish(mut self, last: Height, time_limit: Duration) -> FeedCounts {
         self.through.store(last.0, Relaxed);
-        let (mut fed, mut lags_us) = (Fed::default(), histogram());
+        let (mut entries_by_member, mut problems, mut lags_us) =
+            (HashMap::new(), Vec::new(), histogram());
         while let Ok(Some(ended)) = tokio::time::timeout(time_limit, self.readers.join_next()).await
         {
             match ended.expect("a reader does not panic") {
                 (member, Ok(own)) => {
-                    fed.entries_by_member.insert(member, own.len());
+                    entries_by_member.insert(member, own.len());
                     lags_us += own;
                 }
-                (member, Err(error)) => {
-                    fed.problems.push(format!("member {member}'s feed: {error}"))
-                }
+                (member, Err(error)) => problems.push(format!("member {member}'s feed: {error}")),
             }
         }
         if !self.readers.is_empty() {
-            fed.problems.push(format!("{} feeds never caught up", self.readers.len()));
+            problems.push(format!("{} feeds never caught up", self.readers.len()));
         }
-        let [lag_p50_ms, lag_p99_ms] =
-            [0.5, 0.99].map(|share| lags_us.value_at_quantile(share) as f64 / 1e3);
-        Fed { entries: lags_us.len(), lag_p50_ms, lag_p99_ms, ..fed }
+        FeedCounts { lags_us: (&lags_us).into(), entries_by_member, problems }
     }
 }
 

@@ -20,6 +20,8 @@ mod load;
 mod monitor;
 mod observe;
 mod offers;
+mod processes;
+mod quantiles;
 mod read_flood;
 mod readers;
 pub mod rebuild;
@@ -36,7 +38,7 @@ use std::{
     fs::File,
     io::{BufWriter, Write},
     sync::Arc,
-    time::SystemTime,
+    time::{Instant, SystemTime},
 };
 
 use anyhow::{Result, ensure};
@@ -48,6 +50,7 @@ use self::{
     findings::Findings,
     load::{Load, Tally},
     observe::observe,
+    processes::Processes,
     trace::Trace,
     traffic::Traffic,
     venue::Venue,
@@ -74,15 +77,24 @@ async fn measure<T: Default>(
     args: &Args,
     script: impl AsyncFnOnce(&Cluster, &Tally) -> Result<T>,
 ) -> Result<(Findings<'_>, T)> {
+    if args.cluster.as_load_process {
+        processes::serve(args).await?;
+        std::process::exit(0);
+    }
     let progress = Progress::start();
     progress.say("preparing the traffic");
-    let traffic = traffic(args)?;
+    let first_client = first_client(args)?;
+    let traffic = traffic(args, first_client)?;
     progress.say("starting the cluster");
     let mut venue = Venue::open(args).await?;
     venue.admit_strangers(&*traffic).await?;
     let mut audit = Audit::open(venue.operator()?, traffic.clone(), args).await?;
     progress.say("connecting the members");
-    let load = Load::connect(args, &venue, traffic.clone()).await?;
+    let connecting = Instant::now();
+    let mut others = Processes::spawn(args, &venue, first_client).await?;
+    let own = Load::connect(args, &venue, traffic.clone(), others.own_share());
+    let (load, ()) = tokio::try_join!(own, others.connected())?;
+    progress.say(&format!("connected in {:.1?}", connecting.elapsed()));
 
     // The replay takes a thread of its own if it must keep up with the load.
     let (running, finished) = tokio::sync::watch::channel(());
@@ -95,7 +107,7 @@ async fn measure<T: Default>(
             runtime.block_on(audit.follow(trimmer, || !follows || finished.has_changed().is_err()));
         (audit, followed)
     });
-    let (mut observed, scripted) = observe(args, &venue, load, &progress, script).await?;
+    let (mut observed, scripted) = observe(args, &venue, (load, others), &progress, script).await?;
     drop(running);
 
     progress.say("checking every answer");
@@ -120,16 +132,19 @@ async fn measure<T: Default>(
     Ok((Findings::new(args, &*traffic, observed, audit)?, scripted))
 }
 
-fn traffic(args: &Args) -> Result<Arc<dyn Traffic>> {
+fn traffic(args: &Args, first_client: u64) -> Result<Arc<dyn Traffic>> {
     if let Some((genesis, trace)) = args.genesis.as_ref().zip(args.trace.as_ref()) {
         return Ok(Arc::new(Trace::load(genesis, trace)?));
     }
-    // A cluster that outlives a run remembers the numbers that its clients have used.
-    let first_client = match (&args.remote.cluster_dir, args.remote.start_at) {
+    Ok(Arc::new(Drawn::new(args.load.plan(first_client)?)?))
+}
+
+/// A cluster that outlives a run remembers the numbers that its clients have used.
+fn first_client(args: &Args) -> Result<u64> {
+    Ok(match (&args.remote.cluster_dir, args.remote.start_at) {
         (None, _) => 1,
         (Some(_), start_at) => {
             start_at.unwrap_or(SystemTime::UNIX_EPOCH.elapsed()?).as_secs() % 1_000_000 * 1000
         }
-    };
-    Ok(Arc::new(Drawn::new(args.load.plan(first_client)?)?))
+    })
 }

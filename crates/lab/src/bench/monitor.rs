@@ -42,6 +42,15 @@ pub(super) struct Costs {
     pub(super) rss_mb_by_second: Vec<f64>,
 }
 
+impl Costs {
+    /// Adds what load processes have used in `wall_s`, in the form of [`own_cpu_s`].
+    pub(super) fn add_load(&mut self, (all_s, proxy_s): (f64, f64), wall_s: f64) {
+        let with = |cores: f64, cpu_s: f64| Usage { cpu_s: cores * wall_s + cpu_s, wall_s }.cores();
+        self.load_cores = with(self.load_cores, all_s - proxy_s);
+        self.proxy_cores = with(self.proxy_cores, proxy_s);
+    }
+}
+
 /// One replica's resident memory.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub(super) struct Memory {
@@ -123,8 +132,7 @@ impl<'a> Monitor<'a> {
         let wall_s = self.start.elapsed().as_secs_f64();
         let ((all_s, proxy_s), (all_before_s, proxy_before_s)) =
             (own_cpu_s(), self.own_cpu_s_at_start);
-        let proxy = Usage { cpu_s: proxy_s - proxy_before_s, wall_s };
-        let load = Usage { cpu_s: all_s - all_before_s - proxy.cpu_s, wall_s };
+        self.costs.add_load((all_s - all_before_s, proxy_s - proxy_before_s), wall_s);
         self.cluster.statuses().await.iter().for_each(|status| self.note(status));
         let most = |usage: fn(&Watched) -> Usage| {
             // Over less than a second, a replica's start would pass for its steady cost.
@@ -136,8 +144,6 @@ impl<'a> Monitor<'a> {
             replica_cores_max: most(|replica| replica.always),
             follower_cores_max: most(|replica| replica.following),
             leader_cores: self.leading.cores(),
-            load_cores: load.cores(),
-            proxy_cores: proxy.cores(),
             ..self.costs
         }
     }
@@ -241,7 +247,7 @@ pub(super) fn peak_rss_mib(pid: u32) -> f64 {
 }
 
 /// The CPU time of this whole process, and that of its proxy's threads.
-fn own_cpu_s() -> (f64, f64) {
+pub(super) fn own_cpu_s() -> (f64, f64) {
     let all_s = name_and_cpu_s(Path::new("/proc/self")).map_or(0.0, |(_, cpu_s)| cpu_s);
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     let threads = threads.filter_map(|thread| name_and_cpu_s(&thread.path()));

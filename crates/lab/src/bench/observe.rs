@@ -9,16 +9,16 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures_util::future::OptionFuture;
-use kestrel_client::Stats;
-use kestrel_types::MemberId;
+use kestrel_types::{Height, MemberId};
 
 use super::{
     args::Args,
     attack::{Assault, Withstood},
     faults::{Happened, Striker},
     feeds::{Fed, Feeds},
-    load::{Load, Tally},
+    load::{ClientCounts, Load, Tally},
     monitor::{Costs, Monitor},
+    processes::{Counts, Processes},
     read_flood::{Flooded, ReadFlood},
     readers::{Readers, Reads},
     venue::Venue,
@@ -33,7 +33,7 @@ pub(super) struct Observed {
     pub(super) end_us: u64,
     pub(super) gave_up_us: u64,
     /// Of each member that this machine sent for.
-    pub(super) stats: HashMap<MemberId, Stats>,
+    pub(super) stats: HashMap<MemberId, ClientCounts>,
     pub(super) faults: Vec<Happened>,
     pub(super) attack: Option<Withstood>,
     pub(super) reads: Option<Reads>,
@@ -44,19 +44,50 @@ pub(super) struct Observed {
     pub(super) problems: Vec<String>,
 }
 
+/// The feeds and the reads of one process's members.
+pub(super) struct Reading {
+    feeds: Option<Feeds>,
+    readers: Option<Readers>,
+}
+
+impl Reading {
+    pub(super) async fn open(args: &Args, venue: &Venue, load: &Load) -> Result<Self> {
+        let feeds = match args.load.feeds {
+            0 => None,
+            count => {
+                Some(Feeds::start(count, venue.operator()?.header(None).await?.0.height, load))
+            }
+        };
+        Ok(Self { feeds, readers: None })
+    }
+
+    pub(super) fn start(&mut self, args: &Args, load: &Load, start: Instant) -> Result<()> {
+        if args.load.reads_per_second > 0 {
+            self.readers = Some(Readers::start(&args.load, args.load.population()?, load, start));
+        }
+        Ok(())
+    }
+
+    /// `last` is the highest height among the answers of all processes.
+    pub(super) async fn finish(self, load: &Load, last: Height, time_limit: Duration) -> Counts {
+        Counts {
+            reads: OptionFuture::from(self.readers.map(|it| it.finish(time_limit))).await,
+            feeds: OptionFuture::from(self.feeds.map(|it| it.finish(last, time_limit))).await,
+            clients: load.counts().collect(),
+        }
+    }
+}
+
 /// Offers the load, strikes the faults, and waits for the last answer.
 pub(super) async fn observe<T: Default>(
     args: &Args,
     venue: &Venue,
-    mut load: Load,
+    (mut load, mut others): (Load, Processes),
     progress: &Progress,
     script: impl AsyncFnOnce(&Cluster, &Tally) -> Result<T>,
 ) -> Result<(Observed, T)> {
     let (tally, time_limit) = (load.tally.clone(), args.load.time_limit);
-    let feeds = match args.load.feeds {
-        0 => None,
-        count => Some(Feeds::start(count, venue.operator()?.header(None).await?.0.height, &load)),
-    };
+    let mut reading = Reading::open(args, venue, &load).await?;
     let assault = args.attack.as_ref().zip(venue.cluster.as_deref());
     let assault = assault.map(|(attack, cluster)| Assault::prepare(attack, args, cluster));
     let assault = OptionFuture::from(assault).await.transpose()?;
@@ -64,11 +95,9 @@ pub(super) async fn observe<T: Default>(
     let flood = args.load.read_flood.map(|subject| ReadFlood::start(&args.load, subject, venue));
     let flood = OptionFuture::from(flood).await.transpose()?;
     let start = start_time(args)?;
+    others.start(start).await?;
     load.start(start)?;
-    let readers = match args.load.reads_per_second {
-        0 => None,
-        _ => Some(Readers::start(&args.load, args.load.population()?, &load, start)),
-    };
+    reading.start(args, &load, start)?;
     tokio::time::sleep_until(start.into()).await;
 
     let mut monitor = venue.cluster.as_deref().map(|cluster| Monitor::new(cluster, start));
@@ -81,10 +110,11 @@ pub(super) async fn observe<T: Default>(
         tokio::try_join!(
             async { script.await.transpose() },
             async { attack.await.transpose() },
+            others.drained(&tally),
             rest
         )
     };
-    let (scripted, attack, _) = tokio::select! {
+    let (scripted, attack, others_height, _) = tokio::select! {
         ended = work => ended?,
         Some(never) = OptionFuture::from(monitor.as_mut().map(Monitor::run)) => match never {},
         never = show(progress, &tally) => match never {},
@@ -92,11 +122,20 @@ pub(super) async fn observe<T: Default>(
 
     let (end_us, gave_up_us) = (tally.end_us(), tally.now_us());
     let read_flood = flood.map(|flood| flood.finish(start.elapsed()));
-    let costs = OptionFuture::from(monitor.map(Monitor::finish)).await;
-    let reads = OptionFuture::from(readers.map(|one| one.finish(time_limit))).await;
-    let fed = OptionFuture::from(feeds.map(|one| one.finish(&load, time_limit))).await;
-    let stats = load.clients.iter().map(|(&member, client)| (member, client.stats())).collect();
+    let wall_s = start.elapsed().as_secs_f64();
+    let mut costs = OptionFuture::from(monitor.map(Monitor::finish)).await;
+    let last = load.height().max(others_height);
+    let (own, theirs) =
+        tokio::join!(reading.finish(&load, last, time_limit), others.finish(last, &tally));
     drop(load);
+    let (mut counts, cpu_s) = theirs?;
+    counts.push(own);
+    costs.iter_mut().for_each(|costs| costs.add_load(cpu_s, wall_s));
+    let reads = Option::from_iter(counts.iter().map(|it| it.reads.as_ref()))
+        .map(|all: Vec<_>| Reads::of(&all));
+    let fed = Option::from_iter(counts.iter().map(|it| it.feeds.as_ref()))
+        .map(|all: Vec<_>| Fed::of(&all));
+    let stats = counts.into_iter().flat_map(|it| it.clients).collect();
     let faults = OptionFuture::from(striker.map(Striker::finish)).await.unwrap_or_default();
     let failed = faults.iter().filter(|fault| fault.error.is_some()).map(Happened::to_string);
     let problems = failed.chain(fed.iter().flat_map(|fed| fed.problems.clone()));

@@ -9,12 +9,13 @@ use hdrhistogram::Histogram;
 use kestrel_client::{Client, Freshness};
 use kestrel_types::AccountId;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{
     args::LoadArgs,
     drawn::{Population, Rng},
     load::Load,
+    quantiles::{Recorded, summarize},
 };
 
 /// How the balance reads went. Their values are checked by `chaos`, not here.
@@ -24,6 +25,20 @@ pub(super) struct Reads {
     pub(super) answered: u64,
     pub(super) p50_ms: f64,
     pub(super) p99_ms: f64,
+}
+
+/// How one process's reads went.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadCounts {
+    offered: u64,
+    waits_us: Recorded,
+}
+
+impl Reads {
+    pub(super) fn of(parts: &[&ReadCounts]) -> Self {
+        let (answered, [p50_ms, p99_ms]) = summarize(parts.iter().map(|it| &it.waits_us));
+        Self { offered: parts.iter().map(|it| it.offered).sum(), answered, p50_ms, p99_ms }
+    }
 }
 
 struct Counts {
@@ -65,15 +80,13 @@ impl Readers {
     }
 
     /// Waits up to `time_limit` for the reads that are still out.
-    pub(super) async fn finish(self, time_limit: Duration) -> Reads {
+    pub(super) async fn finish(self, time_limit: Duration) -> ReadCounts {
         let give_up_at = Instant::now() + time_limit;
         while Arc::strong_count(&self.0) > 1 && Instant::now() < give_up_at {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
         let Counts { offered, waits_us } = &*self.0.lock();
-        let [p50_ms, p99_ms] =
-            [0.5, 0.99].map(|share| waits_us.value_at_quantile(share) as f64 / 1e3);
-        Reads { offered: *offered, answered: waits_us.len(), p50_ms, p99_ms }
+        ReadCounts { offered: *offered, waits_us: waits_us.into() }
     }
 }
 

@@ -18,8 +18,12 @@ use crate::cluster::{Cluster, Genesis, Spec, TIMEOUT, read_key};
 pub(super) struct Venue {
     /// `None` if it runs elsewhere.
     pub(super) cluster: Option<Arc<Cluster>>,
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
     profile: Profile,
+    /// As the members at each site reach the cluster.
+    site_profiles: Vec<Profile>,
+    /// Whether their connections may pass through a proxy in this process.
+    pub(super) has_proxy: bool,
     /// The members to whom `init` gave no key.
     admitted: HashMap<MemberId, MemberKey>,
 }
@@ -29,7 +33,7 @@ impl Venue {
     pub(super) async fn open(args: &Args) -> Result<Self> {
         if let Some(dir) = args.remote.cluster_dir.clone() {
             let profile = Profile::load(dir.join("cluster.toml"))?;
-            return Ok(Self { cluster: None, dir, profile, admitted: HashMap::new() });
+            return Self::elsewhere(dir, vec![profile.clone(); profile.replicas.len()], false);
         }
         let genesis = match args.genesis.clone() {
             Some(path) => Genesis::File(path),
@@ -55,8 +59,19 @@ impl Venue {
         }
         cluster.start_all()?;
         cluster.ready().await?;
-        let (dir, profile) = (cluster.dir(), cluster.profile().clone());
-        Ok(Self { cluster: Some(Arc::new(cluster)), dir, profile, admitted: HashMap::new() })
+        let site_profiles = cluster.ids().map(|id| cluster.profile_at(id.index())).collect();
+        let venue = Self::elsewhere(cluster.dir(), site_profiles, true)?;
+        Ok(Self { cluster: Some(Arc::new(cluster)), ..venue })
+    }
+
+    /// The cluster of this directory, which this process does not run.
+    pub(super) fn elsewhere(
+        dir: PathBuf,
+        site_profiles: Vec<Profile>,
+        has_proxy: bool,
+    ) -> Result<Self> {
+        let profile = Profile::load(dir.join("cluster.toml"))?;
+        Ok(Self { cluster: None, dir, profile, site_profiles, has_proxy, admitted: HashMap::new() })
     }
 
     pub(super) fn sites(&self) -> usize {
@@ -64,7 +79,7 @@ impl Venue {
     }
 
     pub(super) fn profile_at(&self, site: Site) -> Profile {
-        self.cluster.as_ref().map_or_else(|| self.profile.clone(), |own| own.profile_at(site))
+        self.site_profiles[site].clone()
     }
 
     pub(super) fn key(&self, member: MemberId) -> Result<MemberKey> {
