@@ -3,7 +3,6 @@
 use kestrel_ledger::{Checkpoint, FinalState, Ledger};
 use kestrel_replica::{
     ArchiveJob, Command, Envelope, Event, ExecutionJob, Halt, LogJob, Notice, Reply, SnapshotJob,
-    Unresolved,
 };
 use kestrel_store::snapshot::SealProof;
 use kestrel_types::{Finality, Height, Timeline};
@@ -19,7 +18,7 @@ pub enum Work {
     /// For the [`ArchiveWorker`].
     Archive(ArchiveWork),
     /// For the [`Resolver`].
-    Resolve(Unresolved),
+    Resolve(crate::ResolveWork),
     /// For the [`SnapshotWorker`].
     Snapshot(SnapshotWork),
     /// For a peer.
@@ -109,6 +108,8 @@ pub enum SnapshotWork {
     Job(SnapshotJob),
     /// Save this state, unless the last is not done with. The history is durable up to it.
     Save(Box<(Checkpoint, Finality)>),
+    /// The ledger has gone far beyond the snapshot that is being saved.
+    Hurry,
     /// A final block has changed the floor or completed a seal.
     Seals(Box<SealProof>),
     /// The snapshots have made them obsolete: durably remove these segments of the log.

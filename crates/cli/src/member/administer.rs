@@ -262,7 +262,7 @@ async fn give_first_key(
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     }
     let mark = match timeline(session).await {
-        Ok(timeline) => mark_text(&timeline, (admitted.client, admitted.seq)),
+        Ok(timeline) => mark_text(&timeline, (admitted.key.client, admitted.key.seq)),
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     };
     let (added, file) = if let Some(add) = out.registered(member)? {
@@ -320,12 +320,15 @@ async fn add_key(
         }
     }
     let identity = next_identity(member, highest, is_archiver)?;
-    let mark = numbering.given().map(|number| mark_text(&timeline, number));
+    let mark = numbering.given().map(|it| mark_text(&timeline, (it.client, it.seq)));
     let key = out.read_or_make(session, connection, mark, identity)?;
     let added = numbering.submit(session, operation(key.addition(out.role))).await?;
     if out.out.is_none() && added.result.is_err() {
         // Without the mark, a repeat only has to name the file.
-        _ = fs::write(pending_mark(&key.path), mark_text(&timeline, (added.client, added.seq)));
+        _ = fs::write(
+            pending_mark(&key.path),
+            mark_text(&timeline, (added.key.client, added.key.seq)),
+        );
     }
     let file = key.keep_unless_turned_down(&added.result);
     added.report(session, file.as_slice())

@@ -23,7 +23,7 @@ impl Rules<'_> {
 
     /// Uses up a number, or says why not. `later` is the rest of its batch. `highest` is, and stays, the client's
     /// [`highest_range`](Self::highest_range).
-    #[inline]
+    #[inline(always)]
     pub(crate) fn use_number(
         &mut self,
         client: ClientId,
@@ -105,6 +105,7 @@ impl Rules<'_> {
         false
     }
 
+    #[inline(never)]
     fn use_number_out_of_order(
         &mut self,
         client: ClientId,
@@ -124,7 +125,8 @@ impl Rules<'_> {
             (Some(below), None) => ranges.edit(below).last = seq,
             (None, Some(above)) => ranges.replace(above, RangeRow { first: seq, ..ranges[above] }),
             (Some(below), Some(above)) => {
-                ranges.edit(below).last = ranges[above].last;
+                let (RangeRow { last, id_sum, .. }, joined) = (ranges[above], ranges.edit(below));
+                (joined.last, joined.id_sum) = (last, joined.id_sum.wrapping_add(id_sum));
                 ranges.swap_remove(above);
                 self.state.edit_member(client.member).ranges -= 1;
             }
@@ -136,7 +138,7 @@ impl Rules<'_> {
                     return Err(Effect::OverBound);
                 }
                 self.state.edit_member(client.member).ranges += 1;
-                self.state.ranges.push(RangeRow { client, first: seq, last: seq });
+                self.state.ranges.push(RangeRow { client, first: seq, last: seq, id_sum: 0 });
             }
         }
         Ok(())
