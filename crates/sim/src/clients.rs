@@ -28,6 +28,10 @@ const ERRANDS_MAX: usize = 12;
 const TRIM_CHANCE: f64 = 0.2;
 /// The chance that a real client is given a batch too, whenever a client is stirred.
 const REAL_CLIENT_CHANCE: f64 = 0.3;
+/// Likewise for a batch of payments with ids.
+const PAYMENT_ID_CHANCE: f64 = 0.15;
+/// Likewise for an offer, or answers to one.
+const OFFER_CHANCE: f64 = 0.15;
 /// Which of the clients acts for the operator, if there are that many.
 pub(crate) const OPERATORS_CLIENT: usize = MEMBERS as usize;
 
@@ -52,6 +56,8 @@ pub(crate) enum Call {
     },
     /// It came from a [real client](crate::real_clients).
     OnStream(Batch),
+    /// It came from a [payer that uses ids](crate::payers).
+    ById(Batch),
 }
 
 pub(crate) enum Asked {
@@ -78,6 +84,8 @@ pub(crate) struct Clients {
     all: Vec<Client>,
     last_errand: ErrandId,
     last_call: u64,
+    /// How many offers they have made.
+    pub(crate) offers: u64,
     /// The replicas that they try.
     pub(crate) gateways: Vec<ReplicaId>,
     /// Whether they begin errands of their own accord.
@@ -97,7 +105,7 @@ impl Clients {
             errands: BTreeMap::new(),
         };
         let all = (0..count).map(client).collect();
-        Self { all, last_errand: ErrandId(0), last_call: 0, gateways, restless: true }
+        Self { all, last_errand: ErrandId(0), last_call: 0, offers: 0, gateways, restless: true }
     }
 
     pub(crate) fn ids(&self) -> Vec<ClientId> {
@@ -106,6 +114,11 @@ impl Clients {
 
     pub(crate) fn last_errand(&self) -> ErrandId {
         self.last_errand
+    }
+
+    pub(crate) fn next_call(&mut self) -> CallId {
+        self.last_call += 1;
+        CallId(self.last_call)
     }
 
     pub(crate) fn next_errand(&mut self) -> ErrandId {
@@ -133,6 +146,12 @@ impl World {
         let pause = self.rng.spread(us(200), self.scenario.client_pause_max);
         self.event_queue.after(pause, Happening::StirClients);
         self.trim_history();
+        if self.rng.chance(PAYMENT_ID_CHANCE) {
+            self.pay_by_id();
+        }
+        if self.rng.chance(OFFER_CHANCE) {
+            self.make_or_answer_offer();
+        }
         let real = self.rng.index(self.real_clients.count());
         if self.rng.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
             self.begin_real_batch(real);
@@ -259,8 +278,7 @@ impl World {
         let timeout = self.rng.spread(self.scenario.client_timeout_min, ms(1500));
         self.event_queue.after(timeout, Happening::Retry { client, errand, tried: replica });
         let Some(process) = &self.machines[replica.index()].process else { return };
-        self.clients.last_call += 1;
-        let (call, sender) = (CallId(self.clients.last_call), &self.clients.all[client]);
+        let (call, sender) = (self.clients.next_call(), &self.clients.all[client]);
         let (event, asked) = match &sender.errands[&errand] {
             Errand::Settle(requests) => {
                 let passing = self.rng.chance(0.03);
@@ -303,6 +321,19 @@ impl World {
         let refusal = matches!(reply, Reply::Retry(..));
         ensure!(trusted || refusal, ComingBack, "suspect replica {replica} gave {reply:?}");
         match (&reply, &call) {
+            (Reply::Answered(_, answers), Call::ById(batch)) => {
+                let oldest = self.too_old_below(replica);
+                if batch.requests[0].operation.answer().is_some() {
+                    self.chain.offers.check_answers(oldest, batch, answers, &mut self.marks)?;
+                } else {
+                    self.chain.payment_ids.check_answers(
+                        oldest,
+                        batch,
+                        answers,
+                        &mut self.marks,
+                    )?;
+                }
+            }
             (Reply::Answered(_, answers), Call::OnStream(batch)) => {
                 self.check_answers(replica, batch, answers)?;
                 self.real_clients.overhear(batch, answers);

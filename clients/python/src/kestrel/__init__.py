@@ -23,8 +23,20 @@ from .errors import (
     Unauthenticated,
     Unknown,
 )
-from .events import Event, FeedPage
-from .fact import Administered, Fact, Held, Offered, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
+from .events import Event, FeedPage, FoundPayments
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    Offered,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+    Withdrawn,
+)
 from .logbook import Logbook
 from .model import (
     Accept,
@@ -51,6 +63,7 @@ from .model import (
     Statement,
     Transfer,
     Withdraw,
+    payment_id_of,
 )
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt
@@ -74,6 +87,7 @@ __all__ = [
     "FeedPage",
     "Forbidden",
     "Forked",
+    "FoundPayments",
     "Freshness",
     "Held",
     "Hold",
@@ -115,4 +129,5 @@ __all__ = [
     "Unpaid",
     "Withdraw",
     "Withdrawn",
+    "payment_id_of",
 ]

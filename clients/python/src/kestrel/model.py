@@ -1,8 +1,11 @@
 """What a member asks and is told, and its translation to the wire. Sums are in minor units."""
 
 import operator
+import uuid
 from dataclasses import dataclass, fields
 from typing import NamedTuple
+
+from blake3 import blake3
 
 from .errors import Invalid, KestrelError
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
@@ -127,6 +130,7 @@ class Recorded:
     seq: int
     operation: Operation
     decision: Decision
+    payment_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -198,6 +202,8 @@ class Member:
     ranges: int
     holds: int
     height: int
+    # The most open offers that it may have made, if the operator has set that.
+    offers_max: int | None = None
 
 
 @dataclass(frozen=True)
@@ -278,6 +284,14 @@ def whole(number: int) -> int:
     return operator.index(number)
 
 
+def payment_id_of(name: str) -> str:
+    """The payment id that stands for a name, such as an invoice number. Rust gives the same."""
+    id = bytearray(blake3(name.encode(), derive_key_context="kestrel payment id v1").digest(16))
+    # These are the bits of a UUID of version 8.
+    id[6], id[8] = 0x80 | id[6] & 0x0F, 0x80 | id[8] & 0x3F
+    return str(uuid.UUID(bytes=bytes(id)))
+
+
 def _wire_transfer(transfer: Transfer) -> operation_pb2.Transfer:
     wire = operation_pb2.Transfer(to=whole(transfer.payee), amount=whole(transfer.amount))
     wire.reference = transfer.reference
@@ -320,6 +334,12 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
     return request
 
 
+def wire_payment(id: str | uuid.UUID, operation: Operation, seq: int = 0) -> operation_pb2.Request:
+    request = wire_request(seq, operation)
+    request.payment_id = str(uuid.UUID(str(id)))
+    return request
+
+
 def operation(request: operation_pb2.Request) -> Operation:
     match request.WhichOneof("operation"):
         case "transfer":
@@ -327,7 +347,9 @@ def operation(request: operation_pb2.Request) -> Operation:
         case "linked":
             return Linked(tuple(map(read_transfer, request.linked.transfers)))
         case "hold":
-            return Hold(request.hold.id, read_transfer(request.hold.transfer), request.hold.lifetime_ms)
+            return Hold(
+                request.hold.id, read_transfer(request.hold.transfer), request.hold.lifetime_ms
+            )
         case "confirm":
             return Confirm(request.confirm.id, read_transfer(request.confirm.transfer))
         case "release":
@@ -375,7 +397,8 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
     }
     keys = list(wire.keys), list(wire.revoked_keys)
     limits = Limits(**{it.name: getattr(wire.limits, it.name) for it in fields(Limits)})
-    return Member(wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height)
+    offers_max = wire.offers_max if wire.HasField("offers_max") else None
+    return Member(wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height, offers_max)
 
 
 def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:
@@ -392,7 +415,13 @@ def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement
 
 def _recorded(place: Place, wire: ledger_pb2.LogEntry) -> Recorded:
     decided = decision(place, wire.verdict, wire.refusal)
-    return Recorded(wire.client, wire.request.seq, operation(wire.request), decided)
+    return Recorded(
+        wire.client,
+        wire.request.seq,
+        operation(wire.request),
+        decided,
+        wire.request.payment_id or None,
+    )
 
 
 def log_entries(block: ledger_pb2.LogBlock) -> list[LogEntry]:

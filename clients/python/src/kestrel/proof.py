@@ -59,6 +59,7 @@ class Receipt:
         self.signers = _signers(wire.finality, profile)
         self.member: int = wire.member
         self.numbers = (wire.client, wire.request.seq) if wire.HasField("blind") else None
+        self.payment_id: str | None = wire.request.payment_id or wire.event.payment_id or None
         self.place = place
         self.fact = fact
         self.time_us: int = header.time_us
@@ -219,9 +220,19 @@ def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
     return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
 
 
+def _payment_id(request: operation_pb2.Request) -> bytes:
+    """What precedes the operation of a request that has a payment id."""
+    if not request.HasField("payment_id"):
+        _require(not request.HasField("created_s"), "a creation time needs a payment id")
+        return b""
+    _require(re.fullmatch(UUID, request.payment_id), "a payment id is a UUID in lower case")
+    id = bytes.fromhex(request.payment_id.replace("-", ""))
+    return bytes([45]) + id + _numbers(request.created_s)
+
+
 def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
     """A request as it is signed, and as its leaf holds it. A link has the hashes of its `legs`."""
-    operation, leaf = model.operation(request), b""
+    operation, leaf = model.operation(request), _payment_id(request)
     match operation:
         case Transfer():
             leaf += b"\0" + _transfer(operation)

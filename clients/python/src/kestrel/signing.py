@@ -33,6 +33,13 @@ class MemberKey:
         self._salt = blake3(secret, derive_key_context="kestrel member key v1").digest()
         self.bearer = f"kestrel_{self.member}_{self._id}_{secret.hex()}"
 
+    def date(self, requests: Iterable[Request]) -> None:
+        """Dates a call's payments. Its retries keep that date, so no gateway can have it paid twice."""
+        now_s = int(time.time())
+        for request in requests if self._signer else ():
+            if request.payment_id:
+                request.created_s = now_s
+
     def sign(
         self, timeline: int, client: int, requests: Iterable[Request]
     ) -> BatchSignature | None:

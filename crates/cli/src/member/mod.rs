@@ -8,10 +8,12 @@
 mod administer;
 mod date;
 mod describe;
+mod find;
 mod floor;
 mod history;
 mod limits;
 mod number;
+mod offer;
 mod order;
 mod order_file;
 mod pay;
@@ -41,12 +43,16 @@ pub(crate) enum Command {
     Transfer(pay::TransferArgs),
     /// Reserve money, then confirm or release it.
     Hold(pay::HoldArgs),
+    /// Offer a payment that settles only if the payee accepts it, or answer an offer.
+    Offer(offer::Args),
     /// Take money out of the ledger, for the operator to pay out.
     Withdraw(withdraw::Args),
     /// Show an account's balance.
     Balance(read::BalanceArgs),
     /// Say what became of the request that was sent under a number.
     Request(read::RequestArgs),
+    /// Find a payment by its id or its reference.
+    Payment(find::Args),
     /// List an account's entries, with opening and closing balances.
     Statement(history::StatementArgs),
     /// List a member's requests and incoming payments, or follow them live.
@@ -75,9 +81,11 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
     match command {
         Command::Transfer(args) => pay::transfer(args, json).await,
         Command::Hold(args) => pay::hold(args, json).await,
+        Command::Offer(args) => offer::run(args, json).await,
         Command::Withdraw(args) => withdraw::run(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,
         Command::Request(args) => read::request(args, json).await,
+        Command::Payment(args) => find::run(args, json).await,
         Command::Statement(args) => history::statement(args, json).await,
         Command::Feed(args) => history::feed(args, json).await,
         Command::Receipt(args) => proof::receipt(args, json).await,

@@ -14,6 +14,8 @@ mod coming_back;
 mod conduct;
 mod custody;
 mod feeds;
+mod offers;
+pub(crate) mod payment_ids;
 mod reads;
 mod retention;
 mod time;
