@@ -66,7 +66,7 @@ from .model import (
     payment_id_of,
 )
 from .profile import Profile, Replica
-from .proof import BalanceProof, Receipt
+from .proof import BalanceProof, Receipt, Signer
 
 __all__ = [
     "Accept",
@@ -120,6 +120,7 @@ __all__ = [
     "Replica",
     "Retired",
     "Settled",
+    "Signer",
     "Statement",
     "Suspended",
     "TooOld",

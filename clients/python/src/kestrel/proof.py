@@ -6,17 +6,41 @@ This follows docs/receipts.md, and shares no code with the replicas.
 import re
 import struct
 import uuid
-from dataclasses import fields
+from dataclasses import dataclass, fields
 from typing import Any, Self
 
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from . import events, jsonform, model
+from . import events, jsonform, model, signed
 from .errors import InvalidProof, KestrelError
-from .fact import Administered, Fact, Held, Offered, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
-from .model import Accept, Confirm, Hold, Linked, Offer, Reject, Operation, Place, Release, Transfer, Withdraw
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    Offered,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+    Withdrawn,
+)
+from .model import (
+    Accept,
+    Confirm,
+    Hold,
+    Linked,
+    Offer,
+    Operation,
+    Place,
+    Reject,
+    Release,
+    Transfer,
+    Withdraw,
+)
 from .profile import TIMELINE_TERMS, Profile
 from .v1 import operation_pb2, proof_pb2
 
@@ -33,11 +57,21 @@ ENDINGS = {
 }
 
 
+@dataclass(frozen=True)
+class Signer:
+    """The key that signed a request, and the ids of the operator's keys that approved it."""
+
+    key: int
+    public_key: bytes
+    approvers: tuple[int, ...]
+
+
 class Receipt:
     """Proof that a request had this outcome in a final block. One that exists has been verified.
 
     `fact` is what it proves. `numbers` are the sender's client and sequence numbers, which only the
-    sender and the operator are shown.
+    sender and the operator are shown. `signed_by` is the sender's key, or `None` if the receipt
+    shows no signature.
     """
 
     def __init__(self, wire: proof_pb2.Receipt, profile: Profile) -> None:
@@ -58,6 +92,7 @@ class Receipt:
         _require(root == header.requests_root, "the contents are not those in the header")
         self.signers = _signers(wire.finality, profile)
         self.member: int = wire.member
+        self.signed_by = _signer(wire) if wire.HasField("authorisation") else None
         self.numbers = (wire.client, wire.request.seq) if wire.HasField("blind") else None
         self.payment_id: str | None = wire.request.payment_id or wire.event.payment_id or None
         self.place = place
@@ -257,6 +292,47 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
     return leaf
 
 
+def _signer(wire: proof_pb2.Receipt) -> Signer:
+    """Checks that the ledger accepted a signature, and that it is of this very request."""
+    it, header = wire.authorisation, wire.finality.header
+    first, signature = wire.path.index - it.position, _sized(it.signature.ed25519, 64)
+    _require(first >= 0, "the batch would begin before its block")
+    leaf = _numbers(first, wire.member, it.key) + signature + _numbers(*it.approvers)
+    is_accepted = _root(_hash("signature", leaf), it.path) == header.requests_root
+    _require(is_accepted, "the sender's signature is not the one that the ledger accepted")
+
+    for given in (it.public_key, it.stamp, *it.legs, *it.leaves, *it.groups):
+        _sized(given, DIGEST_BYTES)
+    group, place = divmod(it.position, signed.GROUP_LEAVES)
+    leaves, groups = list(it.leaves), list(it.groups)
+    fits = place <= len(leaves) < signed.GROUP_LEAVES and group <= len(groups)
+    _require(fits and len(it.legs) == len(wire.legs), "the signed tree has another shape")
+    leaves.insert(place, signed.leaf(it.stamp, _signed_operation(wire)))
+    groups[group:group] = signed.groups(leaves)
+    scope = it.timeline, wire.member, it.key, it.signature.expires_s
+    try:
+        key = Ed25519PublicKey.from_public_bytes(it.public_key)
+        key.verify(signature, signed.message(header.cluster, *scope, groups))
+    except InvalidSignature:
+        raise InvalidProof("the sender's signature is not that of this request") from None
+    return Signer(it.key, it.public_key, tuple(it.approvers))
+
+
+def _signed_operation(wire: proof_pb2.Receipt) -> bytes:
+    if wire.HasField("event"):
+        it = events.event(wire.event, Place(0, 0), 0)
+        _require(it.kind in ("accepted", "rejected"), "no request brought this event about")
+        offer = it.payer, it.payment_id
+        answer = Accept(*offer) if it.kind == "accepted" else Reject(*offer, wire.event.reason)
+        return operation_bytes(model.wire_request(0, answer), [])
+    shown = (_transfer(model.read_transfer(it)) for it in wire.request.linked.transfers)
+    legs = [
+        signed.leg(given, next(shown)) if leg.HasField("blind") else given
+        for leg, given in zip(wire.legs, wire.authorisation.legs, strict=True)
+    ]
+    return operation_bytes(wire.request, legs)
+
+
 def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> list[bytes]:
     blinded = sum(leg.HasField("blind") for leg in wire.legs)
     _require(blinded == len(shown), "the legs and the transfers disagree")
@@ -362,15 +438,15 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
     _require(last.epoch == 0, "the keys of the header's membership epoch are not known")
     vote = b"kestrel vote v1" + profile.cluster + _numbers(last.term, last.height)
     vote += _header_hash(last)
-    signers = [signed.replica for signed in finality.votes]
+    signers = [cast.replica for cast in finality.votes]
     _require(len(set(signers)) == len(signers), "a replica is listed twice among the signers")
     _require(2 * len(signers) > len(profile.replicas), "fewer than a majority signed")
-    for signed in finality.votes:
+    for cast in finality.votes:
         try:
-            key = Ed25519PublicKey.from_public_bytes(profile.replicas[signed.replica].public_key)
-            key.verify(signed.signature, vote)
+            key = Ed25519PublicKey.from_public_bytes(profile.replicas[cast.replica].public_key)
+            key.verify(cast.signature, vote)
         except (IndexError, InvalidSignature):
-            why = f"the signature of replica {signed.replica} is not valid for this cluster"
+            why = f"the signature of replica {cast.replica} is not valid for this cluster"
             if last.cluster != profile.cluster:
                 why = (
                     f"it is of cluster {last.cluster.hex():.12}, and the profile is another's. If "

@@ -150,7 +150,7 @@ async fn commands_make_and_answer_offers_and_move_money_out() {
         (format!("offer accept {} --payer 1 --as 2", id(1)), ""),
         (format!("offer accept {} --payer 1 --as 2", id(1)), ""),
         (format!("offer reject {} --payer 1 --reason AC04 --as 2", id(1)), "offer_accepted"),
-        ("member offer-limit 1 --limit 1".into(), ""),
+        ("member offer-limit 1 1".into(), ""),
         (format!("{make} {}", id(2)), ""),
         (format!("{make} {}", id(3)), "too_many_offers"),
         ("account block 20 --credits".into(), ""),
