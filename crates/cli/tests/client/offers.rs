@@ -55,7 +55,7 @@ async fn both_parties_and_nobody_else_learn_each_end() {
 
     let accepted = payee.accept(BANK, id(0)).await.unwrap();
     let rejected = payee.reject(BANK, id(1), closed()).await.unwrap();
-    bank.offer(id(2), transfer(), 100).await.unwrap();
+    assert_eq!(bank.offer(id(2), transfer(), 100).await.unwrap().outcome, Settled);
     let ends = events(&mut bank.feed(start), 3).await;
     let mut told = events(&mut incoming, 4).await;
     told.remove(2);
