@@ -99,7 +99,18 @@ class Reject:
 
 
 # The operator's commands are the contract's own messages.
-Operation = Transfer | Linked | Hold | Confirm | Release | Withdraw | Offer | Accept | Reject | operation_pb2.Admin
+Operation = (
+    Transfer
+    | Linked
+    | Hold
+    | Confirm
+    | Release
+    | Withdraw
+    | Offer
+    | Accept
+    | Reject
+    | operation_pb2.Admin
+)
 
 
 class Place(NamedTuple):
@@ -404,7 +415,9 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
 def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:
     def entry(e: ledger_pb2.StatementEntry) -> Entry:
         place, other = Place(e.height, e.index), e.counterparty or None
-        return Entry(place, e.leg, e.time_us, other, e.change, e.balance, e.reference, e.payment_id or None)
+        return Entry(
+            place, e.leg, e.time_us, other, e.change, e.balance, e.reference, e.payment_id or None
+        )
 
     following = Place(page.next.height, page.next.index) if page.HasField("next") else None
     entries = [entry(e) for e in page.entries]

@@ -185,7 +185,8 @@ impl World {
                     Numbers::Shown(number, seq, _) => (number, seq) == (client.number, request.seq),
                     Numbers::Sealed(_) => request.operation.answer().is_some(),
                 }
-                && is_about(it, &request.operation, &truth)
+                && it.payment_id == request.operation.identified().map(|it| (it.id, it.created_s))
+                && is_about(it, request.operation.inner(), &truth)
         });
         ensure!(
             is_true,
