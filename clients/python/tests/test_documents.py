@@ -1,4 +1,4 @@
-"""Runs the examples of the README and docs/integrating.md, in order, against `kestrel dev`.
+"""Runs the examples of the README and the guides, in order, against `kestrel dev`.
 
     ```sh         must succeed, in one shell that lasts the whole document
     ```console    likewise each line after `$ `, and it must print what follows that line
@@ -21,7 +21,7 @@ from pathlib import Path
 import pytest
 from cluster import KESTREL, ROOT, dev
 
-DOCUMENTS = [*ROOT.glob("README.md"), ROOT / "docs/integrating.md"]
+DOCUMENTS = [*ROOT.glob("README.md"), ROOT / "docs/integrating.md", ROOT / "docs/offers.md"]
 BLOCK = re.compile(r"^(<!-- not run.*\n)?```(\w+)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_AN_EXAMPLE = re.compile(r"(--|kestrel) dev\b|pip install|cargo (test|build)|kestrel-lab|\.ci/")
 VARYING = re.compile(

@@ -5,7 +5,20 @@ from pathlib import Path
 import pytest
 from cluster import FUNDS, dev
 
-from kestrel import Event, Feed, Hold, InvalidProof, Offered, Receipt, Settled, Transfer, Unpaid, Withdraw, Withdrawn, payment_id_of
+from kestrel import (
+    Event,
+    Feed,
+    Hold,
+    InvalidProof,
+    Offered,
+    Receipt,
+    Settled,
+    Transfer,
+    Unpaid,
+    Withdraw,
+    Withdrawn,
+    payment_id_of,
+)
 
 
 def events(feed: Feed, count: int) -> list[Event]:

@@ -54,7 +54,8 @@ impl SignedTraffic {
             (self.random.random_bool(0.8), self.pick(&[0, 1, 2, 9]));
         batches.push(self.set_policy(Policy { requires_signatures, approvals }));
         batches.extend((0..10).map(|_| self.any_batch()));
-        let beyond = self.batch(MemberId(1), FULL, vec![command(register(MemberId(1), 2000, Role::Full))]);
+        let beyond =
+            self.batch(MemberId(1), FULL, vec![command(register(MemberId(1), 2000, Role::Full))]);
         batches.push(signing_key(MemberId(1), FULL).signed(beyond, self.cluster, NEVER));
         batches.push(self.set_policy(Policy::default()));
         batches

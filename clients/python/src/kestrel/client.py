@@ -15,20 +15,20 @@ from .driver import Driver, M
 from .events import FeedPage, FoundPayments, feed_page
 from .model import (
     Accept,
-    Offer,
-    Reject,
-    Transfer,
     Account,
     BalancePage,
     Decision,
     FeedEntry,
     LogEntry,
     Member,
+    Offer,
     OpenHold,
     Operation,
     Place,
     Recorded,
+    Reject,
     Statement,
+    Transfer,
     whole,
 )
 from .outbox import SECOND_LEDGER, End
@@ -217,7 +217,9 @@ class Client:
         """Likewise rejects one. `reason` is an ISO 20022 status reason code, such as `AC04`."""
         return self._answer(Reject(payer, str(payment_id), reason))
 
-    def answer_batch(self, answers: Sequence[Accept | Reject]) -> list[Decision | errors.KestrelError]:
+    def answer_batch(
+        self, answers: Sequence[Accept | Reject]
+    ) -> list[Decision | errors.KestrelError]:
         """Answers up to 1,024 offers in one round trip, and gives each one's result."""
         return self._send(0, [model.wire_request(0, answer) for answer in answers], None)
 

@@ -409,7 +409,9 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
     keys = list(wire.keys), list(wire.revoked_keys)
     limits = Limits(**{it.name: getattr(wire.limits, it.name) for it in fields(Limits)})
     offers_max = wire.offers_max if wire.HasField("offers_max") else None
-    return Member(wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height, offers_max)
+    return Member(
+        wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height, offers_max
+    )
 
 
 def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:

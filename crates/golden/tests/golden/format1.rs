@@ -8,6 +8,7 @@ use kestrel_format1::{
 use kestrel_ledger::Options;
 use kestrel_store::{History, HistoryOptions, frame, snapshot};
 use kestrel_types::*;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     files,
@@ -58,8 +59,34 @@ fn its_history_is_read_as_it_is() -> Result<()> {
     })
 }
 
-/// Rows are still encoded as in format 1, so each converted table must be the very same chunk. When
-/// an encoding changes, compare that table's fields instead.
+/// A chunk of format 1 as it is encoded now: with the same fields, and the default of each new one.
+fn converted(table: usize, chunk: &[u8]) -> Result<Vec<u8>> {
+    fn each<Old: DeserializeOwned, New: Serialize>(
+        mut rest: &[u8],
+        convert: fn(Old) -> New,
+    ) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        while !rest.is_empty() {
+            let row;
+            (row, rest) = postcard::take_from_bytes(rest)?;
+            codec::encode_into(&convert(row), &mut bytes);
+        }
+        Ok(bytes)
+    }
+    type Account = (AccountId, MemberId, Currency, AccountStatus, [i64; 3]);
+    type Hold = ([u64; 4], bool, i64, Timestamp);
+    match table {
+        0 => each(chunk, |(row, _revision): (Account, u64)| row),
+        1 => each(chunk, |row: (MemberId, String, [u32; 6], u64, u32, bool)| (row, None::<u32>)),
+        2 => each(chunk, |(name, hash, revoked): ((MemberId, KeyId), Digest, bool)| {
+            (name, Credential::bearer(hash), revoked)
+        }),
+        4 => each(chunk, |row: (Currency, i64, i64)| (row, 0)),
+        5 => each(chunk, |row: Hold| (row, None::<Reference>)),
+        _ => Ok(chunk.to_vec()),
+    }
+}
+
 #[test]
 fn a_migration_carries_every_row_over() -> Result<()> {
     with_release(|release| {
@@ -80,7 +107,7 @@ fn a_migration_carries_every_row_over() -> Result<()> {
         for table in 0..8 {
             let chunk;
             (chunk, rest) = frame::split(rest, table as u64 + 1).context("each table has rows")?;
-            ensure!(checkpoint.chunk(table) == chunk, "table {table} differs");
+            ensure!(checkpoint.chunk(table) == converted(table, chunk)?, "table {table} differs");
         }
         Ok(())
     })
