@@ -34,7 +34,7 @@ class MemberKey:
         self.bearer = f"kestrel_{self.member}_{self._id}_{secret.hex()}"
 
     def date(self, requests: Iterable[Request]) -> None:
-        """Dates a call's payments. Its retries keep that date, so no gateway can have it paid twice."""
+        """Dates a call's payments. Retries keep the date, so no gateway can have it paid twice."""
         now_s = int(time.time())
         for request in requests if self._signer else ():
             if request.payment_id:
