@@ -163,3 +163,15 @@ fn offers_allowed(limit: Option<u32>, total: usize) -> u32 {
     let limit = limit.unwrap_or(OFFERS_MAX_DEFAULT);
     if total < CROWDED_OFFERS { limit } else { limit.min(CROWDED_OFFERS_EACH) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowded_ledger_leaves_each_member_some_offers_but_raises_no_limit() {
+        assert_eq!(offers_allowed(None, CROWDED_OFFERS - 1), OFFERS_MAX_DEFAULT);
+        assert_eq!(offers_allowed(Some(u32::MAX), CROWDED_OFFERS), CROWDED_OFFERS_EACH);
+        assert_eq!(offers_allowed(Some(0), CROWDED_OFFERS), 0);
+    }
+}
