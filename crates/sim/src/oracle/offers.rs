@@ -119,7 +119,7 @@ impl Offers {
                 }
                 Answer::TooOld => oldest > Height(1),
                 // These say nothing of the offer.
-                Answer::HistoryMissing | Answer::Suspended => true,
+                Answer::HistoryMissing | Answer::OverBound | Answer::Suspended => true,
                 _ => false,
             };
             ensure!(is_right, OnlyFinal, "{request:?} got {answer:?}; the log has {ends:?}");
