@@ -83,6 +83,9 @@ class Client:
 
     If the cluster requires client certificates, `certificate` is the PEM text that the operator
     issued: the certificate, and its private key.
+
+    With `prefer_observers`, reads and feeds go to the observers that the profile lists, and to the
+    voters only while none serves.
     """
 
     def __init__(
@@ -92,6 +95,7 @@ class Client:
         deadline_s: float = 30.0,
         *,
         certificate: str | None = None,
+        prefer_observers: bool = False,
         signature_lifetime_s: float = 300.0,
     ) -> None:
         own = MemberKey(key, profile.cluster, signature_lifetime_s)
@@ -100,7 +104,14 @@ class Client:
         self.member = own.member
         self._profile, self._deadline_s = profile, deadline_s
         self._continuity = Continuity()
-        self._driver = Driver(profile, own.bearer, certificate, self._continuity, own.sign)
+        self._driver = Driver(
+            profile,
+            own.bearer,
+            certificate,
+            self._continuity,
+            own.sign,
+            asks="observers first" if prefer_observers else "voters",
+        )
         self._date = own.date
         self._close = weakref.finalize(self, self._driver.close)
         self._token, self._token_lock = 0, threading.Lock()
@@ -143,6 +154,11 @@ class Client:
     def replica(self) -> int | None:
         """The replica that it sends to now."""
         return self._driver.gateway()
+
+    @property
+    def observer(self) -> int | None:
+        """The observer that its reads go to now, if it prefers observers."""
+        return self._driver.observer()
 
     def submit(
         self, client: int, seq: int, operation: Operation, *, timeline: int | None = None

@@ -14,6 +14,7 @@ mod floor;
 mod history;
 mod limits;
 mod number;
+mod observer;
 mod offer;
 mod order;
 mod order_file;
@@ -75,6 +76,8 @@ pub(crate) enum Command {
     Order(order::Args),
     /// Show the first height that the replicas retain, or raise it by hand, as the operator.
     Floor(floor::Args),
+    /// Add, list or remove the replicas that only serve reads, as the operator.
+    Observer(observer::Args),
     /// Show the ledger's date, or confirm a jump of over a day, as the operator.
     Date(date::Args),
 }
@@ -94,6 +97,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Verify(args) => proof::verify(&args, json).await,
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
+        Command::Observer(args) => observer::run(args, json).await,
         Command::Policy(args) => policy::run(args, json).await,
         Command::Order(args) => order::run(args, json).await,
         Command::Floor(args) => floor::run(args, json).await,

@@ -320,3 +320,21 @@ async fn a_cluster_runs_on_keys_that_init_never_saw_and_its_receipts_name_their_
     assert_fails(&cluster, &demand(&issuer), "NOT VALID");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_is_admitted_and_shut_out_only_by_an_approved_order() -> Result<()> {
+    let cluster = launch(1).await?;
+    let is_listed = || {
+        fs::read_to_string(cluster.dir().join("cluster.toml")).map(|it| it.contains("[[observer]]"))
+    };
+    for (command, adds) in [("observer add", true), ("observer remove 7", false)] {
+        assert_fails(&cluster, command, "takes 2 approvals");
+        order(&cluster, command)?;
+        let shown = text(&kestrel(&cluster.dir(), "order show order.json")?);
+        assert_eq!(shown.contains("READ THE WHOLE LEDGER. Observer 7 has"), adds, "{shown}");
+        assert_eq!(is_listed()?, !adds);
+        run(&cluster, command)?;
+        assert_eq!(is_listed()?, adds);
+    }
+    Ok(())
+}

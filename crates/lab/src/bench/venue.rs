@@ -42,7 +42,7 @@ impl Venue {
                 Genesis::Written(Box::new(move |file| population.write_genesis(file)))
             }
         };
-        let cluster = Cluster::init(Spec {
+        let mut cluster = Cluster::init(Spec {
             replicas: args.cluster.replicas,
             network: args.cluster.network(args.cluster.replicas)?,
             packets: args.cluster.packets(),
@@ -59,6 +59,9 @@ impl Venue {
         }
         cluster.start_all()?;
         cluster.ready().await?;
+        for voter in cluster.ids().cycle().take(args.cluster.observers.into()) {
+            cluster.add_observer(voter.index(), Some(voter)).await?;
+        }
         let site_profiles = cluster.ids().map(|id| cluster.profile_at(id.index())).collect();
         let venue = Self::elsewhere(cluster.dir(), site_profiles, true)?;
         Ok(Self { cluster: Some(Arc::new(cluster)), ..venue })

@@ -8,6 +8,9 @@ use crate::message::{Envelope, Forward};
 impl Replica {
     /// Takes a message from the network. An append goes on only once it is whole.
     pub(super) fn receive(&mut self, envelope: Envelope) {
+        if self.is_observer_link(envelope.route.from.replica) {
+            return self.on_observer_message(envelope);
+        }
         if let Some(envelope) = self.assembler.intercept(envelope, &mut self.shell.context()) {
             self.on_message(envelope);
         }
