@@ -64,6 +64,7 @@ A signature adds 72 bytes to a batch in a block, and so between replicas, in the
 In `kestrel-lab bench --rate 5000 --members 200`, the history took 94 bytes a transfer with `--signed` and 56 without. That machine was overloaded, so the batches were larger than usual, and its latencies mean nothing.
 
 A gateway could tell execution which signatures it has already checked, which would save a seventh of the first term. That is not built.
+Nor is skipping the signatures of certified blocks, so under signed load a restart replays its log only as fast as it can verify.
 
 ## Choices along the way
 

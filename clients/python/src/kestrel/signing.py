@@ -8,8 +8,7 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from . import model, signed
-from .proof import _transfer as transfer_bytes
-from .proof import operation_bytes
+from .encoding import operation_bytes, transfer_bytes
 from .v1.operation_pb2 import BatchSignature, Request
 
 

@@ -17,7 +17,7 @@ use kestrel_types::{
 use serde_json::json;
 
 use super::{
-    number::{Numbering, STEP_CLIENTS, Submitted},
+    number::{Key, Numbering, STEP_CLIENTS, Submitted},
     order_file::OrderFile,
     session::{Connection, Session},
 };
@@ -157,12 +157,8 @@ async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
     let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
     let result = result.map(|all| all[nth]);
-    Submitted {
-        key: super::number::Key { client, seq: requests[nth].seq, id: None },
-        timeline,
-        result,
-    }
-    .report_order(session)
+    Submitted { key: Key { client, seq: requests[nth].seq, id: None }, timeline, result }
+        .report_order(session)
 }
 
 async fn operator(session: &Session) -> Result<Member> {

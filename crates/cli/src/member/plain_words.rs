@@ -14,6 +14,12 @@ pub(super) fn command(admin: &Admin) -> String {
         Admin::Issue { account, amount } => {
             format!("CREATE MONEY: {} in account {account}.", minor_units(amount))
         }
+        Admin::IssueWithReference { account, amount, ref reference } => {
+            format!(
+                "{} Its reference is {reference:?}.",
+                command(&Admin::Issue { account, amount })
+            )
+        }
         Admin::SetOverdraft { account, limit } => {
             format!("Let account {account} go {} below zero.", minor_units(limit))
         }
