@@ -82,6 +82,16 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
     return leaf
 
 
+def _payment_id(request: operation_pb2.Request) -> bytes:
+    """What precedes the operation of a request that has a payment id."""
+    if not request.HasField("payment_id"):
+        require(not request.HasField("created_s"), "a creation time needs a payment id")
+        return b""
+    require(re.fullmatch(UUID, request.payment_id), "a payment id is a UUID in lower case")
+    id = bytes.fromhex(request.payment_id.replace("-", ""))
+    return bytes([45]) + id + u64(request.created_s)
+
+
 def _admin(admin: operation_pb2.Admin) -> bytes:
     kind = admin.WhichOneof("command")
     it: Any = kind and getattr(admin, kind)

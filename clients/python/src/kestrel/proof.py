@@ -50,7 +50,7 @@ from .model import (
     Withdraw,
 )
 from .profile import TIMELINE_TERMS, Profile
-from .v1 import operation_pb2, proof_pb2
+from .v1 import proof_pb2
 
 ARITY = 4
 BLIND_BYTES, LEAF_BYTES = 16, 128
@@ -232,16 +232,6 @@ def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
     leaf += operation_bytes(wire.request, _legs(wire, shown))
     leaf += _stated_currency(wire)
     return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
-
-
-def _payment_id(request: operation_pb2.Request) -> bytes:
-    """What precedes the operation of a request that has a payment id."""
-    if not request.HasField("payment_id"):
-        require(not request.HasField("created_s"), "a creation time needs a payment id")
-        return b""
-    require(re.fullmatch(UUID, request.payment_id), "a payment id is a UUID in lower case")
-    id = bytes.fromhex(request.payment_id.replace("-", ""))
-    return bytes([45]) + id + u64(request.created_s)
 
 
 def _signer(wire: proof_pb2.Receipt) -> Signer:
