@@ -17,7 +17,7 @@
 //! | is fuller | what leaves in about 8 ms | once in 10^5 at most | from 2, 3, 7 |
 //!
 //! An outage takes a whole group. So once outages have been seen, there is parity enough to restore a
-//! group by itself, half an outage later and again after a whole one. A copy through a third replica
+//! group by itself, three times from half an outage to a whole one later. A copy through a third replica
 //! covers an outage that is longer, at the cost of a detour. A path that carries little always has one.
 //!
 //! The stream then carries only what is not acknowledged in time, so the load does not depend on

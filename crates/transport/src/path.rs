@@ -123,11 +123,11 @@ impl Path {
     }
 
     /// Closes the open group with this much parity. If there are outages, the last of it can restore
-    /// the group by itself after a whole one, and what comes before that after half of one.
+    /// the group by itself after a whole one, and any more after half or three quarters of one.
     pub(crate) fn close_group(&mut self, now: Duration, outage: Duration, parity: usize) {
         let (originals, size) = (self.encoder.originals(), self.encoder.shard_bytes());
         let mut shards = self.encoder.close(parity);
-        for time in [now + outage, now + outage / 2] {
+        for time in [now + outage, now + outage / 2, now + outage * 3 / 4] {
             if let Some(rest) = shards.len().checked_sub(originals).filter(|_| time > now) {
                 let index = self.put_off.partition_point(|(earlier, _)| *earlier <= time);
                 shards.drain(rest..).for_each(|shard| self.put_off.insert(index, (time, shard)));
@@ -252,7 +252,7 @@ mod tests {
     #[test]
     fn shards_share_no_packet_and_the_last_is_clear_of_an_outage() {
         assert_eq!(departures_ms(Duration::ZERO, 3), [0, 0, 2, 4]);
-        assert_eq!(departures_ms(20 * MS, 3), [0, 0, 10, 20]);
+        assert_eq!(departures_ms(20 * MS, 4), [0, 0, 10, 16, 20]);
         assert_eq!(departures_ms(20 * MS, 2), [0, 10, 20]);
         assert_eq!(departures_ms(20 * MS, 1), [0, 20]);
     }

@@ -18,6 +18,10 @@ use crate::{
 const UPLINK_SHARE: f64 = 0.5;
 /// That is averaged over this long, which spans several blocks.
 const UPLINK_MEMORY: Duration = Duration::from_millis(20);
+/// A datagram takes a system call at each end. So a site that sends more than this to all its peers
+/// together uses the streams, which are far cheaper. A new leader's backlog may exceed it for a moment.
+const DATAGRAM_BYTES_PER_SECOND_MAX: f64 = 32e6;
+const DATAGRAM_BURST_BYTES: f64 = 8e6;
 /// The shares of a token bucket that may be used up. Originals and the least parity come first, and then
 /// what covers an outage once, so that one group's ample parity never takes the place of those.
 const ORIGINAL_SHARE: f64 = 1.0;
@@ -47,6 +51,8 @@ pub struct Transport {
     /// By id. The replica's own entry stays empty.
     peers: ReplicaMap<Peer>,
     uplink: TokenBucket,
+    /// It is in debt while the site sends too much for datagrams.
+    system_calls: TokenBucket,
     losses: Losses,
     outputs: Vec<Output>,
 }
@@ -65,7 +71,8 @@ impl Transport {
         let rate = UPLINK_SHARE * uplink_bytes_per_second as f64;
         let uplink = TokenBucket::new(rate, rate * UPLINK_MEMORY.as_secs_f64() / COPY_SHARE);
         let peers = replicas.map(|_| Peer::default());
-        Self { id, peers, uplink, losses: Losses::default(), outputs: Vec::new() }
+        let system_calls = TokenBucket::new(DATAGRAM_BYTES_PER_SECOND_MAX, DATAGRAM_BURST_BYTES);
+        Self { id, peers, uplink, system_calls, losses: Losses::default(), outputs: Vec::new() }
     }
 
     /// A stream to a peer has opened, or closed. What the one before had not delivered is lost.
@@ -102,8 +109,11 @@ impl Transport {
         let message = sender.number(message);
         let has_room =
             path.as_ref().is_some_and(|path| holds(&path.allowance, now, size, ORIGINAL_SHARE));
+        self.system_calls.charge(now, size as f64);
+        self.system_calls.limit_debt(DATAGRAM_BURST_BYTES / 2.0);
+        let is_affordable = self.system_calls.left(now) > 0.0;
         let by_datagram = match class {
-            Class::Ordered => is_redundant && is_path_up && has_room,
+            Class::Ordered => is_redundant && is_path_up && has_room && is_affordable,
             // These are what shows that a path works, and whether it loses packets.
             Class::Signal => has_room || (path.is_some() && size <= FRAGMENT_BYTES_MAX),
         };
@@ -252,7 +262,7 @@ impl Transport {
         let affordable = |share| on_path(share).min(room(&uplink, now, share) / size);
 
         let for_outage = if outage.is_zero() { 0 } else { originals };
-        let ample = parity_for(originals, RESIDUAL_AMPLE).max(2 * for_outage);
+        let ample = parity_for(originals, RESIDUAL_AMPLE).max(3 * for_outage);
         let least = parity_for(originals, RESIDUAL_LEAST).min(on_path(ORIGINAL_SHARE));
         let parity = if affordable(AMPLE_SHARE) >= ample {
             ample

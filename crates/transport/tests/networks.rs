@@ -201,6 +201,20 @@ fn parity_shrinks_on_a_full_uplink_and_datagrams_give_way_to_a_full_path() {
     assert!(stream >= 1.0 && datagrams < 0.01, "{stream} {datagrams}");
 }
 
+#[test]
+fn a_site_that_sends_more_than_datagrams_can_afford_uses_its_streams_to_every_peer() {
+    let mut network = Network::new(0, 0.01, GIGABIT);
+    let load = |network: &mut Network| {
+        network.send(0, 1, Class::Ordered, 8000);
+        network.send(0, 2, Class::Ordered, 40_000);
+    };
+    network.run(1000, load);
+    network.datagram_bytes = 0;
+    network.run(500, load);
+    assert!(network.transports[0].is_redundant(network.now));
+    assert!(network.datagram_bytes < 500 * 800, "{}", network.datagram_bytes);
+}
+
 /// Headers take 6% of the datagrams.
 #[test]
 fn a_busy_path_pays_an_eighth_more_for_parity() {
