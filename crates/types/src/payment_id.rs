@@ -48,6 +48,11 @@ impl PaymentId {
         Self::with_version(4, bytes)
     }
 
+    /// What it adds to the checksum of a range of used numbers, when it is recorded under `seq`.
+    pub fn checksum(self, seq: Seq) -> u64 {
+        u64::from_be_bytes(self.0.as_chunks().0[0]).wrapping_mul(seq.0 << 1 | 1)
+    }
+
     fn with_version(version: u8, mut bytes: [u8; 16]) -> Self {
         bytes[6] = version << 4 | bytes[6] & 0x0f;
         bytes[8] = 0x80 | bytes[8] & 0x3f;
@@ -181,9 +186,11 @@ impl Operation {
         }
     }
 
-    /// Whether the two are attempts at one request. Their creation times may differ.
+    /// Whether the two are attempts at one request. Their creation times may differ, and a repeat
+    /// under the first one's number may leave its id out.
     pub fn repeats(&self, first: &Self) -> bool {
-        self.payment_id() == first.payment_id() && self.inner() == first.inner()
+        self.payment_id().is_none_or(|id| Some(id) == first.payment_id())
+            && self.inner() == first.inner()
     }
 }
 

@@ -1,8 +1,11 @@
 """What a member asks and is told, and its translation to the wire. Sums are in minor units."""
 
 import operator
+import uuid
 from dataclasses import dataclass, fields
 from typing import NamedTuple
+
+from blake3 import blake3
 
 from .errors import Invalid, KestrelError
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
@@ -96,7 +99,18 @@ class Reject:
 
 
 # The operator's commands are the contract's own messages.
-Operation = Transfer | Linked | Hold | Confirm | Release | Withdraw | Offer | Accept | Reject | operation_pb2.Admin
+Operation = (
+    Transfer
+    | Linked
+    | Hold
+    | Confirm
+    | Release
+    | Withdraw
+    | Offer
+    | Accept
+    | Reject
+    | operation_pb2.Admin
+)
 
 
 class Place(NamedTuple):
@@ -127,6 +141,7 @@ class Recorded:
     seq: int
     operation: Operation
     decision: Decision
+    payment_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -278,6 +293,14 @@ def whole(number: int) -> int:
     return operator.index(number)
 
 
+def payment_id_of(name: str) -> str:
+    """The payment id that stands for a name, such as an invoice number. Rust gives the same."""
+    id = bytearray(blake3(name.encode(), derive_key_context="kestrel payment id v1").digest(16))
+    # These are the bits of a UUID of version 8.
+    id[6], id[8] = 0x80 | id[6] & 0x0F, 0x80 | id[8] & 0x3F
+    return str(uuid.UUID(bytes=bytes(id)))
+
+
 def _wire_transfer(transfer: Transfer) -> operation_pb2.Transfer:
     wire = operation_pb2.Transfer(to=whole(transfer.payee), amount=whole(transfer.amount))
     wire.reference = transfer.reference
@@ -317,6 +340,12 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
             request.withdraw.reference = reference
         case _:
             request.admin.CopyFrom(operation)
+    return request
+
+
+def wire_payment(id: str | uuid.UUID, operation: Operation, seq: int = 0) -> operation_pb2.Request:
+    request = wire_request(seq, operation)
+    request.payment_id = str(uuid.UUID(str(id)))
     return request
 
 
@@ -383,7 +412,9 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
 def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:
     def entry(e: ledger_pb2.StatementEntry) -> Entry:
         place, other = Place(e.height, e.index), e.counterparty or None
-        return Entry(place, e.leg, e.time_us, other, e.change, e.balance, e.reference, e.payment_id or None)
+        return Entry(
+            place, e.leg, e.time_us, other, e.change, e.balance, e.reference, e.payment_id or None
+        )
 
     following = Place(page.next.height, page.next.index) if page.HasField("next") else None
     entries = [entry(e) for e in page.entries]
@@ -394,7 +425,13 @@ def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement
 
 def _recorded(place: Place, wire: ledger_pb2.LogEntry) -> Recorded:
     decided = decision(place, wire.verdict, wire.refusal)
-    return Recorded(wire.client, wire.request.seq, operation(wire.request), decided)
+    return Recorded(
+        wire.client,
+        wire.request.seq,
+        operation(wire.request),
+        decided,
+        wire.request.payment_id or None,
+    )
 
 
 def log_entries(block: ledger_pb2.LogBlock) -> list[LogEntry]:

@@ -86,8 +86,8 @@ impl Service {
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
-                "this replica lacks the history that would hold this number: \
-                 send the same again, under the same number, to another",
+                "this replica lacks the history that would hold this request: \
+                 send the same again, under the same number or payment id, to another",
             )),
             Answer::OverBound => Err(retryable(
                 ProblemCode::Overloaded,
@@ -128,6 +128,7 @@ impl Service {
         key: &MemberKey,
         request: pb::SubmitBatchRequest,
     ) -> Result<Vec<Answer>, Problem> {
+        let since = request.since;
         // First, because an invalid batch can take thirty times the memory that it was charged.
         let batch = self.batch(key.identity, request);
         // No limit on rate applies to an invalid one, so it gets no time on the execution worker.
@@ -140,7 +141,7 @@ impl Service {
         self.check_floors(key, &batch).await?;
         // The replica may have been closed while the key was checked.
         self.gateway.lockout().admit(key.identity)?;
-        let submitted = self.gateway.submit(&batch);
+        let submitted = self.gateway.submit_since(&batch, since);
         let Ok(submitted) = timeout(BATCH_WAIT_MAX, submitted).await else {
             // The cause is not known here: it may be an outage, a long queue or a slow history.
             let detail = "this replica had no answer in time, so the outcome is unknown: \
@@ -245,6 +246,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                     None => self.ending = Some(Ok(())),
                 },
                 Some(first) = self.finished.recv() => break self.finish(first),
+                () = std::future::ready(()), if self.session.needs_verifying() => {}
             }
         }
         self.routing.mark_unchanged();
@@ -278,6 +280,9 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
     fn admit(&mut self) {
         let gateway = &self.service.gateway;
         while self.session.is_waiting() && self.may_go_on().is_ok() {
+            if let Err(refusal) = self.session.verify() {
+                self.ending = Some(Err(gateway.refuse(self.sender.member, refusal).into()));
+            }
             let verdict = self.session.admit(gateway.monotonic(), &mut gateway.admission());
             match verdict {
                 Some(Ok((taken, submission))) => {
