@@ -151,7 +151,7 @@ fn a_million_a_second_fit_with_three_replicas_down() {
     for down in all.cycle().skip(2 * seed::seed() as usize).take(2) {
         let mut cluster = loaded();
         (0..7).filter(|site| down >> site & 1 == 1).for_each(|site| cluster.kill(site));
-        assert_within(steady_p99(&mut cluster, MILLION, USUAL), 0..=240);
+        assert_within(steady_p99(&mut cluster, MILLION, USUAL), 0..=205);
     }
 }
 
