@@ -104,7 +104,8 @@ impl From<Refusal> for Problem {
                     "this replica has memory for only {accounts_max} accounts. Give the replicas more, or \
                      raise `tuning.memory_mib`, and then send the same again, under the same numbers"
                 );
-                (detail, DISKS_FULL_WAIT)
+                // Clients show no detail of an overload.
+                return Self { code: ProblemCode::Stalled, detail, retry_after: DISKS_FULL_WAIT };
             }
             Refusal::Load(wait) => return turned_away(Retry::Overloaded(wait)),
             Refusal::Rate(limit, wait) => (over(limit, "transfers a second"), wait),
@@ -129,6 +130,7 @@ pub fn turned_away(retry: Retry) -> Problem {
     let (code, retry_after) = match retry {
         Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
+        Retry::Observer => (ProblemCode::Forbidden, Duration::ZERO),
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
         Retry::HistoryMissing => (ProblemCode::HistoryMissing, RETRY_AFTER),
         Retry::DateInDoubt => (ProblemCode::Stalled, RETRY_AFTER),

@@ -94,7 +94,7 @@ class Receipt:
         self.member: int = wire.member
         self.signed_by = _signer(wire) if wire.HasField("authorisation") else None
         self.numbers = (wire.client, wire.request.seq) if wire.HasField("blind") else None
-        self.payment_id: str | None = wire.request.payment_id or None
+        self.payment_id: str | None = wire.request.payment_id or wire.event.payment_id or None
         self.place = place
         self.fact = fact
         self.time_us: int = header.time_us
@@ -435,7 +435,8 @@ def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
     for header in finality.descendants:
         _require(header.parent == _header_hash(last), "the headers do not form a chain")
         last = header
-    _require(last.epoch == 0, "the keys of the header's membership epoch are not known")
+    epochs = {header.epoch for header in (finality.header, *finality.descendants)}
+    _require(epochs == {0}, "the keys of the header's membership epoch are not known")
     vote = b"kestrel vote v1" + profile.cluster + _numbers(last.term, last.height)
     vote += _header_hash(last)
     signers = [cast.replica for cast in finality.votes]

@@ -2,7 +2,10 @@
 
 use kestrel_types::{ClientId, Height, Seq};
 
-use super::{payments::AttemptsById, visit::Visit};
+use super::{
+    payments::{AttemptsById, OfferEnds},
+    visit::Visit,
+};
 use crate::{
     Disk,
     history::{
@@ -22,6 +25,8 @@ pub struct Finder<'a, D: Disk> {
     attempts: Attempts,
     /// Those of the block in which the last payment id was found.
     pub(super) by_id: AttemptsById,
+    /// Those of the block in which the last end of an offer was found.
+    pub(super) offer_ends: OfferEnds,
     pub(super) lookups: usize,
     /// The size of the blocks that it has gone through whole.
     pub(super) scanned_bytes: usize,
@@ -76,6 +81,7 @@ impl<D: Disk> HistoryReader<D> {
             visit: self.visit(),
             attempts: Attempts::default(),
             by_id: AttemptsById::new(),
+            offer_ends: OfferEnds::new(),
             lookups: 0,
             scanned_bytes: 0,
         }
