@@ -24,6 +24,7 @@ from .model import (
 from .v1 import operation_pb2
 
 DIGEST_BYTES = 32
+UUID = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 
 
 def require(condition: object, otherwise: str) -> None:

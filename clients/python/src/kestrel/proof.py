@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from . import events, jsonform, model, signed
 from .encoding import (
     DIGEST_BYTES,
+    UUID,
     currency_bytes,
     operation_bytes,
     require,
@@ -54,7 +55,6 @@ from .v1 import proof_pb2
 
 ARITY = 4
 BLIND_BYTES, LEAF_BYTES = 16, 128
-UUID = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 # For each event that ends a reservation, its tag and its optional fields.
 ENDINGS = {
     "hold_expired": (55, {"hold"}),
@@ -176,6 +176,8 @@ def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
             return Offered(Payment(transfer, wire.currency), lifetime_ms)
         case Withdraw():
             return Withdrawn(operation, wire.currency)
+        case Accept() | Reject():
+            raise InvalidProof("an answer that settled has the receipt of its event")
     return Administered(operation, wire.currency or None)
 
 
