@@ -15,16 +15,22 @@ use crate::{
 impl World {
     /// Sends one batch of payments with ids.
     pub(crate) fn pay_by_id(&mut self) {
+        let (member, has_since) = (MemberId(self.rng.within(1..=MEMBERS)), self.rng.chance(0.3));
+        let requests = (0..self.rng.within(1..=3)).map(|_| self.draw_payment(member, has_since));
+        let requests = requests.collect();
+        self.send_once(member, requests, has_since);
+    }
+
+    /// Sends requests that have no numbers to any replica.
+    pub(crate) fn send_once(&mut self, member: MemberId, requests: Vec<Request>, has_since: bool) {
         let replica = self.rng.pick(&self.clients.gateways);
         if self.machines[replica.index()].process.is_none() {
             return;
         }
-        let (member, has_since) = (MemberId(self.rng.within(1..=MEMBERS)), self.rng.chance(0.3));
-        let requests = (0..self.rng.within(1..=3)).map(|_| self.draw_payment(member, has_since));
         let batch = Batch {
             client: ClientId { member, number: 0 },
             key: LASTING_KEY,
-            requests: requests.collect(),
+            requests,
             timeline: self.port(replica).timeline(),
             annex: Default::default(),
         };

@@ -15,6 +15,7 @@ mod history;
 mod limits;
 mod number;
 mod observer;
+mod offer;
 mod order;
 mod order_file;
 mod pay;
@@ -45,6 +46,8 @@ pub(crate) enum Command {
     Transfer(pay::TransferArgs),
     /// Reserve money, then confirm or release it.
     Hold(pay::HoldArgs),
+    /// Offer a payment that settles only if the payee accepts it, or answer an offer.
+    Offer(offer::Args),
     /// Take money out of the ledger, for the operator to pay out.
     Withdraw(withdraw::Args),
     /// Show an account's balance.
@@ -83,6 +86,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
     match command {
         Command::Transfer(args) => pay::transfer(args, json).await,
         Command::Hold(args) => pay::hold(args, json).await,
+        Command::Offer(args) => offer::run(args, json).await,
         Command::Withdraw(args) => withdraw::run(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,
         Command::Request(args) => read::request(args, json).await,

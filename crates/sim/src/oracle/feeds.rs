@@ -179,8 +179,12 @@ impl World {
             return Ok(());
         };
         let is_true = receipt.as_ref().is_some_and(|it| {
-            (it.member, it.outcome, it.place(), it.finality.header) == (client.member, outcome, place, truth.header)
-                && matches!(it.numbers, Numbers::Shown(number, seq, _) if (number, seq) == (client.number, request.seq))
+            (it.member, it.outcome, it.place(), it.finality.header)
+                == (client.member, outcome, place, truth.header)
+                && match it.numbers {
+                    Numbers::Shown(number, seq, _) => (number, seq) == (client.number, request.seq),
+                    Numbers::Sealed(_) => request.operation.answer().is_some(),
+                }
                 && it.payment_id == request.operation.identified().map(|it| (it.id, it.created_s))
                 && is_about(it, request.operation.inner(), &truth)
         });

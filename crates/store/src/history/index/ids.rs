@@ -14,7 +14,7 @@
 use std::ops::RangeInclusive;
 
 use kestrel_types::{
-    Effect, Executed, MemberId, PaymentId, TEXT_BYTES_MAX, Transfer,
+    Effect, EventKind, Executed, MemberId, PaymentId, TEXT_BYTES_MAX, Transfer,
     merkle::{Domain, HASHES_AT_ONCE, Node},
 };
 
@@ -66,6 +66,12 @@ pub(in crate::history) fn ids_of<'a>(executed: &'a Executed, mut note: impl FnMu
                 });
             }
             index += 1;
+        }
+    }
+    // The end of an offer is found only by its id, which saves a row for each payment.
+    for event in &executed.events {
+        if let EventKind::OfferEnded(id, _) = event.kind {
+            note(Mention { index: event.index, payer: event.payer, id, transfers: &[] });
         }
     }
 }

@@ -2,7 +2,7 @@
 //! the parties.
 
 use hashbrown::HashMap;
-use kestrel_types::{Height, MemberId, PaymentId, Place};
+use kestrel_types::{EventKind, Height, MemberId, OfferEnd, PaymentId, Place};
 use rangemap::RangeInclusiveSet;
 
 use super::{
@@ -46,6 +46,9 @@ pub struct PaymentQuery<'a> {
 /// The attempts of one payer in one block.
 pub(super) type AttemptsById = HashMap<(MemberId, PaymentId), Attempt>;
 
+/// How and where the offers to one payee ended in one block, by payer, payee and id.
+pub(super) type OfferEnds = HashMap<(MemberId, MemberId, PaymentId), (OfferEnd, Place)>;
+
 impl<D: Disk> Finder<'_, D> {
     /// The request that used up this id. `None` means that no retained block has one, up to the newest
     /// at the time of the call. If blocks are missing, the error names the highest.
@@ -65,6 +68,30 @@ impl<D: Disk> Finder<'_, D> {
         }
         let oldest = self.visit.shared.catalog.read().oldest();
         Ok(self.by_id.get(&(payer, id)).filter(|attempt| attempt.place.height >= oldest))
+    }
+
+    /// How and where this offer ended. `None` means that no offer of that id to that payee ever has.
+    pub fn find_offer_end(
+        &mut self,
+        payer: MemberId,
+        payee: MemberId,
+        id: PaymentId,
+    ) -> Result<Option<(OfferEnd, Place)>, Unavailable> {
+        let name = (payer, payee, id);
+        self.lookups += 1;
+        if !self.offer_ends.contains_key(&name) {
+            let mut ends = OfferEnds::new();
+            self.search_payment(payer, id, |decoded| {
+                ends = offer_ends_of(payee, decoded);
+                ends.contains_key(&name)
+            })?;
+            self.offer_ends = ends;
+        }
+        let oldest = self.visit.shared.catalog.read().oldest();
+        match self.offer_ends.get(&name) {
+            None if oldest > Height(1) => Err(Unavailable::Expired { oldest }),
+            found => Ok(found.copied()),
+        }
     }
 
     /// Reads the retained blocks that may mention the payment, in order, until one `is_wanted`. Only a
@@ -108,6 +135,17 @@ impl<D: Disk> Finder<'_, D> {
         }
         verdict
     }
+}
+
+fn offer_ends_of(payee: MemberId, decoded: &Decoded) -> OfferEnds {
+    let (height, events) = (decoded.block.executed.header.height, &decoded.block.executed.events);
+    let own = events.iter().filter(|it| it.payee == payee).filter_map(|it| match it.kind {
+        EventKind::OfferEnded(id, end) => {
+            Some(((it.payer, payee, id), (end, Place { height, index: it.index })))
+        }
+        _ => None,
+    });
+    own.collect()
 }
 
 fn attempts_of(payer: MemberId, decoded: &Decoded) -> AttemptsById {
