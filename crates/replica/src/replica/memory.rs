@@ -37,17 +37,6 @@ impl Replica {
         }
     }
 
-    /// Whether one of these consecutive final blocks has the id of another that this replica has cut. It is
-    /// the only evidence of a restore that a peer can give which has lost its reading of this machine's clock.
-    pub(super) fn has_cut_rival_of(&self, blocks: &[Block]) -> bool {
-        let chain = self.log.chain();
-        let own = chain.blocks_after(chain.final_height());
-        own.filter(|it| Some(it.id.term) == self.memory.led()).any(|own| {
-            let twin = blocks.binary_search_by_key(&own.id, |it| it.id);
-            twin.is_ok_and(|nth| blocks[nth].bytes != own.bytes)
-        })
-    }
-
     /// A restored leader cuts blocks until it hears from a peer, under the same terms and heights as blocks
     /// that it has forgotten. Logs are compared by those alone, so it must take its own out of its log.
     /// It cannot tell at which block it was restored, and so withdraws all that are not final. A recovery
