@@ -51,6 +51,15 @@ impl Domain {
     /// The `blake3` crate does not document this entry point, so a test holds it to the public one.
     pub fn hash_each<'a, const N: usize>(
         &self,
+        messages: impl Iterator<Item = &'a [u8; N]>,
+        hashes: &mut [Node],
+    ) {
+        self.hash_each_on(Platform::detect(), messages, hashes);
+    }
+
+    fn hash_each_on<'a, const N: usize>(
+        &self,
+        platform: Platform,
         mut messages: impl Iterator<Item = &'a [u8; N]>,
         hashes: &mut [Node],
     ) {
@@ -59,7 +68,6 @@ impl Domain {
         const KEYED_HASH: u8 = 16;
 
         let key = blake3::platform::words_from_le_bytes_32(&self.0);
-        let platform = Platform::detect();
         let mut inputs = [const { &[0; N] }; HASHES_AT_ONCE];
         for hashes in hashes.chunks_mut(HASHES_AT_ONCE) {
             let inputs = &mut inputs[..hashes.len()];
@@ -159,21 +167,31 @@ impl Path {
 mod tests {
     use super::*;
 
+    /// The portable code, and every instruction set that this processor has.
+    fn platforms() -> impl Iterator<Item = Platform> {
+        let all = [Platform::portable(), Platform::detect()].into_iter();
+        #[cfg(target_arch = "x86_64")]
+        let all = all
+            .chain([Platform::sse2(), Platform::sse41(), Platform::avx2()].into_iter().flatten());
+        all
+    }
+
     fn hashes_like_the_public_function<const N: usize>() {
         let domain = Domain::named("test");
-        for count in 0..70 {
+        for (count, platform) in (0..70).flat_map(|count| platforms().map(move |it| (count, it))) {
             let messages: Vec<[u8; N]> =
                 (0..count).map(|nth| std::array::from_fn(|byte| nth ^ byte as u8)).collect();
             let mut hashes = vec![Node::default(); messages.len()];
-            domain.hash_each(messages.iter(), &mut hashes);
+            domain.hash_each_on(platform, messages.iter(), &mut hashes);
             assert!(messages.iter().map(|message| domain.hash(message)).eq(hashes));
         }
     }
 
     #[test]
-    fn hashing_many_equals_hashing_each() {
+    fn hashing_many_equals_hashing_each_on_every_instruction_set() {
         hashes_like_the_public_function::<64>();
         hashes_like_the_public_function::<128>();
+        hashes_like_the_public_function::<256>();
     }
 
     #[test]

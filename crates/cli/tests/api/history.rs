@@ -44,6 +44,25 @@ async fn a_receipt_verifies_and_shows_each_party_only_its_own_legs() {
 }
 
 #[tokio::test]
+async fn any_replica_proves_a_payment_at_once_and_the_proof_leaves_no_request_behind() {
+    let cluster = launch(3).await;
+    let (keys, payer) = (cluster.profile().keys(), Caller::new(&cluster, 0, 1));
+    for seq in 1..=6 {
+        payer.pay(seq, 10, 20, 1).await;
+        let (asker, path) = (Caller::new(&cluster, (seq % 3) as _, 1), "/v1/accounts/10/proof");
+        let proof = decode::<pb::BalanceProof>(&asker.get(path).await.ok()).unwrap();
+        let proof = BalanceProof::try_from(proof).unwrap();
+        assert_eq!(
+            (proof.verify(&keys), proof.account.balance),
+            (Ok(()), Balance(1000 - seq as i64))
+        );
+        assert_eq!(proof.finality.header.requests_total, seq);
+    }
+    let feed = payer.get("/v1/feed?cursor.height=1").await.ok();
+    assert_eq!(feed["entries"].as_array().unwrap().len(), 6);
+}
+
+#[tokio::test]
 async fn a_statement_adds_up_page_by_page_in_json_and_csv() {
     let cluster = launch(1).await;
     let [operator, one, two] = [0, 1, 2].map(|member| Caller::new(&cluster, 0, member));

@@ -2,7 +2,7 @@
 //!
 //! Each contestant has a ledger of its own, and they take turns at every few blocks, so that noise
 //! falls on all alike. A time covers all that a replica's execution does: decoding, deduplication,
-//! rules, undo records, both Merkle roots, and finalizing. It is the median over the turns.
+//! rules, undo records, the requests' root, the state digest, and finalizing. It is the median over the turns.
 
 mod report;
 mod workload;
