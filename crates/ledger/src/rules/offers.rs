@@ -8,7 +8,7 @@
 //! more, and an answer to it only makes it expire.
 
 use kestrel_types::{
-    Amount, BLOCK_OFFER_EXPIRIES_MAX, Body, Elapsed, EventKind, LedgerEvent, MemberId,
+    Amount, BLOCK_OFFER_EXPIRIES_MAX, Batch, Elapsed, EventKind, LedgerEvent, MemberId,
     OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT, OfferEnd, Operation, Outcome, PaymentId, Reference,
     Refusal, Transfer,
 };
@@ -102,13 +102,17 @@ impl Rules<'_> {
 
     /// An answer takes three trips to memory, one after another: to the index, the row and the accounts.
     /// This makes each kind of trip for many answers at once, so that they overlap.
-    pub(crate) fn prefetch_offers(&mut self, body: &Body) {
+    pub(crate) fn prefetch_offers(&self, batches: &[Batch]) {
         let state = &*self.state;
         if state.offers.rows().is_empty() {
             return;
         }
-        let (index, mut answered, mut offered) = (&state.offers.slots().by_name, Vec::new(), 0);
-        for (client, request) in body.requests() {
+        let (index, mut answered) = (
+            &state.offers.slots().by_name,
+            Vec::with_capacity(batches.iter().map(|it| it.requests.len()).sum()),
+        );
+        let requests = batches.iter().flat_map(|it| it.requests.iter().map(|one| (it.client, one)));
+        for (client, request) in requests {
             if let Some((payer, id, _)) = request.operation.answer() {
                 answered.extend(
                     state.member(payer).map(|it| (it, id)).inspect(|it| index.prefetch(*it)),
@@ -118,10 +122,9 @@ impl Rules<'_> {
                     .member(client.member)
                     .zip(request.operation.payment_id())
                     .inspect(|it| index.prefetch(*it));
-                offered += 1;
             }
         }
-        self.events.reserve(answered.len() + offered);
+
         let slots = Vec::from_iter(answered.iter().filter_map(|it| index.candidates(*it).next()));
         slots.iter().for_each(|slot| state.offers.prefetch(*slot));
         for account in

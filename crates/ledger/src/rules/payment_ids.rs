@@ -6,7 +6,7 @@
 //! A dated payment does not depend on its gateway. It is recorded only if it is dated later than any
 //! payment that the table can have forgotten.
 
-use kestrel_types::{Batch, Body, Effect, Identified, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request};
+use kestrel_types::{Batch, Effect, Identified, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request};
 
 use super::Rules;
 use crate::{
@@ -64,9 +64,9 @@ impl Rules<'_> {
     }
 
     /// Starts to fetch the index entries that a block's ids will need, so that those trips to memory overlap.
-    pub(crate) fn prefetch_ids(&self, body: &Body) {
+    pub(crate) fn prefetch_ids(&self, batches: &[Batch]) {
         let (table, mut count) = (&self.state.payment_ids, 0);
-        for batch in body.batches.iter().filter(|batch| batch.annex.absent_through.0 > 0) {
+        for batch in batches.iter().filter(|batch| batch.annex.absent_through.0 > 0) {
             let Some(payer) = self.state.member(batch.client.member) else { continue };
             for id in batch.requests.iter().filter_map(|request| request.operation.payment_id()) {
                 table.slots().prefetch((payer, id));

@@ -14,10 +14,21 @@ use crate::{
 /// Each transfer names two accounts.
 const TRANSFERS_AT_ONCE: usize = BURST / 2;
 
-/// Fetches the keys, members and ranges of the first [`BURST`] of `batches`, and their first requests.
-pub(super) fn fetch_senders(rules: &Rules<'_>, batches: &[Batch]) {
+/// Batches are fetched for until they hold this many requests. What a whole block needs would not stay
+/// in the cache.
+const REQUESTS_AT_ONCE: usize = 2 * BURST;
+
+/// Fetches the first of `batches`, with their keys, members, ranges, payment ids and offers. Returns how
+/// many batches that was.
+pub(super) fn fetch_batches(rules: &Rules<'_>, batches: &[Batch]) -> usize {
     let State { keys, members, ranges, .. } = &*rules.state;
-    let batches = || batches.iter().take(BURST);
+    let mut requests = 0;
+    let last = batches.iter().position(|batch| {
+        requests += batch.requests.len();
+        requests >= REQUESTS_AT_ONCE
+    });
+    let window = last.map_or(batches, |last| &batches[..=last]);
+    let batches = || window.iter();
     batches().flat_map(|batch| batch.requests.iter().take(4)).for_each(prefetch);
     let key = |batch: &Batch| keys.slots().get(&(batch.client.member, batch.key));
     batches().filter_map(key).for_each(|slot| keys.prefetch(*slot));
@@ -25,6 +36,9 @@ pub(super) fn fetch_senders(rules: &Rules<'_>, batches: &[Batch]) {
     batches().filter_map(member).for_each(|slot| members.prefetch(*slot));
     let range = |batch: &Batch| rules.highest_range(batch.client);
     batches().filter_map(range).for_each(|slot| ranges.prefetch(slot));
+    rules.prefetch_ids(window);
+    rules.prefetch_offers(window);
+    window.len()
 }
 
 /// Fetches the accounts of a block's transfers, and then their owners' positions.
