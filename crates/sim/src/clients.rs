@@ -30,6 +30,8 @@ const TRIM_CHANCE: f64 = 0.2;
 const REAL_CLIENT_CHANCE: f64 = 0.3;
 /// Likewise for a batch of payments with ids.
 const PAYMENT_ID_CHANCE: f64 = 0.15;
+/// Likewise for an offer, or answers to one.
+const OFFER_CHANCE: f64 = 0.15;
 /// Which of the clients acts for the operator, if there are that many.
 pub(crate) const OPERATORS_CLIENT: usize = MEMBERS as usize;
 
@@ -82,6 +84,8 @@ pub(crate) struct Clients {
     all: Vec<Client>,
     last_errand: ErrandId,
     last_call: u64,
+    /// How many offers they have made.
+    pub(crate) offers: u64,
     /// The replicas that they try.
     pub(crate) gateways: Vec<ReplicaId>,
     /// Whether they begin errands of their own accord.
@@ -101,7 +105,7 @@ impl Clients {
             errands: BTreeMap::new(),
         };
         let all = (0..count).map(client).collect();
-        Self { all, last_errand: ErrandId(0), last_call: 0, gateways, restless: true }
+        Self { all, last_errand: ErrandId(0), last_call: 0, offers: 0, gateways, restless: true }
     }
 
     pub(crate) fn ids(&self) -> Vec<ClientId> {
@@ -144,6 +148,9 @@ impl World {
         self.trim_history();
         if self.rng.chance(PAYMENT_ID_CHANCE) {
             self.pay_by_id();
+        }
+        if self.rng.chance(OFFER_CHANCE) {
+            self.make_or_answer_offer();
         }
         let real = self.rng.index(self.real_clients.count());
         if self.rng.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
@@ -316,7 +323,16 @@ impl World {
         match (&reply, &call) {
             (Reply::Answered(_, answers), Call::ById(batch)) => {
                 let oldest = self.too_old_below(replica);
-                self.chain.payment_ids.check_answers(oldest, batch, answers, &mut self.marks)?;
+                if batch.requests[0].operation.answer().is_some() {
+                    self.chain.offers.check_answers(oldest, batch, answers, &mut self.marks)?;
+                } else {
+                    self.chain.payment_ids.check_answers(
+                        oldest,
+                        batch,
+                        answers,
+                        &mut self.marks,
+                    )?;
+                }
             }
             (Reply::Answered(_, answers), Call::OnStream(batch)) => {
                 self.check_answers(replica, batch, answers)?;

@@ -17,7 +17,7 @@ use super::{
 };
 
 #[derive(clap::Args)]
-struct Payment {
+pub(super) struct Payment {
     /// The paying account.
     #[arg(long, value_name = "ACCOUNT")]
     from: AccountId,

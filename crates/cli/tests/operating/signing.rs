@@ -98,6 +98,8 @@ async fn each_role_does_its_own_work_and_no_other() -> Result<()> {
     assert_fails(&cluster, "account freeze 10 --key approvers/approver-1.key", "role `approver`");
     assert_fails(&cluster, "member keys add 1 --out taken.key", "takes 2 approvals");
 
+    assert_fails(&cluster, "member suspend 1 --propose order.json", "needs no order");
+
     run(&cluster, "member keys add 1 --as 1 --role read --out reader.key")?;
     run(&cluster, "member keys add 1 --as 1 --role daily --out payer.key")?;
     run(&cluster, "balance 10 --key reader.key")?;
@@ -316,5 +318,23 @@ async fn a_cluster_runs_on_keys_that_init_never_saw_and_its_receipts_name_their_
     };
     run(&cluster, &demand(&payer))?;
     assert_fails(&cluster, &demand(&issuer), "NOT VALID");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_is_admitted_and_shut_out_only_by_an_approved_order() -> Result<()> {
+    let cluster = launch(1).await?;
+    let is_listed = || {
+        fs::read_to_string(cluster.dir().join("cluster.toml")).map(|it| it.contains("[[observer]]"))
+    };
+    for (command, adds) in [("observer add", true), ("observer remove 7", false)] {
+        assert_fails(&cluster, command, "takes 2 approvals");
+        order(&cluster, command)?;
+        let shown = text(&kestrel(&cluster.dir(), "order show order.json")?);
+        assert_eq!(shown.contains("READ THE WHOLE LEDGER. Observer 7 has"), adds, "{shown}");
+        assert_eq!(is_listed()?, !adds);
+        run(&cluster, command)?;
+        assert_eq!(is_listed()?, adds);
+    }
     Ok(())
 }

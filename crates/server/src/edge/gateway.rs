@@ -11,7 +11,7 @@ use kestrel_ledger::FinalState;
 use kestrel_node::{ExecutionWork, Work};
 use kestrel_replica::{CallId, Event, Freshness, Listener, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
-use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId, Policy};
+use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole};
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
 
@@ -108,6 +108,14 @@ impl Gateway {
         match kestrel_node::submit(&self.history, submission) {
             Work::Replica(event) => self.dispatcher.tell_replica(event),
             other => self.dispatcher.route(other),
+        }
+    }
+
+    /// Fails at an observer, which orders nothing.
+    pub(crate) fn must_vote(&self) -> Result<(), Problem> {
+        match self.dispatcher.status.borrow().role {
+            ReplicaRole::Voter => Ok(()),
+            ReplicaRole::Observer => Err(turned_away(Retry::Observer)),
         }
     }
 
