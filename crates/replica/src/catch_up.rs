@@ -28,8 +28,11 @@ use crate::{
 const SNAPSHOT_RETRY: Duration = Duration::from_secs(3);
 /// Executing this many requests costs about as much as an empty block does.
 const REQUESTS_PER_BLOCK: u64 = 256;
+/// Raft is left no more than this to send. It is a quarter of a second at a million operations a second, and
+/// the leader must keep it for the few round trips that the hand-over takes.
+const NEAR_BYTES_MAX: usize = 16 << 20;
 /// Nothing more is pulled while this many times what execution may hold is waiting for it.
-const WAITING_FACTOR: usize = 8;
+const WAITING_FACTOR: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -107,7 +110,8 @@ impl CatchUp {
         // Raft can take over once the leader is sure to hold the rest in memory.
         let is_near = self.pulled >= self.goal
             && blocks <= cx.tuning.retained_blocks_max / 8
-            && blocks as usize * self.pulls.block_bytes() <= cx.tuning.retained_bytes_max / 2;
+            && blocks as usize * self.pulls.block_bytes()
+                <= NEAR_BYTES_MAX.min(cx.tuning.retained_bytes_max / 2);
 
         if may_end && is_near {
             self.rewind(self.pulled);

@@ -19,8 +19,8 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const RANGE_TIME_MAX: Duration = Duration::from_millis(500);
 /// A range is of about this size,
 const RANGE_BYTES: usize = 1 << 20;
-/// and this many fill a link of 1 Gbit/s at a round trip of 130 ms.
-const RANGES_MAX: usize = 16;
+/// and this many fill a link of 1 Gbit/s although the lowest may take 250 ms.
+const RANGES_MAX: usize = 32;
 
 /// A request for the blocks above `after`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -184,13 +184,13 @@ mod tests {
         pulls.on_answer(peer, run, now)
     }
 
-    /// It has pulled 64 blocks, and has every range open.
+    /// It has pulled 128 blocks, and has every range open.
     fn at_full_speed() -> (Pulls, Vec<Pull>) {
         let mut pulls = Pulls::default();
         let [first] = ask_all(&mut pulls, 0, SECOND)[..] else { panic!("it begins with one") };
-        answer(&mut pulls, first, 64, SECOND);
+        answer(&mut pulls, first, 128, SECOND);
         pulls.take(Height(0)).unwrap();
-        let open = ask_all(&mut pulls, 64, SECOND);
+        let open = ask_all(&mut pulls, 128, SECOND);
         (pulls, open)
     }
 
@@ -199,7 +199,7 @@ mod tests {
         let (_, open) = at_full_speed();
         assert_eq!(open.len(), RANGES_MAX);
         for (nth, pull) in (0..).zip(open) {
-            let (peer, after) = (ReplicaId(1 + nth as u8 % 3), 64 + 4 * nth);
+            let (peer, after) = (ReplicaId(1 + nth as u8 % 3), 128 + 4 * nth);
             assert_eq!(pull, Pull { peer, after: Height(after), through: Some(Height(after + 4)) });
         }
     }
@@ -208,17 +208,17 @@ mod tests {
     fn answers_do_not_pile_up_behind_a_silent_peer_and_another_is_asked_in_its_place() {
         let (mut pulls, open) = at_full_speed();
         open[1..].iter().for_each(|pull| _ = answer(&mut pulls, *pull, 4, SECOND));
-        assert_eq!(ask_all(&mut pulls, 64, SECOND), []);
+        assert_eq!(ask_all(&mut pulls, 128, SECOND), []);
         assert_eq!(pulls.expire(2 * SECOND), [open[0]]);
-        assert_eq!(ask_all(&mut pulls, 64, 2 * SECOND), [Pull { peer: ReplicaId(2), ..open[0] }]);
+        assert_eq!(ask_all(&mut pulls, 128, 2 * SECOND), [Pull { peer: ReplicaId(2), ..open[0] }]);
     }
 
     #[test]
     fn the_rest_of_a_short_answer_is_asked_for() {
         let (mut pulls, open) = at_full_speed();
         answer(&mut pulls, open[0], 1, SECOND);
-        pulls.take(Height(64)).unwrap();
-        assert_eq!(ask_all(&mut pulls, 65, SECOND), [Pull { after: Height(65), ..open[0] }]);
+        pulls.take(Height(128)).unwrap();
+        assert_eq!(ask_all(&mut pulls, 129, SECOND), [Pull { after: Height(129), ..open[0] }]);
     }
 
     #[test]

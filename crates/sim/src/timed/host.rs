@@ -44,6 +44,9 @@ impl From<Step> for Happening {
     }
 }
 
+/// The size at which a real history ends its answer to a pull of a range. Without a range it sends six times that.
+const PULL_BYTES: usize = 4 << 20;
+
 impl Cluster {
     pub(super) fn step(&mut self, happening: Happening) {
         match happening {
@@ -197,7 +200,16 @@ impl Cluster {
             }
             ArchiveJob::Serve(route, after, through) => {
                 let end = through.map_or(usize::MAX, |it| it.0 as usize);
-                let run = site.history.iter().take(end).skip(after.0 as usize);
+                let usual = if through.is_some() { PULL_BYTES } else { 6 * PULL_BYTES };
+                let bytes_max =
+                    self.sites[route.to.replica.index()].downlink.map_or(usize::MAX, |_| usual);
+                let (run, mut bytes) =
+                    (self.sites[id].history.iter().take(end).skip(after.0 as usize), 0);
+                let run = run.take_while(move |block| {
+                    let has_room = bytes < bytes_max;
+                    bytes += block.executed.block.bytes.len();
+                    has_room
+                });
                 let blocks = run.clone().map(|block| block.executed.block.clone()).collect();
                 let certificates = run.filter_map(|block| block.certificate.clone()).collect();
                 let run = FinalBlocks { after, blocks, certificates };
@@ -232,7 +244,12 @@ impl Cluster {
             {
                 return;
             }
-            let sent = self.sites[from].send(self.now, size(&envelope.message));
+            let bytes = size(&envelope.message);
+            let sent = match envelope.message.is_bulk() && self.sites[to].downlink.is_some() {
+                true => self.sites[from].send_bulk(self.now, bytes),
+                false => self.sites[from].send(self.now, bytes),
+            };
+            let sent = sent.max(self.sites[to].receive(self.now, bytes));
             arrival += (sent - self.now) + self.sites[to].jam;
         }
         self.deliver_at(arrival, to, Event::Message(envelope));

@@ -32,6 +32,9 @@ pub struct Site {
     pub request_time: Duration,
     /// What it can send to all other replicas together, in bytes a second.
     pub uplink: Option<u64>,
+    /// Likewise for what it can receive. With this, its pulls are also answered as by a real peer: a few
+    /// megabytes at a time, on half of that peer's link.
+    pub downlink: Option<u64>,
     /// Makes it answer every repeat with *history missing*, as while it is being rebuilt.
     pub lacks_history: bool,
     /// Makes execution compute a wrong state.
@@ -48,6 +51,8 @@ pub struct Site {
     pub(super) due: Option<Moment>,
     pub(super) status_due: Moment,
     pub(super) uplink_free_at: Moment,
+    pub(super) downlink_free_at: Moment,
+    pub(super) bulk_free_at: Moment,
     pub(super) disk_free_at: Moment,
     pub(super) synced_at: Moment,
     /// Every header from genesis, speculative ones too.
@@ -74,6 +79,16 @@ impl Site {
     /// Queues bytes for the uplink, and says when the last of them will have left.
     pub(super) fn send(&mut self, now: Duration, bytes: usize) -> Duration {
         queue(&mut self.uplink_free_at, now, bytes, self.uplink)
+    }
+
+    /// Likewise for the half of it that bulk traffic gets.
+    pub(super) fn send_bulk(&mut self, now: Duration, bytes: usize) -> Duration {
+        queue(&mut self.bulk_free_at, now, bytes, self.uplink.map(|rate| rate / 2))
+    }
+
+    /// Likewise for the downlink.
+    pub(super) fn receive(&mut self, now: Duration, bytes: usize) -> Duration {
+        queue(&mut self.downlink_free_at, now, bytes, self.downlink)
     }
 
     /// Likewise for the disk.
@@ -115,6 +130,7 @@ impl Site {
             request_time,
             disk: None,
             uplink: None,
+            downlink: None,
             lacks_history: false,
             corrupt: false,
             halted: false,
@@ -124,6 +140,8 @@ impl Site {
             due: None,
             status_due: Moment::ZERO,
             uplink_free_at: Moment::ZERO,
+            downlink_free_at: Moment::ZERO,
+            bulk_free_at: Moment::ZERO,
             disk_free_at: Moment::ZERO,
             synced_at: Moment::ZERO,
             headers: vec![Header::default()],

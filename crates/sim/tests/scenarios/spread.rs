@@ -36,7 +36,7 @@ fn full_size() -> Setup {
 fn offer(cluster: &mut Cluster, time: Duration, rate: u64, percentages: [u64; 7]) {
     cluster.run(time, |cluster| {
         let member = cluster.now.as_millis() as u64 % 10;
-        for (home, percent) in percentages.into_iter().enumerate() {
+        for (home, percent) in percentages.into_iter().enumerate().filter(|(_, it)| *it > 0) {
             let mut sites = (home..).map(|site| site % 7);
             let site = sites.find(|it| !cluster.sites[*it].halted && !cluster.sites[*it].cut_off);
             cluster.submit(site.unwrap(), 7 * member + home as u64 + 1, rate * percent / 100_000);
@@ -200,4 +200,25 @@ fn a_new_leader_orders_the_backlog_from_the_copies_that_were_sent_for_the_last()
     offer(&mut cluster, 1000 * MS, MILLION, USUAL);
     assert_within(worst(&mut cluster, since - 200 * MS, 100), 0..=400);
     assert_within(worst(&mut cluster, since + 700 * MS, 100), 0..=160);
+}
+
+/// The log takes 66 of its link's 125 MB/s, so each second away costs it at least 1.1 more.
+#[test]
+fn a_far_replica_catches_up_while_the_others_carry_a_million() {
+    const FAR: usize = 6;
+    const OTHERS: [u64; 7] = [16, 17, 17, 17, 17, 16, 0];
+    let mut cluster = loaded();
+    cluster.sites[FAR].downlink = Some(GIGABIT);
+    cluster.sites[FAR].cut_off = true;
+    offer(&mut cluster, 2000 * MS, MILLION, OTHERS);
+    cluster.sites[FAR].cut_off = false;
+    let back_at = cluster.now;
+    let is_abreast = |it: &Cluster| {
+        let [own, leaders] = [FAR, LEADER].map(|site| it.status(site).final_header.height);
+        it.status(FAR).serving && leaders.above(own) < 25
+    };
+    while !is_abreast(&cluster) && cluster.now < back_at + 10_000 * MS {
+        offer(&mut cluster, 250 * MS, MILLION, OTHERS);
+    }
+    assert_within(cluster.now - back_at, 2000..=9000);
 }
