@@ -105,6 +105,10 @@ marks! {
     PaymentIdTooOld,
     /// A gateway lacked history that might have held a payment id.
     PaymentIdInAGap,
+    /// An answer was told that its offer had expired.
+    OfferAnsweredLate,
+    /// A rejection was told that its offer had been accepted.
+    OfferAnsweredTwice,
     /// A number that was used for another operation got `conflict`.
     Conflict,
     /// A repeat reached a replica that had yet to fill in its history.

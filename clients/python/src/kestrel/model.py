@@ -213,6 +213,8 @@ class Member:
     ranges: int
     holds: int
     height: int
+    # The most open offers that it may have made, if the operator has set that.
+    offers_max: int | None = None
 
 
 @dataclass(frozen=True)
@@ -406,7 +408,10 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
     }
     keys = list(wire.keys), list(wire.revoked_keys)
     limits = Limits(**{it.name: getattr(wire.limits, it.name) for it in fields(Limits)})
-    return Member(wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height)
+    offers_max = wire.offers_max if wire.HasField("offers_max") else None
+    return Member(
+        wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height, offers_max
+    )
 
 
 def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:

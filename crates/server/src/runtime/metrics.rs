@@ -158,6 +158,7 @@ impl Metrics {
             Retry::HistoryMissing => "history_missing",
             Retry::DateInDoubt => "date_in_doubt",
             Retry::Abandoned => "abandoned",
+            Retry::Observer => "observer",
             Retry::Recovered => "recovered",
         };
         self.retries.get_or_create(&[("reason", reason)]).inc();
