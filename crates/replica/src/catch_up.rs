@@ -33,6 +33,8 @@ const REQUESTS_PER_BLOCK: u64 = 256;
 const NEAR_BYTES_MAX: usize = 16 << 20;
 /// Nothing more is pulled while this many times what execution may hold is waiting for it.
 const WAITING_FACTOR: usize = 16;
+/// Likewise for ending the catch-up.
+const ENDING_FACTOR: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -84,7 +86,10 @@ impl CatchUp {
         let (now, chain) = (cx.now, log.chain());
         let late = self.pulls.expire(now).into_iter();
         self.failed.extend(late.filter(|pull| pull.after == self.pulled).map(|pull| pull.peer));
-        if self.is_fetching || log.is_backlogged(cx.tuning) || has_enough(log, cx.tuning) {
+        if self.is_fetching
+            || log.is_backlogged(cx.tuning)
+            || has_backlog(log, cx.tuning, WAITING_FACTOR)
+        {
             return false;
         }
         if self.pulled < chain.final_height() {
@@ -113,6 +118,8 @@ impl CatchUp {
             && blocks as usize * self.pulls.block_bytes()
                 <= NEAR_BYTES_MAX.min(cx.tuning.retained_bytes_max / 2);
 
+        // A voter gives execution all that it holds at once.
+        let may_end = may_end && !has_backlog(log, cx.tuning, ENDING_FACTOR);
         if may_end && is_near {
             self.rewind(self.pulled);
         } else if may_fetch && is_behind && (is_far || sources.is_empty()) {
@@ -244,14 +251,14 @@ impl CatchUp {
     }
 }
 
-/// Whether so much waits for execution that more would only wait too.
-fn has_enough(log: &Log, tuning: &Tuning) -> bool {
+/// Whether very many blocks wait for execution, or `factor` times the bytes that it may hold.
+fn has_backlog(log: &Log, tuning: &Tuning, factor: usize) -> bool {
     let chain = log.chain();
     let waiting = || chain.blocks_after(chain.executed());
     chain.missing_rules().is_none()
         && (chain.end().height.above(chain.executed()) > 2 * tuning.window_blocks_max
             || waiting().map(|block| block.bytes.len()).sum::<usize>()
-                > WAITING_FACTOR * tuning.catch_up_bytes())
+                > factor * tuning.catch_up_bytes())
 }
 
 #[cfg(test)]

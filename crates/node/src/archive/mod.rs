@@ -24,6 +24,8 @@ use crate::{ArchiveWork, Fatal, SnapshotWork, Work, Worker};
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
 /// signature checks; each that it goes without lengthens its receipts by a header.
 const CERTIFICATE_STRIDE: u64 = 32;
+/// It also gets one in this many bytes, since it keeps each result until a certificate follows.
+const CERTIFICATE_STRIDE_BYTES: usize = 512 << 10;
 /// A message grows up to this many times its usual size in order to reach a certificate,
 const STRETCH_MAX: usize = 6;
 /// or to span this much of the log's time. A pull takes a round trip, and one that brings less than
@@ -104,6 +106,7 @@ impl<D: Disk> ArchiveWorker<D> {
         let bytes_max = self.history.options().message_bytes_max;
         let (mut blocks, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
         let (mut bytes, mut highest, mut began) = (0, None::<Certificate>, None);
+        let mut certified_bytes = 0;
         let end = through.map_or(u64::MAX, |it| it.0.saturating_add(1));
         for stored in self.reader.checked(after.0.saturating_add(1)..end) {
             let stored = match stored {
@@ -128,7 +131,10 @@ impl<D: Disk> ArchiveWorker<D> {
                     .extend(highest.take_if(|it| it.claim.block.term.timeline() != timeline));
                 let previous = certificates.last().map_or(after, |last| last.claim.block.height);
                 highest = Some(certificate);
-                if stored.header.height.above(previous) >= CERTIFICATE_STRIDE {
+                if stored.header.height.above(previous) >= CERTIFICATE_STRIDE
+                    || bytes - certified_bytes >= CERTIFICATE_STRIDE_BYTES
+                {
+                    certified_bytes = bytes;
                     certificates.extend(highest.take());
                 }
             }
