@@ -63,7 +63,7 @@ pub struct HistoryOptions {
     pub skip_fanout: usize,
     /// Roughly how much memory readers may keep decoded blocks in.
     pub cache_bytes_max: usize,
-    /// Roughly how much memory the newest blocks may take while feeds are being followed.
+    /// Roughly how much memory the newest blocks may take while some followed feed has yet to read them.
     pub live_bytes_max: usize,
     /// A page of a statement or a feed ends early once it has gone through this many requests.
     /// Each further segment that it reads counts for 4,096, because a cold disk makes it as slow.
@@ -85,7 +85,7 @@ impl Default for HistoryOptions {
             segment_blocks_max: index::mentions::BLOCKS_MAX,
             skip_fanout: 8,
             cache_bytes_max: 48 << 20,
-            live_bytes_max: 256 << 20,
+            live_bytes_max: 1 << 30,
             page_scan_requests_max: 64 << 10,
             message_bytes_max: 4 << 20,
             copy_bytes_per_second: 62_500_000,

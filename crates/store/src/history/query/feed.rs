@@ -1,7 +1,9 @@
 //! A member's feed: what it sent, what it was paid and its events, in the order of the log. A reader's whole
 //! state is a [`Place`], so it can go on at any replica, and a slow one holds nothing here.
 
-use kestrel_types::{ClientId, Height, LedgerEvent, MemberId, Outcome, Place, Request, Timestamp};
+use kestrel_types::{
+    ClientId, Header, Height, LedgerEvent, MemberId, Outcome, Place, Request, Timestamp,
+};
 
 use super::cache::{Decoded, Recorded};
 use crate::{
@@ -119,7 +121,12 @@ impl PageBuilder {
 
     /// Likewise for any member.
     pub(super) fn add_for(&mut self, member: MemberId, decoded: &Decoded, index: u32) {
-        let executed = &decoded.block.executed;
+        let event = decoded.block.executed.event(index);
+        self.add_entry(member, decoded, index);
+        self.add_event(decoded, event.filter(|it| it.readers().any(|it| it == member)));
+    }
+
+    pub(super) fn add_entry(&mut self, member: MemberId, decoded: &Decoded, index: u32) {
         if !self.query.only_events
             && let Some(recorded) = decoded.at(index)
         {
@@ -130,9 +137,11 @@ impl PageBuilder {
                 self.page.entries.push(entry);
             }
         }
-        if let Some(&event) = executed.event(index).filter(|it| it.readers().any(|it| it == member))
-        {
-            let (height, time) = (executed.header.height, executed.header.time);
+    }
+
+    pub(super) fn add_event(&mut self, decoded: &Decoded, event: Option<&LedgerEvent>) {
+        if let Some(&event) = event {
+            let Header { height, time, .. } = decoded.block.executed.header;
             self.page.events.push(FeedEvent { height, time, event });
             self.transfers += 1;
         }

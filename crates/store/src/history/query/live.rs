@@ -19,6 +19,8 @@ use crate::{Disk, history::HistoryReader};
 /// About what a kept block takes in memory, and each request in it besides its encoding.
 const BLOCK_BYTES: usize = 1024;
 const REQUEST_BYTES: usize = 200;
+/// Only this part of the memory may go to blocks that every feed has read.
+const READ_SHARE_DIVISOR: usize = 8;
 /// Two to four seconds of a busy ledger.
 const BLOCKS_MAX: usize = 1024;
 
@@ -48,9 +50,27 @@ struct LiveIndex {
 struct Followed {
     /// From this height on, `places` has all of the member's that are in the window.
     since: Height,
-    places: VecDeque<Place>,
+    places: VecDeque<Listed>,
+    /// Where the last page that was asked for began.
+    read_from: Height,
     /// Whether the member is listed in the news.
     has_news: bool,
+}
+
+/// A place in a member's feed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Listed {
+    height: Height,
+    index: u32,
+    /// The position among the block's events of the one that the member sees there, or else `u32::MAX`. A
+    /// search for it would miss the cache at every step.
+    event: u32,
+}
+
+impl Listed {
+    fn place(self) -> Place {
+        Place { height: self.height, index: self.index }
+    }
 }
 
 /// What has reached the followed feeds.
@@ -79,6 +99,14 @@ impl<T> Window<T> {
         &self.blocks[height.above(self.first()) as usize].0
     }
 
+    fn shrink_while(&mut self, is_too_large: impl Fn(&Self) -> bool) {
+        while is_too_large(self)
+            && let Some((_, freed)) = self.blocks.pop_front()
+        {
+            self.bytes -= freed;
+        }
+    }
+
     /// Adds `item` for this block. If that is not the next one, the window starts anew.
     fn push(&mut self, executed: &Executed, item: T, bytes_max: usize) {
         if executed.header.height != self.end {
@@ -88,11 +116,7 @@ impl<T> Window<T> {
             + REQUEST_BYTES * executed.effects.len()
             + size_of::<LedgerEvent>() * executed.events.len()
             + executed.block.bytes.len();
-        while (self.bytes + bytes > bytes_max || self.blocks.len() >= BLOCKS_MAX)
-            && let Some((_, freed)) = self.blocks.pop_front()
-        {
-            self.bytes -= freed;
-        }
+        self.shrink_while(|it| it.bytes + bytes > bytes_max || it.blocks.len() >= BLOCKS_MAX);
         self.blocks.push_back((item, bytes));
         (self.bytes, self.end) = (self.bytes + bytes, executed.header.height.next());
     }
@@ -128,19 +152,33 @@ impl LiveIndex {
 
         let block = FinalBlock { executed: Arc::clone(&executed), certificate: None };
         window.push(&executed, Decoded::new(block), bytes_max);
+        let is_large = |window: &Window<_>| window.bytes > bytes_max / READ_SHARE_DIVISOR;
+        if is_large(window) {
+            let readers =
+                followed.values().map(|it| it.read_from).filter(|it| *it >= window.first());
+            let needed = readers.fold(height, Height::min);
+            window.shrink_while(|it| is_large(it) && it.first() < needed);
+        }
         let decoded = window.get(height);
         let (first, accounts) =
             (window.first(), decoded.accounts_of(|it| followed.contains_key(&it)));
         let owner = |account| accounts.get(&account).copied();
+        let mut nth_event = 0;
         decoded.each_party(owner, |member, index| {
             let Some(Followed { places, has_news, .. }) = followed.get_mut(&member) else { return };
-            if places.back() != Some(&Place { height, index }) {
-                while places.pop_front_if(|place| place.height < first).is_some() {}
-                places.push_back(Place { height, index });
+            let events = &executed.events;
+            while events.get(nth_event).is_some_and(|it| it.index < index) {
+                nth_event += 1;
             }
-            if !*has_news
-                && executed.event(index).is_some_and(|it| it.readers().any(|it| it == member))
-            {
+            let event = events.get(nth_event).filter(|it| it.index == index);
+            let is_told = event.is_some_and(|it| it.readers().any(|it| it == member));
+            let listed =
+                Listed { height, index, event: if is_told { nth_event as u32 } else { u32::MAX } };
+            if places.back() != Some(&listed) {
+                while places.pop_front_if(|place| place.height < first).is_some() {}
+                places.push_back(listed);
+            }
+            if is_told && !*has_news {
                 *has_news = true;
                 news.members.push(member);
             }
@@ -159,7 +197,12 @@ impl<D: Disk> HistoryReader<D> {
     /// Keeps this member's newest entries and events at hand, from the next block on.
     pub fn follow(&self, member: MemberId) {
         let index = &mut *self.shared.live.index.lock();
-        let new = Followed { since: index.window.end, places: VecDeque::new(), has_news: false };
+        let new = Followed {
+            since: index.window.end,
+            places: VecDeque::new(),
+            read_from: index.window.end,
+            has_news: false,
+        };
         index.followed.entry(member).or_insert(new);
         self.shared.live.arrivals.lock().get_or_insert_default();
     }
@@ -196,18 +239,21 @@ impl<D: Disk> HistoryReader<D> {
         let newest = self.newest();
         let mut index = self.shared.live.index.lock();
         self.shared.live.take_arrivals(&mut index, self.shared.options.live_bytes_max);
-        let (Followed { since, places, .. }, window) =
-            (index.followed.get(&query.member)?, &index.window);
+        let LiveIndex { window, followed, .. } = &mut *index;
+        let Followed { since, places, read_from, .. } = followed.get_mut(&query.member)?;
         if query.from.height < window.first().max(*since) || window.end <= newest {
             return None;
         }
+        *read_from = query.from.height;
         let mut page = PageBuilder::new(query);
-        let wanted = places.range(places.partition_point(|place| *place < query.from)..);
-        for place in wanted.take_while(|place| place.height <= newest) {
+        let wanted = places.range(places.partition_point(|it| it.place() < query.from)..);
+        for listed in wanted.take_while(|it| it.height <= newest) {
             if page.is_full() {
-                return Some(page.cut(*place));
+                return Some(page.cut(listed.place()));
             }
-            page.add(window.get(place.height), place.index);
+            let decoded = window.get(listed.height);
+            page.add_entry(query.member, decoded, listed.index);
+            page.add_event(decoded, decoded.block.executed.events.get(listed.event as usize));
         }
         Some(page.complete(newest))
     }
