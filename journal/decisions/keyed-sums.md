@@ -48,8 +48,15 @@ A *query* in the annex of an empty batch has none of those, and still passes adm
 The gateway checks that the caller owns the account *before* it sends the query. Checking only afterwards would save a look at the state. But a member could then ask for its own account and a stranger's
 in one block, and learn from its own path whether the other exists.
 
+## Other processors
+
+One ledger of 20,000 accounts executed 14,664 of the model's requests, with proofs and seals. It gave the same header with AVX-512, with AVX2, with BLAKE3's portable code, and with NEON under QEMU.
+A unit test compares every instruction set that its machine has.
+
 ## What went wrong
 
 - The first step reserved four bytes of each leaf for the slot, and was merged after linting alone. A member's leaf filled all 64, so no ledger opened until that was fixed.
 - Replay first ignored the logged digest of a block that began a seal, and made no proofs. Two existing tests caught both.
 - The model's traffic first drew its queries from the generator of its requests, which changed every test's requests.
+- The trees had a side effect that nobody had written down: a release that hashed Merkle nodes wrongly could load no snapshot, and so changed no file. The runbooks' drill found that loss.
+  Loading a state now runs a known-answer test.

@@ -105,6 +105,12 @@ pub fn root(mut level: Vec<Node>) -> Digest {
     Digest(level.first().copied().unwrap_or_default())
 }
 
+/// A known-answer test of this build's trees, on this processor.
+pub fn passes_self_test() -> bool {
+    const ROOT: &str = "83e741a19c6c1ca3dbeffc94f1173e840f386d283000d347a897d88e87568380";
+    root((0..64).map(|nth| [nth; 32]).collect()).to_string() == ROOT
+}
+
 /// Every level of the tree over `leaves`, the lowest first. All but the root's are padded to whole families.
 pub fn levels(leaves: Vec<Node>) -> Vec<Vec<Node>> {
     let height = height(leaves.len());

@@ -58,8 +58,14 @@ async fn any_replica_proves_a_payment_at_once_and_the_proof_leaves_no_request_be
         );
         assert_eq!(proof.finality.header.requests_total, seq);
     }
-    let feed = payer.get("/v1/feed?cursor.height=1").await.ok();
-    assert_eq!(feed["entries"].as_array().unwrap().len(), 6);
+    let end = number(&payer.get("/v1/header").await.ok()["header"]["height"]);
+    let (mut height, mut entries) = (1, 0);
+    while height <= end {
+        let page = payer.get(&format!("/v1/feed?cursor.height={height}")).await.ok();
+        entries += page["entries"].as_array().unwrap().len();
+        height = number(&page["next"]["height"]);
+    }
+    assert_eq!(entries, 6);
 }
 
 #[tokio::test]
