@@ -35,16 +35,16 @@ use kestrel_types::{Height, MemberId, MemberKey, Outcome, ReplicaId};
 use kestrel_wan::Site;
 use parking_lot::Mutex;
 
+pub(crate) use self::network::delays;
 pub use self::{
     direct::Direct,
     network::{NO_NAMESPACE, Network},
     ports::{Addresses, Ports},
     power::{Lost, Machine},
-    process::kestrel_binary,
+    process::{kestrel_binary, raise_open_files_limit},
     spec::{Genesis, Spec, WriteCsv},
     status::{Counters, ReplicaView, Status, StorageView, eventually},
 };
-pub(crate) use self::{network::delays, process::raise_open_files_limit};
 use self::{process::Process, sandbox::Sandbox, spec::run_init, status::Admin};
 
 /// How long the harness waits for what must happen. Only a failing run ever waits this long.

@@ -22,7 +22,7 @@ pub fn kestrel_binary() -> Result<PathBuf> {
 
 /// Thousands of clients, each seen twice by the proxy, are far past the usual soft limit.
 /// Returns the limit that now holds.
-pub(crate) fn raise_open_files_limit() -> u64 {
+pub fn raise_open_files_limit() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)

@@ -166,6 +166,16 @@ impl Limits {
         }
     }
 
+    /// The same, for a port that few have any use for. Where files are scarce, members need them more.
+    pub(crate) fn for_peers(files_max: usize) -> Self {
+        Self::public((files_max / 3).max(files_max.min(4096)))
+    }
+
+    /// The most files that its strangers can hold.
+    pub(crate) fn files(self) -> usize {
+        self.silent + self.with_tokens() + self.strangers
+    }
+
     /// How many may await their handshakes, beyond the silent ones, because they have shown a token.
     pub(crate) fn with_tokens(self) -> usize {
         self.silent / 8

@@ -78,10 +78,9 @@ pub(crate) struct ClientPort {
 
 /// What the port's budgets allow, in a process that may have this many files open.
 pub(crate) fn capacity(files_max: usize, settling_threads: usize) -> Capacity {
-    let limits = Limits::public(files_max);
-    // The peer port has as many of each.
     let for_others = FILES_RESERVED.min(files_max / 4)
-        + 2 * (limits.silent + limits.with_tokens() + limits.strangers);
+        + Limits::for_members(files_max).files()
+        + Limits::for_peers(files_max).files();
     let members_connections = files_max - for_others;
     Capacity { members_connections, settling_threads }
 }

@@ -114,6 +114,14 @@ impl CpuBudget {
         result
     }
 
+    /// Pays for what `other` was charged, unless this budget is in debt.
+    pub(crate) fn take_over(&self, other: &Self, spent: Duration) {
+        if self.debt().is_zero() {
+            self.charge(Instant::now(), spent);
+            other.bucket.lock().charge(other.process_clock.elapsed(), -spent.as_secs_f64());
+        }
+    }
+
     fn charge(&self, at: Instant, spent: Duration) {
         let (mut bucket, at) = (self.bucket.lock(), at - self.process_clock);
         bucket.charge(at, spent.as_secs_f64());
@@ -223,6 +231,16 @@ mod tests {
         let budget = CpuBudget::new(0.000_001, MS);
         (0..1000).for_each(|_| budget.spend_weighted(10, || ()));
         assert!(budget.debt() > Duration::from_secs(99 * 1000));
+    }
+
+    #[test]
+    fn a_budget_takes_over_anothers_costs_only_as_far_as_it_can_pay() {
+        // Each repays a millisecond in 1,000 s, and the member has two and a half to spend.
+        let [strangers, member] =
+            [0, 2500].map(|burst| CpuBudget::new(0.000_001, Duration::from_secs(burst)));
+        strangers.charge(Instant::now(), 10 * MS);
+        (0..10).for_each(|_| member.take_over(&strangers, MS));
+        assert_eq!(strangers.debt().as_secs().div_ceil(1000), 7);
     }
 
     #[test]

@@ -75,6 +75,11 @@ impl Meter {
     pub(crate) fn assign_to(&self, member: MemberId) {
         self.member.get_or_init(|| {
             let budget = self.budgets.of(member);
+            // What a lingerer has cost is not known.
+            let left = Duration::from_nanos(self.newcomer_ns_left.load(Relaxed));
+            if !left.is_zero() {
+                budget.handshakes.take_over(&self.budgets.newcomers, NEWCOMER_CPU_MAX - left);
+            }
             *self.slot.lock() = Some(budget.memory.connections.take(&self.handle));
             let max = self.budgets.capacity.members_connections;
             if self.budgets.members_connections.fetch_add(1, Relaxed) >= max {

@@ -49,6 +49,9 @@ pub(crate) const MEMBER_CORES: f64 = 0.5;
 const SETTLING_BURST: Duration = Duration::from_millis(5);
 /// Reads have threads of their own, so a burst of them holds up no transfer.
 const READING_BURST: Duration = Duration::from_millis(50);
+/// For the handshakes that turn out to be a member's: about a hundred a second.
+const HANDSHAKES_CORES: f64 = 0.05;
+const HANDSHAKES_BURST: Duration = Duration::from_millis(200);
 /// For all the strangers that have had the time to show a key, and have shown none.
 const LINGERERS_CORES: f64 = 0.1;
 /// The operator reads the whole log for audits and backups, and is trusted with every account.
@@ -96,6 +99,8 @@ pub(crate) struct Budgets {
 pub(crate) struct MemberBudget {
     pub(crate) id: MemberId,
     settling: CpuBudget,
+    /// It repays the strangers' budget, so that a crowd of members connects as fast as the threads allow.
+    handshakes: CpuBudget,
     /// Apart from `settling`, so that not even a member's own reads hold up its transfers.
     pub(crate) reading: CpuBudget,
     /// Its turns on the threads that read the history. A read is charged only once it has run, so
@@ -146,6 +151,7 @@ impl Budgets {
         let fresh = || MemberBudget {
             id,
             settling: CpuBudget::new(cores * settling_threads as f64, SETTLING_BURST),
+            handshakes: CpuBudget::new(HANDSHAKES_CORES, HANDSHAKES_BURST),
             reading: CpuBudget::new(cores, READING_BURST),
             scans: Budget::of_items(scans),
             receipts: Budget::of_items(8),

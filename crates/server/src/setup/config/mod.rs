@@ -306,8 +306,8 @@ impl Config {
     }
 
     /// One is cheapest: it is often still awake when the next message comes.
-    pub(crate) fn client_threads(&self) -> usize {
-        self.tuning.client_threads.map_or(1, NonZeroUsize::get)
+    pub(crate) fn client_threads(&self) -> Option<usize> {
+        self.tuning.client_threads.map(NonZeroUsize::get)
     }
 
     /// The size past which the replica closes connections. The rest is left for the kernel.
