@@ -65,7 +65,7 @@ impl Model {
         let is_routine = matches!(
             admin,
             Some(OpenAccount { .. } | SetFrozen { .. } | CloseAccount { .. } | SetLimits { .. })
-        );
+        ) || matches!(admin, Some(SetBlocked { .. } | SetOfferLimit { .. }));
         match (role, sender.member.0) {
             (Role::Read, _) => false,
             _ if resigns => true,

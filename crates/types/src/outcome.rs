@@ -107,7 +107,7 @@ refusals! {
     UnknownPayee "unknown_payee" Some("AC03"), "The receiving account does not exist, or is another member's and cannot take this payment.";
     NotOwner "not_owner" Some("AG01"), "The paying account does not exist, or is another member's.";
     AccountClosed "account_closed" Some("AC04"), "An account is closed.";
-    AccountFrozen "account_frozen" Some("AC06"), "An account is frozen.";
+    AccountFrozen "account_frozen" Some("AC06"), "An account is frozen, or blocked in this direction.";
     CurrencyMismatch "currency_mismatch" Some("AM03"), "The accounts hold different currencies.";
     InsufficientFunds "insufficient_funds" Some("AM04"), "The payer has too little available.";
     DebitCapExceeded "debit_cap_exceeded" Some("AM23"), "The member would pass its net debit cap.";
@@ -116,7 +116,7 @@ refusals! {
     UnknownHold "unknown_hold" None, "The member has no such open hold: it may have expired.";
     HoldMismatch "hold_mismatch" None, "The accounts are not those of the hold.";
     ExceedsHold "exceeds_hold" Some("AM12"), "The amount is more than was held.";
-    InvalidLifetime "invalid_lifetime" None, "The hold's lifetime is zero or too long.";
+    InvalidLifetime "invalid_lifetime" None, "The lifetime is zero or too long.";
     TooManyHolds "too_many_holds" None, "The member has too many open holds.";
     NotOperator "not_operator" Some("AG01"), "Only the operator may do this.";
     UnknownMember "unknown_member" None, "The member does not exist.";
@@ -127,8 +127,8 @@ refusals! {
     UnknownAccount "unknown_account" Some("AC01"), "The account does not exist.";
     AccountExists "account_exists" None, "The account id is taken, or is zero.";
     AccountNotEmpty "account_not_empty" None, "The account has a balance or a hold.";
-    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow.";
-    OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that.";
+    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow, or its money would go below zero.";
+    OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that. Only the first rules refuse this.";
     InvalidName "invalid_name" None, "The member's name is too long.";
     LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys.";
     RulesNotNewer "rules_not_newer" None, "Those rules, or newer ones, are already in force.";
@@ -142,6 +142,13 @@ refusals! {
     InvalidKey "invalid_key" None, "The public key is weak or is already the operator's, or the role does not suit the key.";
     TooManyKeys "too_many_keys" None, "The member has 32 keys in force, or the id is in another thousand than that of the key which signed.";
     InvalidPolicy "invalid_policy" None, "The operator's keys could not meet that policy, or the batch is not signed.";
+    InvalidOffer "invalid_offer" None, "An offer needs a payment id that none of the member's open offers has.";
+    TooManyOffers "too_many_offers" None, "The member has made too many offers that are still open.";
+    OfferExpired "offer_expired" Some("AB05"), "The offer has expired, and nothing was paid.";
+    OfferCancelled "offer_cancelled" Some("AC06"), "An account of the offer was frozen, blocked or closed, so it has ended unpaid.";
+    OfferAccepted "offer_accepted" None, "The offer has already been accepted, and was paid.";
+    OfferRejected "offer_rejected" None, "The offer has already been rejected.";
+    UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";
 }
 
 impl fmt::Display for Outcome {

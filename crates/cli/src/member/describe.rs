@@ -3,8 +3,8 @@
 use kestrel_api::pb;
 use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent};
 use kestrel_types::{
-    Account, AccountStatus, Content, EventKind, Fact, Height, LedgerEvent, Leg, Numbers, Operation,
-    Payment, Place, Receipt, Request, Timestamp, Transfer,
+    Account, AccountStatus, Content, EventKind, Fact, Height, LedgerEvent, Leg, Numbers, OfferEnd,
+    Operation, Payment, Place, Receipt, Request, Timestamp, Transfer, Withdrawal,
 };
 use serde_json::{Value, json};
 
@@ -50,10 +50,25 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
             lines.push(format!("administered {at}"));
             lines.push(format!("{}{}", json["command"], unit.unwrap_or_default()));
         }
+        Fact::Withdrawn(Withdrawal { account, amount, reference }, currency) => {
+            lines.push(format!("withdrawn {at}"));
+            lines.push(format!("{amount} minor units of {currency} from {account} {reference:?}"));
+            json["withdrawal"] = json!({
+                "account": account, "amount": amount, "reference": reference,
+                "currency": currency.to_string(),
+            });
+        }
+        Fact::Offered { payment, lifetime_ms } => {
+            lines.push(format!("offered {at}, NOTHING PAID"));
+            lines.push(format!("It reserved {} for {lifetime_ms} ms", in_words(payment)));
+            lines.push(
+                "It may have been accepted or rejected, or have expired, at any time since.".into(),
+            );
+            json["offer"] = json!({ "payment": as_json(payment), "lifetime_ms": lifetime_ms });
+        }
         Fact::Unpaid(event) => {
             lines.push(format!("{} {at}, NOTHING PAID", describe_kind(event)));
             lines.push(format!("It had reserved {}", in_words(&event.payment())));
-            json["event"] = kestrel_api::json::encode(&pb::Event::from(event));
         }
         Fact::Refused(_) => {
             let asked = pb::Receipt::from(receipt).request.expect("a receipt has a request");
@@ -63,6 +78,10 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
         }
     }
     lines.extend(paid.iter().map(in_words));
+    if let Content::Event(event) = &receipt.content {
+        json["event"] = kestrel_api::json::encode(&pb::Event::from(event));
+        lines.extend((!paid.is_empty()).then(|| describe_kind(event)));
+    }
     json["payments"] = paid.iter().map(as_json).collect();
 
     json["member"] = json!(receipt.member);
@@ -111,6 +130,8 @@ pub(super) fn describe_account(account: &Account, height: Height) -> (Value, Str
         AccountStatus::Open => "open",
         AccountStatus::Frozen => "frozen",
         AccountStatus::Closed => "closed",
+        AccountStatus::DebitsBlocked => "debits_blocked",
+        AccountStatus::CreditsBlocked => "credits_blocked",
     };
     let available = account.available();
     let json = json!({
@@ -141,8 +162,16 @@ fn describe_operation(operation: &Operation) -> String {
         Operation::Confirm(it) => {
             format!("confirm hold {}: {}", it.id, describe_transfer(&it.transfer))
         }
+        Operation::Withdraw(it) => {
+            format!("withdraw {} from {} {:?}", it.amount, it.account, it.reference)
+        }
         Operation::Identified(it) => {
             format!("{} with id {}", describe_operation(&it.operation), it.id)
+        }
+        Operation::Offer { transfer, .. } => format!("offer {}", describe_transfer(transfer)),
+        Operation::Accept { payer, id } => format!("accept offer {id} of member {payer}"),
+        Operation::Reject { payer, id, reason } => {
+            format!("reject offer {id} of member {payer} for {reason}")
         }
         Operation::Release(id) => format!("release hold {id}"),
         Operation::Admin(admin) => {
@@ -195,6 +224,16 @@ pub(super) fn describe_event(FeedEvent { place, time: at, event }: &FeedEvent) -
 fn describe_kind(event: &LedgerEvent) -> String {
     match event.kind {
         EventKind::HoldExpired(id) => format!("hold {id} expired"),
+        EventKind::Offered { id, lifetime_ms } => {
+            format!("offer {id} of member {} is open for {lifetime_ms} ms", event.payer)
+        }
+        EventKind::OfferEnded(id, OfferEnd::Rejected(reason)) => {
+            format!("offer {id} of member {} rejected for {reason}", event.payer)
+        }
+        EventKind::OfferEnded(id, _) => {
+            format!("offer {id} of member {} {}", event.payer, event.kind.code())
+        }
+        EventKind::Withdrawn => format!("withdrawn by member {}", event.payer),
     }
 }
 
