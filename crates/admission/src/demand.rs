@@ -1,7 +1,7 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{Batch, Height, MemberId, Operation};
+use kestrel_types::{Admin, Batch, Height, MemberId, Operation};
 
 const BATCH_BYTES: usize = 32;
 const SIGNATURE_BYTES: usize = 72;
@@ -22,6 +22,8 @@ pub struct Cost {
     pub(crate) member: MemberId,
     pub(crate) transfers: u64,
     pub(crate) history_bytes: u64,
+    /// How many accounts it may open.
+    pub accounts: u64,
 }
 
 impl Cost {
@@ -29,6 +31,7 @@ impl Cost {
     pub fn of(batch: &Batch) -> Self {
         // A query is charged as a request.
         let mut count = u64::from(batch.annex.query.is_some());
+        let mut accounts = 0;
         let mut bytes = BATCH_BYTES + count as usize * REQUEST_BYTES;
         bytes += batch.annex.signature.as_ref().map_or(0, |_| SIGNATURE_BYTES);
         for request in &batch.requests {
@@ -38,6 +41,9 @@ impl Cost {
             bytes += REQUEST_BYTES + transfers.len() * TRANSFER_BYTES;
             bytes += references.map(str::len).sum::<usize>();
             bytes += request.operation.identified().map_or(0, |_| PAYMENT_ID_BYTES);
+            if let Operation::Admin(admin) = request.operation.inner() {
+                accounts += u64::from(matches!(**admin, Admin::OpenAccount { .. }));
+            }
             bytes += match request.operation.inner() {
                 Operation::Admin(_) | Operation::Withdraw(_) => COMMAND_BYTES,
                 Operation::Offer { transfer, .. } => {
@@ -46,7 +52,12 @@ impl Cost {
                 _ => 0,
             };
         }
-        Self { member: batch.client.member, transfers: count, history_bytes: bytes as u64 }
+        Self {
+            member: batch.client.member,
+            transfers: count,
+            history_bytes: bytes as u64,
+            accounts,
+        }
     }
 }
 

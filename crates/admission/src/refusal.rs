@@ -27,12 +27,16 @@ pub enum Refusal {
     Load(Duration),
     /// Too few replicas have room on their disks.
     DisksFull,
+    /// The batch would open accounts beyond this many, which is what fits in the replica's memory.
+    MemoryFull(u64),
     /// The member has as many of these open as it may.
     Quota(Quota),
     /// The key is a signing key, and the batch has no signature.
     Unsigned,
     /// The signature is not that of the key, for this batch.
     BadSignature,
+    /// A member's batch registers a weak public key, or several.
+    BadRegistration,
     /// A key of this role may not send the batch.
     Role(Role),
 }
@@ -46,8 +50,10 @@ impl Refusal {
             Self::History(..) => "over_history",
             Self::Load(_) => "overloaded",
             Self::DisksFull => "disks_full",
+            Self::MemoryFull(_) => "memory_full",
             Self::Unsigned => "unsigned",
             Self::BadSignature => "bad_signature",
+            Self::BadRegistration => "bad_registration",
             Self::Role(_) => "wrong_role",
             Self::Quota(_) => "too_many_calls",
         }
@@ -79,6 +85,11 @@ impl From<Refusal> for Problem {
                     "the signature is not this key's, for this batch, cluster and timeline";
                 return Self::new(ProblemCode::Unauthenticated, detail);
             }
+            Refusal::BadRegistration => {
+                let detail =
+                    "a member's batch may register one public key, which must have prime order";
+                return Self::new(ProblemCode::Invalid, detail);
+            }
             Refusal::Role(role) => {
                 let detail = format!("a key with the role `{role}` may not send that");
                 return Self::new(ProblemCode::Forbidden, detail);
@@ -87,6 +98,13 @@ impl From<Refusal> for Problem {
                 let detail = "the replicas' disks are nearly full, until the operator makes room. An earlier \
                               attempt may have settled: wait, and send the same again, under the same numbers";
                 (detail.into(), DISKS_FULL_WAIT)
+            }
+            Refusal::MemoryFull(accounts_max) => {
+                let detail = format!(
+                    "this replica has memory for only {accounts_max} accounts. Give the replicas more, or \
+                     raise `tuning.memory_mib`, and then send the same again, under the same numbers"
+                );
+                (detail, DISKS_FULL_WAIT)
             }
             Refusal::Load(wait) => return turned_away(Retry::Overloaded(wait)),
             Refusal::Rate(limit, wait) => (over(limit, "transfers a second"), wait),
@@ -112,6 +130,7 @@ pub fn turned_away(retry: Retry) -> Problem {
         Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
+        Retry::HistoryMissing => (ProblemCode::HistoryMissing, RETRY_AFTER),
         Retry::DateInDoubt => (ProblemCode::Stalled, RETRY_AFTER),
         Retry::Stalled | Retry::NotInRules | Retry::Abandoned | Retry::Recovered => {
             (ProblemCode::Stalled, RETRY_AFTER)

@@ -17,7 +17,9 @@ pub enum Error {
     #[error("not yet known: {0}")]
     Unknown(Arc<Delay>),
     /// The number was already used for a different operation. This one was not applied under it.
-    #[error("conflict: this sequence number was already used for a different operation")]
+    #[error(
+        "conflict: this sequence number or payment id was already used for a different operation"
+    )]
     Conflict,
     /// The payment's [logbook](crate::Logbook) cannot go on, as when a copy of its file has taken
     /// over. The payment **may have settled**, from either copy and under any number.
@@ -70,6 +72,11 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn mistimed() -> Self {
+        let (waited, troubles) = (Duration::ZERO, Troubles::default());
+        Self::Unknown(Arc::new(Delay { waited, obstacle: Obstacle::Mistimed, troubles }))
+    }
+
     /// The error for a replica that serves a timeline which is known to have ended.
     pub(crate) fn second_ledger() -> Self {
         Self::Forked("the replica serves a timeline from before the last recovery".into())
@@ -131,6 +138,9 @@ pub enum Obstacle {
          same again, under the same number"
     )]
     OverBound,
+    /// The payment's creation time is too far from the ledger's date.
+    #[error("{}", kestrel_api::MISTIMED)]
+    Mistimed,
     /// A recovery ended the timeline in which the request was first sent.
     #[error(
         "the cluster has been recovered, and may have forgotten a refusal. Send the request again only \

@@ -137,8 +137,8 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
             client: 0,
             timeline: None,
             requests: requests.map(Into::into).collect(),
-            signature: None,
-            approval: None,
+            signature: batch.annex.signature.as_deref().copied().map(Into::into),
+            approval: batch.annex.approval.as_deref().map(Into::into),
             since: None,
         };
         seeds.push(seed(member, "POST /v1/batches", json::encode(&batch).to_string().as_bytes()));
@@ -165,7 +165,7 @@ const RPCS: &str = "Ledger/Ping Ledger/SubmitTransfer Ledger/GetAccount Ledger/G
     Ledger/GetHold Ledger/GetRequest Ledger/GetClient Ledger/GetHeader Ledger/GetReceipt
     Ledger/GetBalanceProof Ledger/GetStatement Ledger/Feed Ledger/ReadFeed Operator/GetRoster
     Operator/GetStatus Operator/ReadLog
-    Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory";
+    Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory Operator/RequestSeal";
 
 pub(crate) fn config(bytes: &[u8]) {
     let path = scratch("toml");

@@ -85,12 +85,26 @@ marks! {
     Drained,
     /// A gateway sent parcels again.
     Resent,
+    /// A follower filled the gaps of an append.
+    GapsFilled,
+    /// A replica passed on another gateway's copy.
+    CopyCarried,
+    /// A follower asked the leader for a piece whose copy had not come.
+    PieceRequested,
+    /// A follower dropped an append that it could not make whole.
+    AppendGivenUp,
     /// A gateway turned a batch away for overload.
     Overloaded,
     /// A repeated request got the answer of its first attempt.
     RepeatAnswered,
     /// The same, for a first attempt in the cluster that this one was restored from.
     RepeatFromBackup,
+    /// A payment id was sent with another payment than its first.
+    PaymentIdConflict,
+    /// A payment id may have been used in history that is past retention.
+    PaymentIdTooOld,
+    /// A gateway lacked history that might have held a payment id.
+    PaymentIdInAGap,
     /// A number that was used for another operation got `conflict`.
     Conflict,
     /// A repeat reached a replica that had yet to fill in its history.

@@ -6,15 +6,17 @@ use std::{
     time::Duration,
 };
 
-use kestrel_node::{ArchiveWork, ExecutionWork, Fatal, LogWork, Node, SnapshotWork, Work, Worker};
-use kestrel_replica::{CallId, Clock, Event, Unresolved};
+use kestrel_node::{
+    ArchiveWork, ExecutionWork, Fatal, LogWork, Node, ResolveWork, SnapshotWork, Work, Worker,
+};
+use kestrel_replica::{CallId, Clock, Event};
 use kestrel_store::SimDisk;
 use kestrel_types::{Claim, Digest, Height, Term};
 
 use crate::{
     clients::Call,
     event_queue::{Moment, NEVER},
-    oracle::Sighting,
+    oracle::{Sighting, Unexecuted},
     rng::Rng,
 };
 
@@ -73,7 +75,7 @@ pub(crate) struct Queues {
     pub(crate) execution: Vec<ExecutionWork>,
     pub(crate) archive: Vec<ArchiveWork>,
     pub(crate) snapshots: Vec<SnapshotWork>,
-    pub(crate) resolver: Vec<Unresolved>,
+    pub(crate) resolver: Vec<ResolveWork>,
 }
 
 impl Queues {
@@ -128,6 +130,7 @@ pub(crate) struct Process {
     pub(crate) led: Option<Term>,
     pub(crate) final_height: Height,
     pub(crate) transfer: Option<Transfer>,
+    pub(crate) unexecuted: Unexecuted,
     /// What was durable before each time that its disk was damaged under it.
     pub(crate) before_damage: Vec<SimDisk>,
 }
@@ -158,6 +161,7 @@ impl Process {
             led: None,
             final_height: status.final_header.height,
             transfer: None,
+            unexecuted: Unexecuted::new(),
             before_damage: Vec::new(),
         }
     }

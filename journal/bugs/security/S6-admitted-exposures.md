@@ -1,6 +1,6 @@
 # S6: Three exposures that the documents admitted
 
-**Status:** partly fixed. Requests are still not signed. That a member without a token cannot connect in a flood is a stated limit.
+**Status:** partly fixed. Requests are now [signed](../../decisions/signed-batches.md). That a member without a token cannot connect in a flood is a stated limit.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ A flood of handshakes kept new connections out. And whoever holds a replica's wh
 
 ### Proofs
 
-Proofs go through [a second tree](../../../crates/ledger/src/groups.rs), in which each member's accounts form a subtree of their own. The lower part of a path thus shows only its owner's accounts.
+Proofs go through a second tree ([since replaced](../../decisions/keyed-sums.md)), in which each member's accounts form a subtree of their own. The lower part of a path thus shows only its owner's accounts.
 Each subtree's root is hashed together with `rest`, which covers the whole state, before it joins the others. So all of the upper part changes whenever anything does, whoever paid whom.
 That takes a hash for each member in each block, where [fresh blinds for all accounts](../../decisions/hard-bounds.md#balance-proofs) would take millions. Verifiers need no change.
 
@@ -77,5 +77,4 @@ The Python client cannot reach a replica whose certificate lacks the wildcard. S
 Such a caller's address and bytes could as well be a stranger's, so no rule at the replica can prefer it, and a queue that is bounded must drop someone.
 `a_member_at_a_new_address_keeps_its_place_in_a_flood_of_handshakes` is expected to fail. In it the member and the 399 strangers do exactly the same.
 
-**Requests are not signed,** which would be a new feature. `a_replica_cannot_make_a_members_request` in `crates/ledger/tests/ledger/privacy.rs` is expected to fail. It shows only that the
-ledger settles a batch that holds no secret of its member's, and does not run an impostor.
+**A ledger of bearer keys** still believes its gateways. Where signatures are required, `a_replica_cannot_make_a_members_request` passes, both in the ledger's tests and on real processes.

@@ -23,8 +23,20 @@ from .errors import (
     Unauthenticated,
     Unknown,
 )
-from .events import Event, FeedPage
-from .fact import Administered, Fact, Held, Offered, PartlyHidden, Payment, Refused, Released, Settled, Unpaid, Withdrawn
+from .events import Event, FeedPage, FoundPayments
+from .fact import (
+    Administered,
+    Fact,
+    Held,
+    Offered,
+    PartlyHidden,
+    Payment,
+    Refused,
+    Released,
+    Settled,
+    Unpaid,
+    Withdrawn,
+)
 from .logbook import Logbook
 from .model import (
     Accept,
@@ -51,9 +63,10 @@ from .model import (
     Statement,
     Transfer,
     Withdraw,
+    payment_id_of,
 )
 from .profile import Profile, Replica
-from .proof import BalanceProof, Receipt
+from .proof import BalanceProof, Receipt, Signer
 
 __all__ = [
     "Accept",
@@ -74,6 +87,7 @@ __all__ = [
     "FeedPage",
     "Forbidden",
     "Forked",
+    "FoundPayments",
     "Freshness",
     "Held",
     "Hold",
@@ -106,6 +120,7 @@ __all__ = [
     "Replica",
     "Retired",
     "Settled",
+    "Signer",
     "Statement",
     "Suspended",
     "TooOld",
@@ -115,4 +130,5 @@ __all__ = [
     "Unpaid",
     "Withdraw",
     "Withdrawn",
+    "payment_id_of",
 ]

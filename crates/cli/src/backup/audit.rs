@@ -25,7 +25,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "HEIGHT", conflicts_with = "from_snapshot")]
     to_height: Option<Height>,
     /// How many spans of an archive to check at once. Each has a whole ledger in memory.
-    #[arg(long, default_value = "2")]
+    #[arg(long, default_value = "1")]
     jobs: NonZero<usize>,
     #[command(flatten)]
     timeline: TimelineChoice,
@@ -47,7 +47,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
             Some(archive) => audit_archive(args, &archive)?,
             None => audit_backup(args, keys)?,
         };
-    let Audit { first, executed_after, end, requests, certificates } = audit;
+    let Audit { first, executed_after, end, requests, certificates, signatures, forgeries } = audit;
     warn_if_given_up(is_given_up);
     let verdict = match missing.is_empty() {
         true if is_given_up => "is intact, but ends in another timeline".into(),
@@ -63,11 +63,14 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "state": end.state.to_string(),
         "requests": requests,
         "certificates": certificates,
+        "signatures": signatures,
+        "forged_batches": forgeries,
     });
     let text = format!(
         "The {what} {verdict}.\n  \
          blocks    {first} to {}, holding {requests} requests and {certificates} certificates\n  \
          executed  every block after height {executed_after}, with the digest that was certified\n  \
+         signed    {signatures} of their batches, each checked again; {forgeries} forged ones recorded nothing\n  \
          state     {}",
         end.height, end.state
     );
@@ -77,7 +80,10 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 fn audit_archive(args: &Args, archive: &Reader) -> Result<Findings> {
     let from = args.from_height.unwrap_or(archive.first);
     let audit = match args.from_snapshot {
-        true => execute(&archive.for_restore(Some(from))?, archive.newest_snapshot())?,
+        true => {
+            let span = archive.for_restore(Some(from))?;
+            execute(&span, span.newest_snapshot())?
+        }
         false => {
             archive.audit(from..=args.to_height.unwrap_or(Height(u64::MAX)), args.jobs.get())?
         }
@@ -100,7 +106,8 @@ fn audit_backup(args: &Args, keys: ClusterKeys) -> Result<Findings> {
 }
 
 fn execute(backup: &Backup, start: Height) -> Result<Audit> {
-    let Verified { ledger, requests, certificates } = backup.verify(start, |_| Ok(()))?;
+    let Verified { ledger, requests, certificates, signatures, forgeries, .. } =
+        backup.verify(start, |_| Ok(()))?;
     let (first, end) = (backup.manifest.first, *ledger.final_header());
-    Ok(Audit { first, executed_after: start, end, requests, certificates })
+    Ok(Audit { first, executed_after: start, end, requests, certificates, signatures, forgeries })
 }

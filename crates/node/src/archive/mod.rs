@@ -5,6 +5,7 @@
 //! [`Resolver`], behind the blocks in which it will look for them.
 
 mod backfill;
+mod id_search;
 mod resolve;
 
 use std::{io, sync::Arc, time::Duration};
@@ -14,7 +15,10 @@ use kestrel_store::{Disk, History, HistoryReader};
 use kestrel_types::{Certificate, Height, Verifier};
 
 use self::backfill::Backfill;
-pub use self::resolve::Resolver;
+pub use self::{
+    id_search::{IdSearch, submit},
+    resolve::{ResolveWork, Resolver},
+};
 use crate::{ArchiveWork, Fatal, SnapshotWork, Work, Worker};
 
 /// A peer that is catching up gets one certificate in this many blocks. Each costs it four
@@ -70,9 +74,11 @@ impl<D: Disk> ArchiveWorker<D> {
                 self.snapshot = self.snapshot.max(snapshot.header.height);
                 out(Work::Replica(Event::Archived(snapshot.header.height)));
             }
-            ArchiveJob::Resolve(unresolved) => out(Work::Resolve(unresolved)),
-            ArchiveJob::Serve(route, after) => {
-                out(Work::Send(route.carry(Message::FinalBlocks(self.blocks_after(after)))));
+            ArchiveJob::Resolve(unresolved) => out(Work::Resolve(unresolved.into())),
+            ArchiveJob::Serve(route, after, through) => {
+                out(Work::Send(
+                    route.carry(Message::FinalBlocks(self.blocks_after(after, through))),
+                ));
             }
             ArchiveJob::Message(route, bytes) => {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
@@ -94,11 +100,12 @@ impl<D: Disk> ArchiveWorker<D> {
         Ok(())
     }
 
-    fn blocks_after(&self, after: Height) -> FinalBlocks {
+    fn blocks_after(&self, after: Height, through: Option<Height>) -> FinalBlocks {
         let bytes_max = self.history.options().message_bytes_max;
         let (mut blocks, mut certificates) = (Vec::new(), Vec::<Certificate>::new());
         let (mut bytes, mut highest, mut began) = (0, None::<Certificate>, None);
-        for stored in self.reader.checked(after.0.saturating_add(1)..u64::MAX) {
+        let end = through.map_or(u64::MAX, |it| it.0.saturating_add(1));
+        for stored in self.reader.checked(after.0.saturating_add(1)..end) {
             let stored = match stored {
                 Ok(Some(stored)) => stored,
                 Ok(None) => {
@@ -126,7 +133,8 @@ impl<D: Disk> ArchiveWorker<D> {
                 }
             }
             let is_certified = highest.is_some() || !certificates.is_empty();
-            let is_enough = is_certified && span_us >= SPAN_US_MIN;
+            // A peer that names a range has asked for others too.
+            let is_enough = through.is_some() || is_certified && span_us >= SPAN_US_MIN;
             if bytes >= if is_enough { bytes_max } else { bytes_max * STRETCH_MAX } {
                 break;
             }
@@ -159,7 +167,8 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
         }
         self.backfill.fill(&mut self.history)?;
 
+        let is_loading = self.history.load_ids();
         let request_due = self.backfill.request(&self.history, now, out);
-        Ok(self.backfill.has_arrived().then_some(now).or(request_due))
+        Ok((is_loading || self.backfill.has_arrived()).then_some(now).or(request_due))
     }
 }

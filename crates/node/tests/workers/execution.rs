@@ -38,7 +38,8 @@ fn no_checkpoints_pile_up_behind_a_stalled_snapshot_worker() {
             let mut jobs: Vec<_> = (first..first + 3).map(|height| execute(2, height)).collect();
             jobs.push(ExecutionWork::Job(ExecutionJob::Finalize(blocks)));
             let out = &mut |work| {
-                if let Work::Archive(ArchiveWork::SyncThen(_, save)) = work {
+                if let Work::Archive(ArchiveWork::SyncThen(_, save @ SnapshotWork::Save(_))) = work
+                {
                     saves.push(save);
                 }
             };
@@ -62,4 +63,18 @@ fn a_slowdown_holds_back_each_result_and_all_that_follows() {
     assert_eq!(run(&mut rig, 19, vec![execute(2, 3)]), (vec![], at(20)));
     assert_eq!(run(&mut rig, 20, vec![]), (vec![header(2)], at(30)));
     assert_eq!(run(&mut rig, 30, vec![]), (vec![header(3)], None));
+}
+
+#[test]
+fn blocks_become_final_without_waiting_for_the_backlog_behind_them() {
+    let mut host = Host::new(0);
+    host.options.slowdown = Duration::from_millis(10);
+    let mut rig = host.boot();
+    run(&mut rig, 0, (1..=9).map(|height| execute(2, height)).collect());
+    for now_ms in [10, 20, 30] {
+        run(&mut rig, now_ms, Vec::new());
+    }
+    let finalize = ExecutionJob::Finalize((1..=3).map(chain).cloned().collect());
+    assert_eq!(run(&mut rig, 40, vec![ExecutionWork::Job(finalize)]).0, [header(4)]);
+    assert_eq!(*rig.node.execution.final_state().header(), header(3));
 }

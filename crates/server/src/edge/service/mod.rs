@@ -21,6 +21,7 @@
 //! ```
 
 mod access;
+mod approvers;
 mod backup;
 mod balance_proof;
 mod balances;
@@ -31,6 +32,7 @@ mod floor;
 mod history;
 mod keys;
 mod live_feeds;
+mod payments;
 mod state;
 mod status;
 mod stream_watcher;

@@ -1,0 +1,44 @@
+"""Paying by id, with a bearer key and with a signing key."""
+
+import uuid
+from pathlib import Path
+
+import pytest
+from cluster import FUNDS, dev
+
+from kestrel import Conflict, InvalidProof, Linked, Receipt, Transfer, payment_id_of
+
+UETR = "eb6305c9-1f7f-49de-aed0-16487c27b42d"
+
+
+@pytest.mark.parametrize("flags", [[], ["--signed"]])
+def test_an_id_is_paid_once_and_its_parties_find_it(tmp_path: Path, flags: list[str]) -> None:
+    transfer = Transfer(101, 201, 5, "invoice")
+    with (
+        dev(tmp_path, 1, *flags) as cluster,
+        cluster.client(1) as bank,
+        cluster.client(1) as standby,
+        cluster.client(2) as payee,
+        cluster.client(3) as stranger,
+    ):
+        assert bank.payment(UETR) is None
+        first = bank.pay(UETR, transfer)
+        assert first.settled and standby.pay(UETR.upper(), transfer) == first
+        with pytest.raises(Conflict, match=UETR):
+            standby.pay(uuid.UUID(UETR), Transfer(101, 201, 6))
+        with pytest.raises(ValueError):
+            bank.pay("invoice-17", transfer)
+        linked = bank.pay(payment_id_of("invoice-17"), Linked((transfer, transfer)))
+        assert bank.balance(101).balance == FUNDS - 15
+
+        recorded = standby.payment(UETR)
+        assert recorded and (recorded.operation, recorded.decision) == (transfer, first)
+        assert [it.place for it in payee.find_payments(UETR).entries] == [first.place]
+        assert len(payee.find_payments(reference="invoice").entries) == 2
+        assert stranger.find_payments(UETR).entries == []
+
+        assert payee.receipt(linked.place).payment_id == payment_id_of("invoice-17")
+        text = payee.receipt(first.place).to_json()
+        assert Receipt.from_json(text, cluster.profile).payment_id == UETR
+        with pytest.raises(InvalidProof):
+            Receipt.from_json(text.replace(UETR, payment_id_of("other")), cluster.profile)
