@@ -10,6 +10,7 @@ pub(crate) mod identity;
 pub(crate) mod listener;
 pub(crate) mod mailbox;
 pub(crate) mod memory_size;
+pub(crate) mod settling;
 pub(crate) mod tcp;
 pub(crate) mod tls;
 pub mod usage;

@@ -31,25 +31,29 @@ use super::{
 };
 use crate::{
     edge::http::Rejection,
-    net::budget::{Lease, Work, in_turns},
+    net::{
+        budget::{Lease, Work, in_turns},
+        settling::Settling,
+    },
 };
 
 /// Large messages that may be decoded at once. Each can take fifty times its size meanwhile.
 const LARGE_DECODES_MAX: usize = 2;
+pub(super) const SUBMIT_STREAM: &str = "/kestrel.v1.Ledger/Submit";
 /// What a chunk of a response takes besides its bytes.
 pub(super) const CHUNK_BYTES: usize = 256;
 
 /// Where members' work runs.
 #[derive(Clone)]
 pub(crate) struct Runtimes {
-    pub(crate) settling: Handle,
+    pub(crate) settling: Arc<Settling>,
     pub(crate) reading: Handle,
 }
 
 /// What all calls share.
 pub(super) struct Api {
     routes: Router,
-    members: Runtimes,
+    pub(super) members: Runtimes,
     strangers: Handle,
     large_decodes: Semaphore,
 }
@@ -132,7 +136,7 @@ impl Call {
     pub(super) fn runtime(&self) -> Handle {
         match (self.connection.meter.member(), self.work) {
             (None, _) => self.api.strangers.clone(),
-            (Some(_), Work::Settling) => self.api.members.settling.clone(),
+            (Some(_), Work::Settling) => self.api.members.settling.in_use().handle.clone(),
             (Some(_), Work::Reading) => self.api.members.reading.clone(),
         }
     }
@@ -168,7 +172,7 @@ impl Call {
             refuse(&head, problem)
         } else {
             let (meter, path) = (&self.connection.meter, head.uri.path());
-            let is_stream = path == "/kestrel.v1.Ledger/Submit" || path.starts_with("/grpc.refl");
+            let is_stream = path == SUBMIT_STREAM || path.starts_with("/grpc.refl");
             let body = Upload::new(body, Framing::new(is_stream), meter, self.is_large_due.clone());
             head.extensions.insert(meter.clone());
             let request = Request::from_parts(head, Body::new(body));

@@ -15,7 +15,7 @@ use axum::{
     body::HttpBody,
     http::{Request, Response, request::Parts},
 };
-use futures_util::future::poll_fn;
+use futures_util::{FutureExt, future::poll_fn};
 use h2::{
     Ping, PingPong, Reason, RecvStream, SendStream,
     server::{self, SendResponse},
@@ -27,7 +27,7 @@ use tokio::{
 };
 
 use super::{
-    call::{Api, CHUNK_BYTES, Call, Chunk},
+    call::{Api, CHUNK_BYTES, Call, Chunk, SUBMIT_STREAM},
     connection::Connection,
     head,
     inbound::{self, Inbound},
@@ -135,11 +135,16 @@ async fn accept(
             continue;
         }
         let call = Call::new(api, connection, &head, admission);
-        let runtime = call.runtime();
+        let (runtime, is_long_lived) =
+            (call.runtime(), is_members && head.uri.path() == SUBMIT_STREAM);
         // Boxed, because a task that has ended keeps its size until it is joined.
         let call =
             arrival::scope(connection.read_quota.input.since(), run(call, head, body, responder));
-        calls.spawn_on(Box::pin(call), &runtime);
+        if is_long_lived {
+            calls.spawn(api.members.settling.clone().run(Box::pin(call)).map(drop));
+        } else {
+            calls.spawn_on(Box::pin(call), &runtime);
+        }
     }
     Ok(())
 }

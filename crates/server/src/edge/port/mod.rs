@@ -37,7 +37,6 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt},
     net::TcpStream,
     runtime::Handle,
-    task::JoinSet,
     time::sleep,
 };
 
@@ -46,7 +45,6 @@ pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
     edge::service::Service,
     net::{
-        beat::Beat,
         budget::{Capacity, ConnectionHandle, MeasuredStream, Meter, Work},
         capped::Capped,
         identity::{Identity, session},
@@ -71,7 +69,6 @@ pub(crate) struct ClientPort {
     pub(crate) service: Arc<Service>,
     pub(crate) routes: Router,
     pub(crate) runtimes: Runtimes,
-    pub(crate) beat: Arc<Beat>,
     pub(crate) connections: Gauge,
     pub(crate) known: KnownAddresses,
 }
@@ -142,13 +139,10 @@ impl ClientPort {
         }
         let proof = connection.proof.get().expect("it is set before the bell rings");
         self.known.add(connection.meter.handle.address, proof.clone());
-        // Dropping the set ends the conversation.
-        let mut moved = JoinSet::new();
-        moved.spawn_on(conversation, &self.runtimes.settling);
         tokio::select! {
             biased;
             reason = connection.until_uncertified() => Err(reason),
-            ended = moved.join_next() => ended.and_then(Result::ok).unwrap_or(Ok(())),
+            ended = self.runtimes.settling.clone().run(conversation) => ended.unwrap_or(Ok(())),
         }
     }
 
@@ -185,8 +179,8 @@ impl ClientPort {
             tls,
             read_quota: connection.read_quota.clone(),
             frames: is_http2.then(hpack::Frames::new),
-            beat: self.beat.clone(),
-            is_on_beat: None,
+            settling: self.runtimes.settling.clone(),
+            watcher: None,
         };
         if is_http2 {
             return Box::pin(http2::serve(api, connection, socket)).await;

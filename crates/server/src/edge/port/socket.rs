@@ -15,15 +15,18 @@ use std::{
 };
 
 use bytes::Buf;
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf},
+    runtime::{Handle, Id},
+};
 use tokio_rustls::server::TlsStream;
 
 use super::{hpack::Frames, urgency::Urgency};
 use crate::net::{
     arrival::{InputClock, Lag},
-    beat::Beat,
     budget::MeasuredStream,
     capped::Capped,
+    settling::Settling,
 };
 
 /// A read counts as at least this many bytes, because each TLS record has a cost of its own.
@@ -56,19 +59,31 @@ pub(super) struct Socket {
     pub(super) read_quota: Arc<ReadQuota>,
     /// If it carries HTTP/2.
     pub(super) frames: Option<Frames>,
-    pub(super) beat: Arc<Beat>,
+    pub(super) settling: Arc<Settling>,
     /// `None` while it is a stranger's.
-    pub(super) is_on_beat: Option<bool>,
+    pub(super) watcher: Option<Watcher>,
+}
+
+/// Who wakes a member's connection when it has input.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Watcher {
+    runtime: Id,
+    is_beat: bool,
 }
 
 impl Socket {
     /// Chooses who watches the socket, which is empty.
     fn choose_watcher(&mut self, context: &Context<'_>) {
-        let can_wait = self.read_quota.urgency.can_wait(Instant::now());
-        let (stream, beat) = (&self.tls.get_ref().0.stream, || self.beat.clone());
-        // A failure changes nothing, and either watcher will do.
-        if self.is_on_beat == Some(!can_wait) && stream.register_here(can_wait.then(beat)).is_ok() {
-            self.is_on_beat = Some(can_wait);
+        let (threads, is_beat) =
+            (self.settling.in_use(), self.read_quota.urgency.can_wait(Instant::now()));
+        let wanted = Watcher { runtime: threads.handle.id(), is_beat };
+        if self.watcher.is_none_or(|watcher| watcher == wanted) {
+            return;
+        }
+        let (_entered, beat) = (threads.handle.enter(), is_beat.then(|| threads.beat.clone()));
+        // A failure changes nothing, and any watcher will do.
+        if self.tls.get_ref().0.stream.register_here(beat).is_ok() {
+            self.watcher = Some(wanted);
             context.waker().wake_by_ref();
         }
     }
@@ -91,9 +106,9 @@ impl AsyncRead for Socket {
         if self.read_quota.has_moved.load(Relaxed) {
             self.read_quota.has_moved.store(false, Relaxed);
             self.tls.get_mut().0.adopt()?;
-            self.is_on_beat = Some(false);
+            self.watcher = Some(Watcher { runtime: Handle::current().id(), is_beat: false });
         }
-        let Self { tls, read_quota, frames, beat, is_on_beat } = &mut *self;
+        let Self { tls, read_quota, frames, settling, watcher } = &mut *self;
         while frames.as_ref().is_none_or(|frames| frames.output.is_empty()) {
             let left = read_quota.quantum_left.load(Relaxed);
             if left == 0 {
@@ -101,8 +116,13 @@ impl AsyncRead for Socket {
                 return Poll::Pending;
             }
             let input = Pin::new(&mut *tls).poll_fill_buf(context);
-            let unwatched =
-                || if *is_on_beat == Some(true) { beat.unwatched() } else { Duration::ZERO };
+            let unwatched = || {
+                if watcher.is_some_and(|it| it.is_beat) {
+                    settling.in_use().beat.unwatched()
+                } else {
+                    Duration::ZERO
+                }
+            };
             read_quota.input.note_read(input.is_ready(), unwatched);
             let Poll::Ready(input) = input? else {
                 self.choose_watcher(context);

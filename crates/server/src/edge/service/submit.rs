@@ -230,7 +230,8 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
                 .and_then(|at| self.service.gateway.instant(at))
                 .map(Instant::from_std);
             if let Some(at) = keep_alive_at.filter(|at| *at != self.keep_alive.deadline()) {
-                self.keep_alive.as_mut().reset(at);
+                // A new timer, since the old one may belong to a runtime that the stream has left.
+                self.keep_alive.set(tokio::time::sleep_until(at));
             }
             let open = self.ending.is_none();
             // Reading comes before replying, since what is read has the whole pipeline ahead of it.
