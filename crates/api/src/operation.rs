@@ -16,15 +16,17 @@ use crate::{
     proof::digest,
 };
 
+pub(crate) const REQUEST_COUNT: Invalid = Invalid("a batch holds from 1 to 1024 requests");
+
 /// Checks and converts the requests of one batch.
 pub fn requests(requests: Vec<pb::Request>) -> Result<Vec<Request>, Invalid> {
     if !(1..=BATCH_REQUESTS_MAX).contains(&requests.len()) {
-        return Err(Invalid("a batch holds from 1 to 1024 requests"));
+        return Err(REQUEST_COUNT);
     }
     requests.into_iter().map(Request::try_from).collect()
 }
 
-fn text(text: String) -> Result<Box<str>, Invalid> {
+pub(crate) fn text(text: String) -> Result<Box<str>, Invalid> {
     if text.len() > TEXT_BYTES_MAX {
         return Err(Invalid("a reference or a name holds at most 64 bytes"));
     }

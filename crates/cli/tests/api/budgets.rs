@@ -38,6 +38,7 @@ async fn send_long_links(member: &Caller) {
         signature: None,
         approval: None,
         since: None,
+        columns: None,
     }];
     let (sender, mut responses) = member.submit().await.unwrap();
     sender.send(pb::SubmitRequest { batches, ping: 0 }).await.unwrap();

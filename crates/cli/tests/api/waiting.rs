@@ -89,6 +89,7 @@ fn bulk_batch(client: u64, id: u64, reference: &str) -> pb::Batch {
         signature: None,
         approval: None,
         since: None,
+        columns: None,
     }
 }
 

@@ -469,6 +469,7 @@ async fn a_deposed_leader_orders_no_batch_that_relies_on_a_block_which_it_lacks(
             signature: None,
             approval: None,
             since: None,
+            columns: None,
         }
     };
     let kept = far.submit(2, Seq(1), one_cent()).await?.place.height;

@@ -140,6 +140,7 @@ async fn a_closed_replica_ends_a_members_stream() -> Result<()> {
         signature: None,
         approval: None,
         since: None,
+        columns: None,
     }];
     _ = sender.send(pb::SubmitRequest { batches, ping: 0 }).await;
     // A replica that holds a batch sends twenty of these a second.
@@ -326,6 +327,7 @@ async fn a_restore_changes_the_name_of_the_timeline() -> Result<()> {
                 signature: None,
                 approval: None,
                 since: None,
+                columns: None,
             }];
             sender.send(pb::SubmitRequest { batches, ping: 0 }).await?;
             while responses.message().await?.expect("it goes on").replies.is_empty() {}

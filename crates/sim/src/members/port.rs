@@ -303,7 +303,7 @@ impl Port {
             let may_read = !is_over && stream.session.has_room();
             let Some(message) = stream.unread.pop_front_if(|_| may_read) else { break };
             let work =
-                |batch: &pb::Batch| costs.batch + costs.request * batch.requests.len() as u32;
+                |batch: &pb::Batch| costs.batch + costs.request * batch.request_count() as u32;
             cost += costs.member_message + message.batches.iter().map(work).sum();
             let call = || {
                 self.next_call += 1;

@@ -270,7 +270,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
 
     fn receive(&mut self, message: pb::SubmitRequest) {
         let gateway = &self.service.gateway;
-        let requests = message.batches.iter().map(|batch| batch.requests.len() as u64).sum();
+        let requests = message.batches.iter().map(|batch| batch.request_count() as u64).sum();
         gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
         self.arrived_at = arrival::current();
         let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
