@@ -8,6 +8,9 @@ use kestrel_client::{Client, Options};
 use kestrel_lab::cluster::{Cluster, Spec, TIMEOUT, raise_open_files_limit, skip_outside_ci};
 use kestrel_types::{AccountId, Amount, MemberId, Operation, Outcome, ReplicaId, Transfer};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ID: ReplicaId = ReplicaId(0);
 const MEMBERS: u64 = 10_000;
 

@@ -248,8 +248,16 @@ impl Listener {
                 let passed = handshake_queue.pass(&stream, &handle, &queue, slot, is_known).await;
                 drop(file);
                 match passed {
-                    // Boxed only now, so that a silent connection does not pay for its size.
-                    Ok(()) => Box::pin(serve(stream, ConnectionHandle::new(address))).await,
+                    Ok(()) => {
+                        let handle = ConnectionHandle::new(address);
+                        if let Some(member @ Party::Member(_)) =
+                            handshake_queue.tokens.party_of(&stream)
+                        {
+                            handle.token.get_or_init(|| member);
+                        }
+                        // Boxed only now, so that a silent connection does not pay for its size.
+                        Box::pin(serve(stream, handle)).await
+                    }
                     Err(reason) => handshake_queue.usage.refuse(Party::Address(address), reason),
                 }
             });

@@ -7,6 +7,9 @@
 //! flood from a few addresses evicts nobody else. The share must hold all that honest callers behind
 //! one address open at once, or they would evict each other and leave the flood alone. Only one that has
 //! long been silent goes before those, since such connections would hold the set at no cost.
+//!
+//! Thousands of members may share an address, and after a blackout they all shake hands at once. So the first
+//! few connections that show a member's token count as that member's, and as younger than they are.
 
 use std::{
     cmp::Reverse,
@@ -27,12 +30,21 @@ use crate::net::usage::Party;
 
 /// A caller's first bytes follow its TCP handshake at once, with no round trip.
 const SILENCE_MAX: Duration = Duration::from_millis(500);
+/// How much younger a connection with a token counts as. Its client gives up a second after that.
+const TOKEN_GRACE: Duration = Duration::from_secs(4);
+/// Tokens can be replayed, so only this many of one member's connections get that.
+const GRACED_MAX: usize = 2;
+
+/// The order in which connections are evicted: by the time that they count as having come.
+type Arrival = (Instant, u64);
 
 /// What the budgets know of one connection.
 pub(crate) struct ConnectionHandle {
     pub(crate) address: IpAddr,
     /// Whose share of a set it takes.
     origin: Party,
+    /// Whose token was in its first bytes.
+    pub(crate) token: OnceLock<Party>,
     since: Instant,
     /// Set while the listener awaits its first byte.
     pub(crate) is_silent: AtomicBool,
@@ -52,8 +64,18 @@ impl ConnectionHandle {
     /// One that shares with all others of this party, whatever their addresses.
     pub(crate) fn counted_as(party: Party, address: IpAddr) -> Arc<Self> {
         let (origin, since) = (party.canonical(), Instant::now());
-        let (is_silent, held_bytes, socket, eviction, evicted) = Default::default();
-        Arc::new(Self { address, origin, since, is_silent, held_bytes, socket, eviction, evicted })
+        let (token, is_silent, held_bytes, socket, eviction, evicted) = Default::default();
+        Arc::new(Self {
+            address,
+            origin,
+            token,
+            since,
+            is_silent,
+            held_bytes,
+            socket,
+            eviction,
+            evicted,
+        })
     }
 
     /// Runs `work` to its end, or else says why the connection must close.
@@ -87,28 +109,36 @@ pub(crate) struct Slots {
 #[derive(Default)]
 struct Taken {
     arrivals: u64,
-    by_arrival: BTreeMap<u64, Arc<ConnectionHandle>>,
+    by_arrival: BTreeMap<Arrival, Arc<ConnectionHandle>>,
+    /// Those of them that count as their tokens' members'.
+    graced: BTreeMap<Arrival, Party>,
     /// The keys of `by_arrival` again. No set is empty.
-    by_address: HashMap<Party, BTreeSet<u64>, foldhash::fast::RandomState>,
+    by_address: HashMap<Party, BTreeSet<Arrival>, foldhash::fast::RandomState>,
     /// The size of each of those sets.
     by_count: BTreeSet<(usize, Party)>,
 }
 
 impl Taken {
-    fn insert(&mut self, handle: Arc<ConnectionHandle>) {
+    fn insert(&mut self, handle: Arc<ConnectionHandle>, share: usize) -> Arrival {
+        let held = |party: &Party| self.by_address.get(party).map_or(0, BTreeSet::len);
+        let member = handle.token.get().copied().filter(|it| held(it) < share.min(GRACED_MAX));
         self.arrivals += 1;
-        let arrival = self.arrivals;
-        self.edit(handle.origin, |own| own.insert(arrival));
+        let arrival =
+            (Instant::now() + member.map_or(Duration::ZERO, |_| TOKEN_GRACE), self.arrivals);
+        self.graced.extend(member.map(|member| (arrival, member)));
+        self.edit(member.unwrap_or(handle.origin), |own| own.insert(arrival));
         self.by_arrival.insert(arrival, handle);
+        arrival
     }
 
-    fn remove(&mut self, arrival: u64) -> Option<Arc<ConnectionHandle>> {
+    fn remove(&mut self, arrival: Arrival) -> Option<Arc<ConnectionHandle>> {
         let handle = self.by_arrival.remove(&arrival)?;
-        self.edit(handle.origin, |own| own.remove(&arrival));
+        let origin = self.graced.remove(&arrival).unwrap_or(handle.origin);
+        self.edit(origin, |own| own.remove(&arrival));
         Some(handle)
     }
 
-    fn edit(&mut self, origin: Party, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) {
+    fn edit(&mut self, origin: Party, change: impl FnOnce(&mut BTreeSet<Arrival>) -> bool) {
         let mut own = self.by_address.remove(&origin).unwrap_or_default();
         self.by_count.remove(&(own.len(), origin));
         assert!(change(&mut own), "an arrival is in every index or in none");
@@ -119,7 +149,7 @@ impl Taken {
     }
 
     /// The oldest of the address that has the most, if that is over its share.
-    fn over_share(&self, share: usize) -> Option<u64> {
+    fn over_share(&self, share: usize) -> Option<Arrival> {
         let (_, origin) = self.by_count.last().filter(|(count, _)| *count > share)?;
         self.by_address[origin].first().copied()
     }
@@ -131,14 +161,14 @@ impl Taken {
         self.evict(victim, "too_many_connections");
     }
 
-    fn evict(&mut self, arrival: Option<u64>, reason: &'static str) {
+    fn evict(&mut self, arrival: Option<Arrival>, reason: &'static str) {
         arrival.and_then(|arrival| self.remove(arrival)).inspect(|it| it.evict(reason));
     }
 }
 
 /// A connection's place among some [`Slots`], which it gives up when this is dropped.
 pub(crate) struct Slot {
-    arrival: u64,
+    arrival: Arrival,
     slots: Slots,
 }
 
@@ -159,7 +189,7 @@ impl Slots {
         let taken = self.taken.lock();
         let is_at_risk =
             taken.by_arrival.len() >= self.max && taken.over_share(self.share).is_none();
-        taken.by_arrival.values().next().filter(|_| is_at_risk).map(|oldest| oldest.since)
+        taken.by_arrival.keys().next().filter(|_| is_at_risk).map(|(since, _)| *since)
     }
 
     /// Half of the set is for whoever comes first, and the rest for parties within their shares.
@@ -176,11 +206,11 @@ impl Slots {
 
     pub(crate) fn take(&self, handle: &Arc<ConnectionHandle>) -> Slot {
         let taken = &mut *self.taken.lock();
-        taken.insert(handle.clone());
+        let arrival = taken.insert(handle.clone(), self.share);
         if taken.by_arrival.len() > self.max {
             taken.evict_oldest(self.share);
         }
-        Slot { arrival: taken.arrivals, slots: self.clone() }
+        Slot { arrival, slots: self.clone() }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -266,6 +296,28 @@ mod tests {
         assert!(!has_room());
         slots.until_room(AGE).await;
         assert!(began.elapsed() >= AGE);
+    }
+
+    #[tokio::test]
+    async fn members_behind_one_address_wait_for_each_other_and_a_replayed_token_keeps_nobody_out()
+    {
+        let with_token = |member| {
+            let handle = ConnectionHandle::new(Ipv4Addr::LOCALHOST.into());
+            handle.token.get_or_init(|| Party::Member(kestrel_types::MemberId(member)));
+            handle
+        };
+        for (members, has_room) in [([1, 2, 3, 4, 5, 6], false), ([1, 66, 66, 66, 66, 66], true)] {
+            let (slots, handles) = (Slots::new(6, 2), members.map(with_token));
+            let held = handles.each_ref().map(|handle| slots.take(handle));
+            assert_eq!(
+                slots.until_room(Duration::from_secs(60)).now_or_never().is_some(),
+                has_room
+            );
+            drop(slots.take(&with_token(7)));
+            assert!(handles[if has_room { 1 + GRACED_MAX } else { 0 }].is_evicted());
+            drop(held);
+            assert!(slots.taken.lock().graced.is_empty());
+        }
     }
 
     #[test]
