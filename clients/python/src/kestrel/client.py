@@ -14,17 +14,21 @@ from .continuity import Continuity, height_of
 from .driver import Driver, M
 from .events import FeedPage, FoundPayments, feed_page
 from .model import (
+    Accept,
     Account,
     BalancePage,
     Decision,
     FeedEntry,
     LogEntry,
     Member,
+    Offer,
     OpenHold,
     Operation,
     Place,
     Recorded,
+    Reject,
     Statement,
+    Transfer,
     whole,
 )
 from .outbox import SECOND_LEDGER, End
@@ -79,6 +83,9 @@ class Client:
 
     If the cluster requires client certificates, `certificate` is the PEM text that the operator
     issued: the certificate, and its private key.
+
+    With `prefer_observers`, reads and feeds go to the observers that the profile lists, and to the
+    voters only while none serves.
     """
 
     def __init__(
@@ -88,6 +95,7 @@ class Client:
         deadline_s: float = 30.0,
         *,
         certificate: str | None = None,
+        prefer_observers: bool = False,
         signature_lifetime_s: float = 300.0,
     ) -> None:
         own = MemberKey(key, profile.cluster, signature_lifetime_s)
@@ -96,7 +104,14 @@ class Client:
         self.member = own.member
         self._profile, self._deadline_s = profile, deadline_s
         self._continuity = Continuity()
-        self._driver = Driver(profile, own.bearer, certificate, self._continuity, own.sign)
+        self._driver = Driver(
+            profile,
+            own.bearer,
+            certificate,
+            self._continuity,
+            own.sign,
+            asks="observers first" if prefer_observers else "voters",
+        )
         self._date = own.date
         self._close = weakref.finalize(self, self._driver.close)
         self._token, self._token_lock = 0, threading.Lock()
@@ -139,6 +154,11 @@ class Client:
     def replica(self) -> int | None:
         """The replica that it sends to now."""
         return self._driver.gateway()
+
+    @property
+    def observer(self) -> int | None:
+        """The observer that its reads go to now, if it prefers observers."""
+        return self._driver.observer()
 
     def submit(
         self, client: int, seq: int, operation: Operation, *, timeline: int | None = None
@@ -194,6 +214,36 @@ class Client:
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 operations, each under its id, and gives each one's result."""
         return self._send(0, [model.wire_payment(*it) for it in payments], timeline, since=since)
+
+    def offer(self, payment_id: str | uuid.UUID, transfer: Transfer, lifetime_ms: int) -> Decision:
+        """Reserves the money of `transfer` until its payee answers, or for `lifetime_ms`.
+
+        That it has `settled` means only that the offer was made. It is as safe to repeat as `pay`.
+        """
+        return self.pay(payment_id, Offer(transfer, lifetime_ms))
+
+    def accept(self, payer: int, payment_id: str | uuid.UUID) -> Decision:
+        """Accepts an offer of the member `payer`. It has `settled` exactly if the offer was paid.
+
+        Any process of the member may call it again, and is told how and where the offer ended.
+        """
+        return self._answer(Accept(payer, str(payment_id)))
+
+    def reject(self, payer: int, payment_id: str | uuid.UUID, reason: str) -> Decision:
+        """Likewise rejects one. `reason` is an ISO 20022 status reason code, such as `AC04`."""
+        return self._answer(Reject(payer, str(payment_id), reason))
+
+    def answer_batch(
+        self, answers: Sequence[Accept | Reject]
+    ) -> list[Decision | errors.KestrelError]:
+        """Answers up to 1,024 offers in one round trip, and gives each one's result."""
+        return self._send(0, [model.wire_request(0, answer) for answer in answers], None)
+
+    def _answer(self, answer: Accept | Reject) -> Decision:
+        [result] = self.answer_batch([answer])
+        if isinstance(result, errors.KestrelError):
+            raise result
+        return result
 
     def _send(
         self,
@@ -402,13 +452,13 @@ class Client:
             if not request.HasField("to_height") or request.to_height > page.height:
                 request.to_height = page.height
 
-    def feed(self, cursor: Place | None = None) -> "Feed":
-        """The member's requests and incoming payments from `cursor` on, or from now."""
+    def feed(self, cursor: Place | None = None, *, only_events: bool = False) -> "Feed":
+        """The member's requests, incoming payments and events from `cursor` on, or from now."""
         if cursor is None:
             # Only a replica can make a cursor that names its timeline.
             now = self._read("Ledger/ReadFeed", ledger_pb2.FeedRequest(), ledger_pb2.FeedPage).next
             cursor = Place(now.height, now.index)
-        return Feed(self, cursor)
+        return Feed(self, cursor, only_events)
 
     def log(self, from_height: int = 1, to_height: int | None = None) -> Iterator[LogEntry]:
         """For the operator: every request in these final blocks, by default up to the newest.
@@ -520,8 +570,8 @@ class Feed:
     Save `cursor` together with the effects of the entries before it, and resume from there.
     """
 
-    def __init__(self, client: Client, cursor: Place) -> None:
-        self._client, self.cursor = client, cursor
+    def __init__(self, client: Client, cursor: Place, only_events: bool = False) -> None:
+        self._client, self.cursor, self._only_events = client, cursor, only_events
 
     def next(self) -> list[FeedEntry]:
         """The next entries in the order of the log, or none after waiting a second for them.
@@ -535,7 +585,7 @@ class Feed:
         cursor = ledger_pb2.Cursor(
             height=whole(self.cursor.height), index=whole(self.cursor.position)
         )
-        request = ledger_pb2.FeedRequest(cursor=cursor)
+        request = ledger_pb2.FeedRequest(cursor=cursor, only_events=self._only_events or None)
         page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage, FEED_WAIT_S)
         found = feed_page(page)
         self.cursor = Place(page.next.height, page.next.index)

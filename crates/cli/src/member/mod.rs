@@ -5,6 +5,7 @@
 //! with 1 if it could not do its work. Once a request is sent, neither a signal to stop nor output that cannot be
 //! written changes that.
 
+mod add_key;
 mod administer;
 mod date;
 mod describe;
@@ -13,6 +14,8 @@ mod floor;
 mod history;
 mod limits;
 mod number;
+mod observer;
+mod offer;
 mod order;
 mod order_file;
 mod pay;
@@ -43,6 +46,8 @@ pub(crate) enum Command {
     Transfer(pay::TransferArgs),
     /// Reserve money, then confirm or release it.
     Hold(pay::HoldArgs),
+    /// Offer a payment that settles only if the payee accepts it, or answer an offer.
+    Offer(offer::Args),
     /// Take money out of the ledger, for the operator to pay out.
     Withdraw(withdraw::Args),
     /// Show an account's balance.
@@ -71,6 +76,8 @@ pub(crate) enum Command {
     Order(order::Args),
     /// Show the first height that the replicas retain, or raise it by hand, as the operator.
     Floor(floor::Args),
+    /// Add, list or remove the replicas that only serve reads, as the operator.
+    Observer(observer::Args),
     /// Show the ledger's date, or confirm a jump of over a day, as the operator.
     Date(date::Args),
 }
@@ -79,6 +86,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
     match command {
         Command::Transfer(args) => pay::transfer(args, json).await,
         Command::Hold(args) => pay::hold(args, json).await,
+        Command::Offer(args) => offer::run(args, json).await,
         Command::Withdraw(args) => withdraw::run(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,
         Command::Request(args) => read::request(args, json).await,
@@ -89,6 +97,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Verify(args) => proof::verify(&args, json).await,
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
+        Command::Observer(args) => observer::run(args, json).await,
         Command::Policy(args) => policy::run(args, json).await,
         Command::Order(args) => order::run(args, json).await,
         Command::Floor(args) => floor::run(args, json).await,

@@ -1,7 +1,9 @@
 //! The operator's commands in plain words, for those who approve them. Every field is shown.
 
 use kestrel_api::pb;
-use kestrel_types::{Admin, Amount, Credential, Identity, MemberId, Policy, Role};
+use kestrel_types::{
+    Admin, Amount, Credential, Epoch, Identity, MemberId, Policy, Role, Roster, RosterEntry,
+};
 
 /// One sentence on what a command does.
 pub(super) fn command(admin: &Admin) -> String {
@@ -25,6 +27,7 @@ pub(super) fn command(admin: &Admin) -> String {
                 without.iter().map(|id| format!(" Replica {id} need not be able to run it."));
             format!("Put rules version {rules} in force for good.{}", String::from_iter(left_out))
         }
+        Admin::SetRoster { roster: ref new } => roster(new),
         // JSON leaves some characters as they are that a terminal would act on.
         _ => {
             let fields = kestrel_api::json::encode(&pb::Admin::from(admin)).to_string();
@@ -46,6 +49,18 @@ pub(crate) fn policy(Policy { requires_signatures, approvals }: Policy) -> Strin
             format!("Signatures are required, and an order needs {approvals} of the approvers.")
         }
     }
+}
+
+fn roster(Roster { previous, epoch: Epoch(epoch), replicas }: &Roster) -> String {
+    let entries = replicas.iter().map(|(id, RosterEntry { role, key, peer_address, client_address })| {
+        let key = hex::encode(key.to_bytes());
+        format!(" {role:?} {id} has the key {key}, and is at {peer_address:?} and {client_address:?}.")
+    });
+    format!(
+        "Replace the roster with the hash {previous}, in epoch {epoch}. These observers, and no \
+         others, can READ THE WHOLE LEDGER.{}",
+        String::from_iter(entries)
+    )
 }
 
 fn added_key(Identity { member, key }: Identity, credential: Credential) -> String {

@@ -85,6 +85,7 @@ pub(crate) struct Chain {
     candidates: BTreeMap<Height, Vec<Candidate>>,
     fates: BTreeMap<(ClientId, Seq), Fate>,
     pub(crate) payment_ids: super::payment_ids::PaymentIds,
+    pub(crate) offers: super::offers::Offers,
     retired: BTreeSet<ClientId>,
 }
 
@@ -100,6 +101,7 @@ impl Chain {
             candidates,
             fates,
             payment_ids: Default::default(),
+            offers: Default::default(),
             retired,
         }
     }
@@ -277,6 +279,12 @@ impl Chain {
         self.payment_ids.record(executed, self.floor())?;
         let mut balances = self.tip().balances();
         let mut credit = |account: AccountId, amount| balances[account.0 as usize - 1] += amount;
+        for payment in
+            self.offers.record(executed, self.reference.final_state().globals().elapsed)?
+        {
+            credit(payment.from, -(payment.amount.0 as i64));
+            credit(payment.to, payment.amount.0 as i64);
+        }
         for (index, (client, request)) in (0..).zip(executed.body.requests()) {
             let (seq, operation) = (request.seq, &request.operation);
             let is_retired = self.is_retired(client);
