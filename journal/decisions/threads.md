@@ -1,6 +1,6 @@
 # Who waits for whom inside a replica
 
-**Status:** partly replaced by [senders that write to their own sockets](../measurements/tail.md).
+**Status:** partly replaced by [senders that write to their own sockets](../measurements/tail.md), and by [running small blocks to completion](data-path.md).
 
 **Summary:** A plain thread for the protocol, apart from its sockets, with locked queues in place of channels.
 
