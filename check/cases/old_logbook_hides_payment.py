@@ -27,7 +27,7 @@ with connect() as bank, Logbook(bank, 7, path) as logbook:
     told.append(logbook.submit("invoice-1", PAYMENT).settled)
     shutil.copy(path, copy)
     # This is the first half of `submit`. The second is played below, through a replica that is stopped.
-    seq, _ = logbook._bind("invoice-2")
+    [request] = logbook._enter([("invoice-2", PAYMENT)])
 
 slow = (cluster.status()["replicas"][0]["leader"] + 1) % 3
 cluster.running[slow].send_signal(signal.SIGSTOP)
@@ -35,7 +35,14 @@ cluster.running[slow].send_signal(signal.SIGSTOP)
 threads = Path(f"/proc/{cluster.running[slow].pid}/task")
 while any("State:\tT" not in it.read_text() for it in threads.glob("*/status")):
     time.sleep(0.01)
-body = {"client": "7", "seq": str(seq), "from": "101", "to": "205", "amount": "1000"}
+body = {
+    "client": "7",
+    "seq": str(request.seq),
+    "payment_id": request.payment_id,
+    "from": "101",
+    "to": "205",
+    "amount": "1000",
+}
 in_flight = threading.Thread(
     target=lambda: told.append(cluster.api(slow, "/v1/transfers", body).get("verdict") == "settled")
 )

@@ -138,9 +138,7 @@ def test_a_logbook_resumes_and_refuses_to_forget(cluster: Dev) -> None:
             with pytest.raises(kestrel.LogbookError, match="another process"):
                 Logbook(bank, 7, path)
         old = path.read_bytes()
-        heading = b"kestrel logbook v4 member 1 client 7 id [0-9a-f]{32} "
-        heading += b"[0-9a-f]{16} 0{16} 0{16} [0-9a-f]{8}\n"
-        assert re.fullmatch(heading + rb"[0-9a-f]{8}\*\+ a\n", old)
+        assert re.fullmatch(rb"kestrel logbook v5 member 1 client 7\n[0-9a-f]{8} > a\n", old)
         path.write_bytes(old + b"tor")
         with Logbook(bank, 7, path) as logbook:
             assert logbook.submit("a", pay) == first
@@ -153,11 +151,16 @@ def test_a_logbook_resumes_and_refuses_to_forget(cluster: Dev) -> None:
                 Logbook(bank, 7, path)
 
 
-def test_a_new_logbook_takes_no_number_that_is_in_flight(cluster: Dev) -> None:
+def test_a_new_logbook_neither_repeats_nor_hides_a_payment_in_flight(cluster: Dev) -> None:
     path = cluster.home / "logbook"
     with cluster.client(1) as bank:
         with Logbook(bank, 7, path) as logbook:
-            logbook._bind("in flight")
+            in_flight = logbook._enter([("in flight", pay := Transfer(101, 201, 5))])
+        path.unlink()
+        with Logbook(bank, 7, path) as logbook:
+            other, again = logbook.submit_many([("other", pay), ("in flight", pay)])
+        assert bank._send(7, in_flight, None) == [again] != [other]
+        assert bank.balance(101).balance == FUNDS - 10
         path.unlink()
         for _ in range(2):
             with pytest.raises(kestrel.LogbookError, match="emptied"):
@@ -268,7 +271,7 @@ def test_no_old_copy_of_a_retired_logbook_calls_a_paid_invoice_unpaid(cluster: D
     with cluster.client(0) as operator, cluster.client(1) as bank:
         with Logbook(bank, 7, path) as logbook:
             decisions = {"first": logbook.submit("first", pay)}
-            logbook._bind("unsent")
+            logbook._enter([("unsent", pay)])
             decisions["last"] = logbook.submit("last", pay)
         retire = wire.Admin(retire_clients=wire.RetireClients(member=1, first=7, last=7))
         assert operator.submit(8, 1, retire).settled

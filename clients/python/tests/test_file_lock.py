@@ -13,15 +13,16 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from test_forgetting import PAY, Ledger
+from forgetful import PAY, Ledger
 
 from kestrel import Logbook, LogbookError
+from kestrel.logbook_file import LogbookFile
 
 
 @contextlib.contextmanager
-def child_of(logbook: Logbook) -> Iterator[None]:
+def child_of(file: LogbookFile) -> Iterator[None]:
     """It has the file, as a forked worker does, and as any child does until it runs its program."""
-    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[logbook._file.fileno()]):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.raw.fileno()]):
         yield
 
 
@@ -32,8 +33,8 @@ def test_a_child_does_not_keep_a_closed_logbook_locked(
     ledger: Any = Ledger()
     with contextlib.ExitStack() as children:
 
-        def fail(logbook: Logbook, _: object) -> None:
-            children.enter_context(child_of(logbook))
+        def fail(failing: Any, *_: object) -> None:
+            children.enter_context(child_of(getattr(failing, "_file", failing)))
             raise OSError("the disk is full")
 
         with monkeypatch.context() as patch, contextlib.suppress(OSError):
@@ -41,9 +42,9 @@ def test_a_child_does_not_keep_a_closed_logbook_locked(
                 patch.setattr(Logbook, "_open", fail)
             logbook = Logbook(ledger, 7, tmp_path / "logbook")
             if ending == "failed write":
-                patch.setattr(Logbook, "_write", fail)
+                patch.setattr(LogbookFile, "_write", fail)
                 logbook.submit("invoice", PAY)
-            children.enter_context(child_of(logbook))
+            children.enter_context(child_of(logbook._file))
             logbook.close()
         with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
             assert logbook.submit("invoice", PAY).settled
@@ -55,7 +56,7 @@ def test_a_child_that_closes_the_logbook_leaves_it_locked(
     ledger: Any = Ledger()
     logbook = Logbook(ledger, 7, tmp_path / "logbook")
     # The two processes change roles, so that the test need not fork beside gRPC's threads.
-    with child_of(logbook):
+    with child_of(logbook._file):
         with monkeypatch.context() as child:
             child.setattr(os, "getpid", os.getppid)
             logbook.close()
@@ -68,7 +69,7 @@ def test_a_write_that_the_kernel_refuses_unlocks_the_file(tmp_path: Path, room: 
     ledger: Any = Ledger()
     path, limits = tmp_path / "logbook", resource.getrlimit(resource.RLIMIT_FSIZE)
     logbook = Logbook(ledger, 7, path)
-    with child_of(logbook):
+    with child_of(logbook._file):
         resource.setrlimit(resource.RLIMIT_FSIZE, (path.stat().st_size + room, limits[1]))
         try:
             with pytest.raises(OSError, match="too large"):
@@ -81,14 +82,14 @@ def test_a_write_that_the_kernel_refuses_unlocks_the_file(tmp_path: Path, room: 
 
 FORK_DURING_A_WRITE = """
 import os, sys
-from test_forgetting import PAY, Ledger
+from forgetful import PAY, Ledger
 from kestrel import Logbook
 
 ledger, (wait, wake) = Ledger(), os.pipe()
 first = Logbook(ledger, 7, sys.argv[1])
 
 def fork_after_write(frame, event, function):
-    if event == "c_return" and function == first._file.write and os.fork() == 0:
+    if event == "c_return" and function == first._file.raw.write and os.fork() == 0:
         os.close(wake)
         os.read(wait, 1)
         first.close()

@@ -2,107 +2,225 @@
 
 import contextlib
 import os
-from collections.abc import Callable
+from collections import Counter
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import pytest
+from forgetful import PAY, Ledger
 
 from kestrel import (
-    Conflict,
     Decision,
+    KestrelError,
     Logbook,
     LogbookError,
-    Place,
-    Profile,
-    Recorded,
-    Recovered,
     Retired,
     TooOld,
-    Transfer,
     Unknown,
+    payment_id_of,
 )
-from kestrel.logbook import BINDINGS, _mark_of
-from kestrel.v1.ledger_pb2 import GetClientResponse, SeqRange
-
-PAY = Transfer(101, 201, 5)
 
 
-class Ledger:
-    """The numbers of one client. `None` stands for a request that is past retention."""
-
-    member, _profile = 1, Profile(b"cluster", "", ())
-
-    def __init__(self) -> None:
-        self.requests = dict[int, Transfer | None]()
-        # What happens while the next request under a number is on its way.
-        self.before = dict[int, Callable[[], None]]()
-        # The height that each number's request named. A request's own is its place in `requests`.
-        self.named = dict[int, int]()
-        self.timeline = 0
-
-    def submit(self, client: int, seq: int, operation: Transfer) -> Decision:
-        self.before.pop(seq, lambda: None)()
-        first = self.requests.setdefault(seq, operation)
-        if first != operation:
-            raise Conflict() if first else TooOld()
-        return self._decision(seq)
-
-    def status(self, client: int, seq: int, freshness: str) -> Recorded | None:
-        if seq not in self.requests:
-            return None
-        if not (first := self.requests[seq]):
-            raise TooOld()
-        return Recorded(client, seq, first, self._decision(seq))
-
-    def _decision(self, seq: int) -> Decision:
-        return Decision(Place(list(self.requests).index(seq), 0))
-
-    def ordered_by_a_deposed_leader(
-        self, log: dict[int, Transfer | None], final: int, seqs: list[int]
-    ) -> dict[int, Transfer | None]:
-        """Its `log`, of which so many requests are `final`, once these have reached it too."""
-        return log | {seq: self.requests[seq] for seq in seqs if self.named[seq] < final}
-
-    def recover(self, kept: dict[int, Transfer | None]) -> None:
-        self.requests, self.timeline = dict(kept), self.timeline + 1
-
-    def _submit_in(
-        self, timeline: int, client: int, seq: int, operation: Transfer, after_height: int = 0
-    ) -> Decision:
-        self.before.pop(seq, lambda: None)()
-        if timeline < self.timeline:
-            raise Recovered
-        assert after_height < len(self.requests), "no replica would ever take it"
-        self.named[seq] = after_height
-        return self.submit(client, seq, operation)
-
-    def _used(self, client: int) -> GetClientResponse:
-        used = [SeqRange(first=it, last=it) for it in sorted(self.requests)]
-        height = max(len(self.requests) - 1, 0)
-        return GetClientResponse(used=used, height=height, timeline=self.timeline)
-
-
-def two_holders(home: Path, kind: type[Ledger] = Ledger) -> tuple[Any, Logbook, Logbook]:
-    ledger: Any = kind()
+def two_holders(home: Path) -> tuple[Any, Logbook, Logbook]:
+    ledger: Any = Ledger()
     active = Logbook(ledger, 7, home / "active")
     (home / "standby").write_bytes((home / "active").read_bytes())
     return ledger, active, Logbook(ledger, 7, home / "standby")
 
 
-def test_past_retention_only_the_copy_that_won_opens(tmp_path: Path) -> None:
+class Story:
+    """Copies of a logbook pay a few names with equal transfers, amid faults."""
+
+    def __init__(self, home: Path, seed: int, copies: int) -> None:
+        self.random, self.paths = Random(seed), [home / f"{seed}-{it}" for it in range(copies)]
+        self.ledger: Any = Ledger()
+        self.ledger.meanwhile = self.interrupt
+        self.open, self.busy = dict[Path, Logbook](), set[Path]()
+        # Every log that there has been, and so all that a recovery or a restore may bring back.
+        self.logs: list[list[Any]] = [[]]
+        self.ends = Counter[str]()
+
+    def interrupt(self) -> None:
+        self.note(self.ledger.log)
+        if self.random.random() < 0.2:
+            self.step()
+        if self.random.random() < 0.03:
+            raise Unknown
+
+    def note(self, log: list[Any]) -> None:
+        ids = [it.request.payment_id for it in log]
+        assert len(ids) == len(set(ids)), "a name is paid twice"
+        if log != self.logs[-1]:
+            self.logs.append(list(log))
+
+    def step(self) -> None:
+        ledger, random, luck = self.ledger, self.random, self.random.random()
+        idle = [it for it in self.paths if it not in self.busy]
+        if luck < 0.1:
+            ledger.expire()
+        elif luck < 0.2:
+            self.recover()
+        elif luck < 0.22:
+            ledger.is_retired = True
+        elif luck < 0.3 and ledger.sent:
+            ledger.execute(*random.choice(ledger.sent))
+        elif idle and luck < 0.45:
+            path, source = random.choice(idle), random.choice(self.paths)
+            if logbook := self.open.pop(path, None):
+                logbook.close()
+            if luck < 0.36 and source != path:
+                path.write_bytes(source.read_bytes() if source.exists() and luck < 0.35 else b"")
+        elif idle:
+            self.pay(random.choice(idle), random.sample("abcdefgh", random.randint(1, 3)))
+        self.note(ledger.log)
+
+    def recover(self) -> None:
+        """It keeps a part of any log, or a deposed leader's, which holds other attempts."""
+        ledger, random = self.ledger, self.random
+        if random.random() < 0.5:
+            kept = random.choice(self.logs)
+            kept = kept[: random.randint(0, len(kept))]
+        else:
+            del ledger.log[random.randint(ledger.expired, len(ledger.log)) :]
+            for attempt in random.sample(ledger.sent, min(len(ledger.sent), 5)):
+                ledger.execute(*attempt)
+            kept = ledger.log
+        ledger.recover(kept)
+        ledger.is_retired &= random.random() < 0.3
+
+    def pay(self, path: Path, names: list[str]) -> None:
+        self.busy.add(path)
+        before = len(self.logs) - 1
+        ends: list[Any]
+        try:
+            if path not in self.open:
+                self.open[path] = Logbook(self.ledger, 7, path)
+            ends = self.open[path].submit_many((name, PAY) for name in names)
+        except KestrelError as error:
+            ends = [error] * len(names)
+        self.busy.remove(path)
+        for name, end in zip(names, ends, strict=True):
+            self.ends[type(end).__name__] += 1
+            id = payment_id_of(f"logbook 7 {name}")
+            heights = [
+                {at for at, it in enumerate(log, 1) if it.request.payment_id == id}
+                for log in self.logs[before:]
+            ]
+            if isinstance(end, Decision):
+                assert {end.place.height} in heights, "it is told of another name's payment"
+            elif isinstance(end, Retired):
+                assert set() in heights, "that is a licence to pay it again"
+            elif isinstance(end, LogbookError):
+                assert len(self.paths) > 1 or "retired" in str(end), "a sole holder is refused"
+            elif isinstance(end, TooOld):
+                assert len(self.logs) > 1, "nothing can be past retention"
+            else:
+                assert isinstance(end, Unknown)
+
+
+@pytest.mark.parametrize("copies", [1, 2, 3])
+def test_no_story_pays_a_name_twice_tells_a_false_answer_or_stops_a_sole_holder(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, copies: int
+) -> None:
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    ends = Counter[str]()
+    for seed in range(1500):
+        story = Story(tmp_path, seed, copies)
+        for _ in range(30):
+            story.step()
+        for logbook in story.open.values():
+            logbook.close()
+        for path in story.paths:
+            path.unlink(missing_ok=True)
+        ends += story.ends
+    assert set(ends) == {"Decision", "Retired", "LogbookError", "TooOld", "Unknown"}
+    assert ends.most_common(1)[0][0] in ("Decision", "LogbookError") and ends["Decision"] > 10_000
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+@pytest.mark.parametrize("is_past_retention", [False, True])
+def test_only_the_copy_that_went_on_after_a_recovery_goes_on(
+    tmp_path: Path, is_past_retention: bool, is_reopened: bool
+) -> None:
     ledger, active, standby = two_holders(tmp_path)
-    with active, standby, pytest.raises(LogbookError):
+    with active, standby:
+        active.submit("lost", PAY)
+        ledger.recover([])
+        standby.submit("invoice", PAY)
+        if is_past_retention:
+            ledger.expire()
+        for name in "invoice", "lost", "new":
+            with pytest.raises(LogbookError, match="copy that was last in use"):
+                if is_reopened:
+                    active.close()
+                    Logbook(ledger, 7, tmp_path / "active")
+                active.submit(name, PAY)
+        assert standby.submit("next", PAY).settled
+    assert len(ledger.log) == 2
+
+
+def test_past_retention_a_sole_holder_goes_on_after_each_loss(tmp_path: Path) -> None:
+    ledger: Any = Ledger()
+    for n in range(3):
+        with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+            assert logbook.submit(f"lost {n - 1}", PAY).settled
+            ledger.expire()
+            logbook.submit(f"lost {n}", PAY)
+        ledger.recover(ledger.log[:-1])
+
+
+@pytest.mark.parametrize("step", range(3))
+def test_a_call_that_a_recovery_overtakes_is_made_again(tmp_path: Path, step: int) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    steps = iter(range(100))
+    with active, standby:
         active.submit("a", PAY)
-        standby.submit("b", PAY)
-    ledger.requests = dict.fromkeys(ledger.requests)
-    with pytest.raises(LogbookError, match="copy"):
-        Logbook(ledger, 7, tmp_path / "standby")
+        ledger.meanwhile = lambda: next(steps) == step and ledger.recover([])
+        assert active.submit("b", PAY).settled
+    assert len(ledger.log) == (step < 2)
+
+
+def test_a_refused_name_stays_refused_after_a_recovery_has_lost_that(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    with active, standby:
+        ledger.refuses = True
+        refusal = active.submit("a", PAY)
+    ledger.refuses = False
+    ledger.recover([])
     with Logbook(ledger, 7, tmp_path / "active") as active:
-        assert active._bind("b")[0] == 2
+        assert (active.submit("a", PAY), refusal.settled, ledger.log) == (refusal, False, [])
 
 
-def test_a_bad_last_line_is_dropped_only_if_the_ledger_never_bound_it(tmp_path: Path) -> None:
+def test_past_retention_a_retired_logbook_opens_with_two_reads_and_outlasts_that(
+    tmp_path: Path,
+) -> None:
+    ledger: Any = Ledger()
+    with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+        logbook.submit_many((str(name), PAY) for name in range(50))
+    ledger.expire()
+    ledger.is_retired, ledger.reads = True, 0
+    Logbook(ledger, 7, tmp_path / "logbook").close()
+    assert ledger.reads == 2
+    ledger.recover(ledger.log)
+    ledger.is_retired = False
+    with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
+        assert logbook.submit("next", PAY).settled
+
+
+def test_a_logbook_gives_out_no_numbers(tmp_path: Path) -> None:
+    _, active, standby = two_holders(tmp_path)
+    with active, standby, pytest.raises(LogbookError, match="gives out no numbers"):
+        assert [it for it in dir(active) if it[0] != "_"] == [
+            "close",
+            "seq",
+            "submit",
+            "submit_many",
+        ]
+        active.seq("invoice")
+
+
+def test_a_bad_last_line_is_dropped_only_if_the_ledger_never_saw_it(tmp_path: Path) -> None:
     ledger: Any = Ledger()
     path = tmp_path / "logbook"
     with Logbook(ledger, 7, path) as logbook:
@@ -113,375 +231,12 @@ def test_a_bad_last_line_is_dropped_only_if_the_ledger_never_bound_it(tmp_path: 
         Logbook(ledger, 7, path)
     assert path.read_bytes() == whole[:-1] + b"\v"
 
-    # A power cut kept only the second of a line's two sectors.
-    path.write_bytes(whole + bytes(13) + b"voice-18\n")
+    # A power cut kept only the second of two sectors.
+    path.write_bytes(whole + bytes(13) + b"voice-18\n12345678 > invoice-19\n")
     for _ in range(2):
         with Logbook(ledger, 7, path) as logbook:
-            assert [logbook._bind(name)[0] for name in "ab"] == [1, 2]
-
-
-def test_a_new_logbook_takes_both_its_ranges_when_it_opens(tmp_path: Path) -> None:
-    ledger: Any = Ledger()
-    with Logbook(ledger, 7, tmp_path / "logbook"):
-        assert set(ledger.requests) == {0, BINDINGS}
-
-
-def test_a_holder_that_stays_open_through_a_recovery_shares_no_number(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active.submit("a", PAY)
-        ledger.recover(kept)
-        standby.submit("b", PAY)
-        with pytest.raises(LogbookError):
-            active.submit("a", PAY)
-
-
-@pytest.mark.parametrize("on_its_way", [BINDINGS + 2, 2])
-def test_a_recovery_in_the_middle_of_a_call_gives_no_answer_of_the_other_copy(
-    tmp_path: Path, on_its_way: int
-) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    kept = dict(ledger.requests)
-
-    def recover() -> None:
-        ledger.recover(kept)
-        standby.submit("b", PAY)
-
-    with active, standby:
-        active.submit("a", PAY)
-        ledger.before[on_its_way] = recover
-        with pytest.raises(LogbookError):
-            active.submit("c", PAY)
-    assert 2 not in ledger.requests
-    with pytest.raises(LogbookError):
-        Logbook(ledger, 7, tmp_path / "active")
-
-
-@pytest.mark.parametrize("on_its_way", [BINDINGS + 2, 2])
-def test_a_payment_that_outlives_its_binding_is_not_made_by_the_copy_too(
-    tmp_path: Path, on_its_way: int
-) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    kept = dict(ledger.requests)
-
-    def recover() -> None:
-        ledger.recover(kept)
-        standby.submit("c", PAY)
-
-    with active, standby:
-        active.submit("a", PAY)
-        ledger.before[on_its_way] = recover
-        with pytest.raises(LogbookError):
-            active.submit("c", PAY)
-        assert list(ledger.requests.values()).count(PAY) == 1
-        assert standby.submit("d", PAY).settled
-
-
-def test_a_payment_that_the_application_sends_itself_is_not_made_by_the_copy_too(
-    tmp_path: Path,
-) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    kept = dict(ledger.requests)
-
-    def recover() -> None:
-        ledger.recover(kept)
-        standby.submit("invoice", PAY)
-
-    with active, standby:
-        active.submit("lost", PAY)
-        ledger.before[2] = recover
-        before = (tmp_path / "active").read_bytes()
-        for name in "invoice", "lost":
-            with pytest.raises(LogbookError, match="gives out no numbers"):
-                ledger.submit(7, active.seq(name), PAY)
-        assert (tmp_path / "active").read_bytes() == before
-        assert [it for it in dir(active) if it[0] != "_"] == ["close", "seq", "submit"]
-        # The application does as it is told, and meets the recovery.
-        with pytest.raises(LogbookError, match="copy"):
-            active.submit("invoice", PAY)
-    assert list(ledger.requests.values()).count(PAY) == 1, "the invoice is paid twice"
-
-
-@pytest.mark.parametrize("on_its_way", [BINDINGS + 2, 2])
-def test_a_sole_holder_sends_again_what_a_recovery_made_invalid(
-    tmp_path: Path, on_its_way: int
-) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    kept = dict(ledger.requests)
-    with active, standby:
-        active.submit("a", PAY)
-        ledger.before[on_its_way] = lambda: ledger.recover(kept)
-        assert active.submit("b", PAY).settled
-    assert list(ledger.requests)[2:] == [_mark_of(b"cluster", 1), BINDINGS + 1, BINDINGS + 2, 2]
-
-
-def test_the_copy_that_goes_on_after_a_recovery_is_not_stopped_by_the_other(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active.submit("a", PAY)
-        ledger.recover(kept)
-        standby.submit("b", PAY)
-        with pytest.raises(LogbookError):
-            active.submit("c", PAY)
-        assert standby.submit("d", PAY).settled
-    Logbook(ledger, 7, tmp_path / "standby").close()
-
-
-def test_a_copy_that_has_lost_is_told_no_answer_of_the_winner_after_two_recoveries(
-    tmp_path: Path,
-) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    kept = dict(ledger.requests)
-
-    def recover() -> None:
-        ledger.recover(kept)
-        ledger.before[BINDINGS + 2] = recover_again
-
-    def recover_again() -> None:
-        """It keeps the mark, and loses the first binding, which was made anew after that."""
-        ledger.recover(dict(list(ledger.requests.items())[: len(kept) + 1]))
-        standby.submit("x", PAY)
-
-    with active, standby:
-        active.submit("a", PAY)
-        active.submit("b", PAY)
-        ledger.before[BINDINGS + 3] = recover
-        for name in "ca":
-            with pytest.raises(LogbookError):
-                active.submit(name, PAY)
-    marks = [_mark_of(b"cluster", timeline) for timeline in (1, 2)]
-    assert list(ledger.requests)[2:] == [*marks, BINDINGS + 1, 1]
-    with pytest.raises(LogbookError):
-        Logbook(ledger, 7, tmp_path / "active")
-
-
-def test_an_opening_that_a_recovery_overtakes_leaves_no_binding(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    kept, used = dict(ledger.requests), ledger._used
-
-    def used_and_recover(client: int) -> Any:
-        reply, ledger._used = used(client), used
-        ledger.recover(kept)
-        standby.submit("x", PAY)
-        return reply
-
-    with active:
-        for name in "abc":
-            active.submit(name, PAY)
-    ledger._used = used_and_recover
-    with standby:
-        with pytest.raises(LogbookError):
-            Logbook(ledger, 7, tmp_path / "active")
-        assert standby.submit("y", PAY).settled
-
-
-def test_past_retention_a_copy_that_lost_and_stayed_open_stays_refused(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active.submit("a", PAY)
-        ledger.recover(kept)
-        standby.submit("b", PAY)
-        for _ in range(2):
-            with pytest.raises(LogbookError):
-                active.submit("b", PAY)
-            ledger.requests = dict.fromkeys(ledger.requests)
-    assert 2 not in ledger.requests
-
-
-def test_past_retention_a_copy_that_lost_after_a_recovery_stays_refused(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active.submit("a", PAY)
-        ledger.recover(kept)
-        standby.submit("b", PAY)
-        with pytest.raises(LogbookError):
-            active.submit("a", PAY)
-    ledger.requests = dict.fromkeys(ledger.requests)
-    with pytest.raises(LogbookError), Logbook(ledger, 7, tmp_path / "active") as loser:
-        assert not loser.submit("b", PAY).settled, "it is paid twice"
-
-
-def test_past_retention_a_copy_that_was_idle_since_before_a_recovery_pays_nothing_twice(
-    tmp_path: Path,
-) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active.submit("lost", PAY)
-        ledger.recover(kept)
-        standby.submit("invoice", PAY)
-        ledger.requests = dict.fromkeys(ledger.requests)
-        with contextlib.suppress(LogbookError, TooOld):
-            active.submit("invoice", PAY)
-    assert PAY not in ledger.requests.values(), "the invoice is paid twice"
-
-
-def restore(ledger: Any, kept: dict[int, Transfer | None]) -> None:
-    """It makes a new cluster, whose timeline is named zero again."""
-    ledger.requests, ledger.timeline = dict(kept), 0
-    ledger._profile = Profile(ledger._profile.cluster + b" restored", "", ())
-
-
-@pytest.mark.parametrize("lose", [Ledger.recover, restore])
-@pytest.mark.parametrize("losses_before", [0, 1])
-def test_past_retention_only_the_copy_that_went_on_after_a_loss_opens(
-    tmp_path: Path, lose: Callable[..., None], losses_before: int
-) -> None:
-    """With a loss before, the last one also takes the idle copy's mark."""
-    ledger, idle, standby = two_holders(tmp_path)
-    idle.close()
-    standby.close()
-    kept = dict(ledger.requests)
-    for _ in range(losses_before):
-        lose(ledger, kept)
-    with Logbook(ledger, 7, tmp_path / "active") as idle:
-        idle.submit("lost", PAY)
-    lose(ledger, kept)
-    with Logbook(ledger, 7, tmp_path / "standby") as standby:
-        standby.submit("invoice", PAY)
-    ledger.requests = dict.fromkeys(ledger.requests)
-    for _ in range(2):
-        with pytest.raises(LogbookError, match="copy that was last in use"):
-            Logbook(ledger, 7, tmp_path / "active")
-        with Logbook(ledger, 7, tmp_path / "standby") as standby:
-            assert standby.submit("next", PAY).settled
-
-
-@pytest.mark.parametrize("lose", [Ledger.recover, restore])
-def test_past_retention_a_sole_holder_goes_on_after_each_loss(
-    tmp_path: Path, lose: Callable[..., None]
-) -> None:
-    def time_out() -> None:
-        raise Unknown
-
-    ledger: Any = Ledger()
-    path = tmp_path / "logbook"
-    for n in range(3):
-        with Logbook(ledger, 7, path) as logbook:
-            assert logbook.submit(f"lost {n - 1}", PAY).settled
-            kept = dict.fromkeys(ledger.requests)
-            logbook.submit(f"lost {n}", PAY)
-        lose(ledger, kept)
-        # The first opening ends between its stamp and its mark.
-        ledger.before[_mark_of(ledger._profile.cluster, ledger.timeline)] = time_out
-        with pytest.raises(Unknown):
-            Logbook(ledger, 7, path)
-
-
-def test_a_recovery_that_overtakes_a_mark_costs_only_another_check(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        active.submit("a", PAY)
-        ledger.recover(ledger.requests)
-        ledger.before[_mark_of(b"cluster", 1)] = lambda: ledger.recover(ledger.requests)
-        assert active.submit("b", PAY).settled
-    assert list(ledger.requests)[4:] == [_mark_of(b"cluster", 2), BINDINGS + 2, 2]
-
-
-def test_past_retention_a_retired_copy_calls_no_paid_invoice_unpaid(tmp_path: Path) -> None:
-    """`Retired` is a licence to pay under another number."""
-
-    def refuse(*_: object) -> None:
-        raise Retired
-
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active._number_of("lost")
-        active.submit("invoice", PAY)
-        ledger.recover(kept)
-        standby.submit("invoice", PAY)
-        ledger.requests = dict.fromkeys(ledger.requests)
-        ledger.before[2] = refuse
-        ledger._used = lambda _: GetClientResponse(retired=True, timeline=ledger.timeline)
-        with pytest.raises(TooOld):
-            active.submit("invoice", PAY)
-
-
-def test_a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
-    tmp_path: Path,
-) -> None:
-    """The log that is kept is that of a leader which was cut off, and ordered only the payment."""
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active.submit("invoice", PAY)
-        standby._number_of("during the outage")
-        ledger.recover(kept | {1: PAY})
-        for name in "invoice", "during the outage":
-            with pytest.raises(LogbookError, match="copy"):
-                standby.submit(name, PAY)
-    Logbook(ledger, 7, tmp_path / "active").close()
-    with Logbook(ledger, 7, tmp_path / "active") as active:
-        assert active.submit("invoice", PAY).settled
-    assert list(ledger.requests.values()).count(PAY) == 1
-
-
-@pytest.mark.parametrize("lacking", ["binding", "mark", "mark of an earlier opening"])
-def test_a_deposed_leaders_log_that_passes_for_a_copys_own_pays_nothing_twice(
-    tmp_path: Path, lacking: str
-) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        if lacking != "binding":
-            # The leader missed the mark. A second recovery keeps its log, and retention passes.
-            standby.submit("lost", PAY)
-            ledger.recover(kept)
-            if lacking != "mark":
-                active.close()
-                Logbook(ledger, 7, tmp_path / "active").close()
-                active = Logbook(ledger, 7, tmp_path / "active")
-            with active:
-                active.submit("invoice", PAY)
-            log = ledger.ordered_by_a_deposed_leader(kept, len(kept), [BINDINGS + 1, 1])
-            ledger.recover(dict.fromkeys(log))
-        else:
-            # The leader ordered the standby's binding, and the others the active copy's.
-            standby._number_of("other")
-            active.submit("invoice", PAY)
-            log = kept | {BINDINGS + 1: Transfer(0, 0, 0, standby._binding(1))}
-            ledger.recover(ledger.ordered_by_a_deposed_leader(log, len(kept), [1]))
-        with contextlib.suppress(LogbookError, TooOld):
-            standby.submit("invoice", PAY)
-    # The invoice is the active copy's first name, and the standby's second.
-    assert not {1, 2} <= set(ledger.requests), "the invoice is paid twice"
-
-
-def test_a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_was_kept(
-    tmp_path: Path,
-) -> None:
-    ledger: Any = Ledger()
-    with Logbook(ledger, 7, tmp_path / "loser") as loser:
-        loser.submit("kept", PAY)
-        kept = dict(ledger.requests)
-        (tmp_path / "winner").write_bytes((tmp_path / "loser").read_bytes())
-        loser.submit("lost", PAY)
-        ledger.recover(kept)
-        with Logbook(ledger, 7, tmp_path / "winner") as winner:
-            winner.submit("other", PAY)
-        with pytest.raises(LogbookError, match="may have been made"):
-            loser.submit("kept", PAY)
-
-
-def test_a_sole_holder_binds_its_names_again_after_each_recovery(tmp_path: Path) -> None:
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active.submit("a", PAY)
-        ledger.before[BINDINGS + 2] = lambda: ledger.recover(kept)
-        assert active.submit("b", PAY).settled
-        assert list(ledger.requests)[2:] == [_mark_of(b"cluster", 1), BINDINGS + 1, BINDINGS + 2, 2]
-
-        # This one keeps the binding with the highest number, and loses the one below.
-        ledger.recover(kept | {BINDINGS + 2: ledger.requests[BINDINGS + 2]})
-        assert active.submit("a", PAY).settled
-        with pytest.raises(LogbookError):
-            standby.submit("c", PAY)
+            logbook.submit_many((name, PAY) for name in "ab")
+    assert [it.request.seq for it in ledger.log] == [1, 2]
 
 
 def test_a_signal_handler_may_close_a_logbook_in_the_middle_of_a_write(
@@ -491,26 +246,23 @@ def test_a_signal_handler_may_close_a_logbook_in_the_middle_of_a_write(
     logbook = Logbook(ledger, 7, tmp_path / "logbook")
     monkeypatch.setattr(os, "fsync", lambda _: logbook.close())
     with pytest.raises(LogbookError, match="closed"):
-        logbook._bind("a")
+        logbook.submit("a", PAY)
 
 
-def test_a_star_whose_removal_is_not_synced_stops_the_logbook(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("syncs", [0, 1], ids=["name", "refusal"])
+def test_a_failed_sync_stops_the_logbook(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, syncs: int
 ) -> None:
-    def fail_once(_: int) -> None:
-        monkeypatch.undo()
-        raise OSError("the disk has failed")
+    def sync(_: int) -> None:
+        if next(count) == syncs:
+            raise OSError("the disk has failed")
 
-    ledger, active, standby = two_holders(tmp_path)
-    with active, standby:
-        kept = dict(ledger.requests)
-        active.submit("a", PAY)
-        backup = dict(ledger.requests)
-        ledger.recover(kept)
-        standby.submit("b", PAY)
-        monkeypatch.setattr(os, "fsync", fail_once)
+    (ledger, active, standby), count = two_holders(tmp_path), iter(range(100))
+    with contextlib.closing(active), standby:
+        ledger.refuses = True
+        monkeypatch.setattr(os, "fsync", sync)
         with pytest.raises(OSError, match="the disk has failed"):
             active.submit("a", PAY)
-        ledger.recover(backup)
         with pytest.raises(LogbookError, match="a write has failed"):
             active.submit("a", PAY)
+    assert len(ledger.log) == syncs

@@ -6,10 +6,9 @@ from typing import Any
 from unittest.mock import Mock, patch
 
 import pytest
-from test_forgetting import Ledger
+from forgetful import PAY, Ledger
 
 from kestrel import Client, Logbook, LogbookError
-from kestrel.logbook import _mark_of, _stamp
 from kestrel.v1.ledger_pb2 import GetClientRequest, GetClientResponse, SeqRange
 
 
@@ -28,7 +27,7 @@ def test_a_logbook_keeps_every_number_that_it_gave_through_a_power_cut(
     bank._used = lambda _: GetClientResponse(next_seq=1)
     for seq, name in enumerate("abc", 1):
         with Logbook(bank, 7, path) as logbook:
-            assert logbook._bind(name)[0] == seq
+            assert logbook.submit(name, PAY).settled and bank.log[-1].request.seq == seq
         assert tmp_path.stat().st_ino in synced_sizes, "the file's name would be lost"
         os.truncate(path, synced_sizes.get(path.stat().st_ino, 0))
 
@@ -46,15 +45,20 @@ def test_a_logbook_is_checked_against_no_replica_that_lags(tmp_path: Path) -> No
         Logbook(bank, 7, tmp_path / "logbook")
 
 
-def test_marks_and_stamps_are_those_of_the_rust_client() -> None:
-    stamp = _stamp("5f0c", _mark_of(bytes(32), 1 << 28), 2, 3)
-    assert stamp == b" 0008e78921e9ef7e 0000000000000002 0000000000000003 c9baa665"
+def test_lines_ids_and_checksums_are_those_of_the_rust_client(tmp_path: Path) -> None:
+    bank: Any = Ledger()
+    with Logbook(bank, 7, tmp_path / "logbook") as logbook:
+        logbook.submit_many([("a", PAY), ("bb", PAY), ("a", PAY)])
+    lines = "kestrel logbook v5 member 1 client 7\n943183a5 > a\n828836a5 > bb\n"
+    assert (tmp_path / "logbook").read_text() == lines
+    assert bank.log[0].request.payment_id == "7fefc4ed-51e7-8340-80fd-a35e4b258095"
+    assert bank._used(7).used[0].id_sum == 0xD6BB6D9C37C126B7
 
 
 def test_a_logbook_of_an_older_version_is_refused_and_left_as_it_is(tmp_path: Path) -> None:
     bank: Any = Ledger()
     path, text = tmp_path / "logbook", f"kestrel logbook v3 member 1 client 7 id {'0' * 32}\ntorn"
     path.write_text(text)
-    with pytest.raises(LogbookError, match="not a version 4 logbook"):
+    with pytest.raises(LogbookError, match="of version 4 or 5"):
         Logbook(bank, 7, path)
     assert path.read_text() == text

@@ -34,9 +34,13 @@ def test_an_old_copy_takes_no_number_that_may_be_in_flight(cluster: Dev) -> None
     with cluster.client(1) as bank:
         with Logbook(bank, 7, path) as logbook:
             shutil.copy(path, copy)
-            logbook._bind("in flight")
-        with pytest.raises(LogbookError, match="old copy"):
-            Logbook(bank, 7, copy)
+            in_flight = logbook._enter([("in flight", PAY)])
+        with Logbook(bank, 7, copy) as old:
+            bank._send(7, in_flight, None)
+            for name in "other", "in flight":
+                with pytest.raises(LogbookError, match="old copy"):
+                    old.submit(name, PAY)
+        assert bank.balance(101).balance == FUNDS - 5
 
 
 def test_a_forked_process_adds_no_name(cluster: Dev, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -45,7 +49,7 @@ def test_a_forked_process_adds_no_name(cluster: Dev, monkeypatch: pytest.MonkeyP
         before = path.read_bytes()
         with monkeypatch.context() as child, pytest.raises(LogbookError, match="fork"):
             child.setattr(os, "getpid", os.getppid)
-            logbook._bind("a")
+            logbook.submit("a", PAY)
         assert path.read_bytes() == before
 
 

@@ -233,7 +233,7 @@ async fn back_up_without_history(cluster: &Cluster) -> Result<PathBuf> {
     back_up(cluster, &["--recent"]).await
 }
 
-/// The first restore loses a binding, which the standby makes anew. The second stands for retention.
+/// The first restore loses a payment, whose number the standby uses. The second stands for retention.
 #[tokio::test(flavor = "multi_thread")]
 async fn without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_refused()
 -> Result<()> {
@@ -251,8 +251,8 @@ async fn without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_r
     let first = restore(&old, backup).await?;
     assert_eq!(pay(&first, &standby, "invoice").await?, Outcome::Settled);
     let second = restore(&first, back_up_without_history(&first).await?).await?;
-    let binding = second.client(BANK)?.status(7, Seq((1 << 52) + 2), Freshness::Linearizable).await;
-    assert_eq!(binding, Err(Error::TooOld));
+    let invoice = second.client(BANK)?.status(7, Seq(2), Freshness::Linearizable).await;
+    assert_eq!(invoice, Err(Error::TooOld));
 
     let again = pay(&second, &idle, "invoice").await;
     assert!(matches!(again, Err(LogbookError::Behind)), "the invoice is paid twice: {again:?}");
@@ -260,7 +260,7 @@ async fn without_its_history_a_copy_of_a_logbook_that_was_idle_since_a_loss_is_r
     Ok(())
 }
 
-/// The first restore loses even the old file's claim. The second stands for retention.
+/// The first restore loses all of the old file's payments. The second stands for retention.
 #[tokio::test(flavor = "multi_thread")]
 async fn without_its_history_a_logbook_that_a_new_file_replaced_is_refused() {
     let old = Cluster::launch(spec()).await.unwrap();
@@ -293,24 +293,15 @@ async fn administer(cluster: &Cluster, admin: Admin) -> Result<()> {
     Ok(())
 }
 
-/// In the first restored cluster, the mark is over bound until the opening gives up.
+/// The same backup is restored twice.
 #[tokio::test(flavor = "multi_thread")]
-async fn without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_recorded() -> Result<()> {
+async fn without_its_history_a_sole_logbook_goes_on_after_each_restore() -> Result<()> {
     let old = Cluster::launch(spec()).await?;
     let path = old.dir().join("logbook");
     assert_eq!(pay_by_name(&old, &path, "kept").await?, Outcome::Settled);
-    let (backup, unstamped) = (back_up_without_history(&old).await?, fs::read(&path)?);
-
+    let backup = back_up_without_history(&old).await?;
     let first = restore(&old, backup.clone()).await?;
-    // Three are in use, and the pledge takes the fourth.
-    let change = LimitsChange { ranges_max: Some(4), ..LimitsChange::default() };
-    administer(&first, Admin::SetLimits { member: BANK, change }).await?;
-    let bank = first.client(BANK)?;
-    let stamped = eventually(|| async { (fs::read(&path).ok()? != unstamped).then_some(()) });
-    tokio::select! {
-        opened = Logbook::open(&bank, 7, &path) => panic!("it did not wait: {:?}", opened.err()),
-        stamped = stamped => ensure!(stamped.is_some(), "the stamp was never written"),
-    }
+    assert_eq!(pay_by_name(&first, &path, "lost").await?, Outcome::Settled);
     drop(first);
 
     let second = restore(&old, backup).await?;
@@ -318,9 +309,9 @@ async fn without_its_history_a_sole_logbook_goes_on_if_its_mark_was_never_record
     Ok(())
 }
 
-/// The later backup has the standby's binding, which the first restore lost, and no mark.
+/// The later backup has the standby's payment, which the first restore lost.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_logbooks_star_from_after_a_mark_does_not_count_in_a_ledger_without_it() -> Result<()> {
+async fn the_copy_of_a_logbook_that_won_after_one_restore_is_refused_after_another() -> Result<()> {
     let old = Cluster::launch(spec()).await?;
     let [active, standby, earlier] = ["a", "b", "earlier"].map(|it| old.dir().join(it));
     assert_eq!(pay_by_name(&old, &active, "kept").await?, Outcome::Settled);
@@ -341,9 +332,9 @@ async fn a_logbooks_star_from_after_a_mark_does_not_count_in_a_ledger_without_it
     Ok(())
 }
 
-/// The idle copy sees its binding only while it is shown no marks. The later backup has the standby's.
+/// The idle copy sees its payment only while it is shown no checksums. The later backup has the standby's.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_logbook_writes_no_star_while_its_client_number_is_retired() -> Result<()> {
+async fn what_a_retired_logbook_was_told_does_not_count_after_another_restore() -> Result<()> {
     let old = Cluster::launch(spec()).await?;
     let [active, standby, idle, earlier] = ["a", "b", "c", "earlier"].map(|it| old.dir().join(it));
     assert_eq!(pay_by_name(&old, &active, "kept").await?, Outcome::Settled);
@@ -370,7 +361,7 @@ async fn a_logbook_writes_no_star_while_its_client_number_is_retired() -> Result
 
 /// The second restore loses the retirement.
 #[tokio::test(flavor = "multi_thread")]
-async fn without_its_history_a_retired_logbook_opens_with_a_few_reads_and_keeps_its_stars()
+async fn without_its_history_a_retired_logbook_opens_with_a_few_reads_and_outlasts_that()
 -> Result<()> {
     const GROUPS: u64 = 60;
     let old = Cluster::launch(spec()).await?;
@@ -380,7 +371,7 @@ async fn without_its_history_a_retired_logbook_opens_with_a_few_reads_and_keeps_
         _ = logbook.number(&name.to_string(), payment(1))?.send().await?;
     }
     drop(logbook);
-    let (backup, starred) = (back_up_without_history(&old).await?, fs::read_to_string(&path)?);
+    let (backup, text) = (back_up_without_history(&old).await?, fs::read_to_string(&path)?);
 
     let first = restore(&old, backup.clone()).await?;
     administer(&first, Admin::RetireClients { member: BANK, first: 7, last: 7 }).await?;
@@ -391,7 +382,7 @@ async fn without_its_history_a_retired_logbook_opens_with_a_few_reads_and_keeps_
     drop(Logbook::open(&bank, 7, &path).await?);
     let reads = height().await? - before;
     assert!(reads < GROUPS, "{reads} reads");
-    assert_eq!(fs::read_to_string(&path)?, starred);
+    assert_eq!(fs::read_to_string(&path)?, text);
     drop(first);
 
     let second = restore(&old, backup).await?;

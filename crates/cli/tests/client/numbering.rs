@@ -2,9 +2,11 @@
 
 use std::{fs, os::unix::fs::symlink, process::Command, time::Duration};
 
-use kestrel_client::{Client, Error, Freshness, Lease, Logbook, LogbookError};
+use kestrel_client::{Client, Decision, Error, Freshness, Lease, Logbook, LogbookError};
 use kestrel_lab::cluster::{Cluster, eventually};
-use kestrel_types::{Admin, MemberId, Operation, Outcome, ReplicaId, Seq};
+use kestrel_types::{
+    AccountId, Admin, Amount, MemberId, Operation, Outcome, PaymentId, ReplicaId, Seq, Transfer,
+};
 
 use crate::{BANK, FUNDS, PAYER, launch, pay};
 
@@ -51,16 +53,18 @@ async fn a_lease_hands_a_client_number_on_only_while_the_ledger_agrees() {
 }
 
 #[tokio::test]
-async fn a_new_logbook_takes_no_number_that_is_in_flight() {
+async fn a_new_logbook_neither_repeats_nor_hides_a_payment_in_flight() {
     let cluster = launch(1).await;
     let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
     let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
-    let _in_flight = logbook.number("invoice-1", pay(5)).unwrap();
+    drop(logbook.number("invoice-1", pay(5)).unwrap());
     drop(logbook);
     fs::remove_file(&path).unwrap();
-    for _ in 0..2 {
-        assert!(matches!(Logbook::open(&bank, 7, &path).await, Err(LogbookError::Behind)));
-    }
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    let other = logbook.number("invoice-2", pay(5)).unwrap().send().await.unwrap();
+    let again = logbook.number("invoice-1", pay(5)).unwrap().send().await.unwrap();
+    assert_eq!(arrive_late(&bank, 1, "invoice-1").await, Ok(again));
+    assert_eq!((other != again, paid(&bank).await), (true, 10));
 }
 
 #[tokio::test]
@@ -241,13 +245,61 @@ async fn an_old_copy_of_a_logbook_takes_no_number_that_may_be_in_flight() {
     let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
     let sent = logbook.number("sent", pay(5)).unwrap();
     let old_copy = fs::read(&path).unwrap();
-    let in_flight = logbook.number("in flight", pay(5)).unwrap();
+    drop(logbook.number("in flight", pay(5)).unwrap());
     assert_eq!(sent.send().await.unwrap().outcome, Outcome::Settled);
     drop(logbook);
 
     fs::write(&path, old_copy).unwrap();
-    assert!(matches!(Logbook::open(&bank, 7, &path).await, Err(LogbookError::Behind)));
-    assert_eq!(in_flight.send().await.unwrap().outcome, Outcome::Settled);
+    let mut copy = Logbook::open(&bank, 7, &path).await.unwrap();
+    assert_eq!(arrive_late(&bank, 2, "in flight").await.unwrap().outcome, Outcome::Settled);
+    for name in ["other", "in flight"] {
+        assert_eq!(pay_invoice(&mut copy, name).await, Err(LogbookError::Behind.into()));
+    }
+    assert_eq!(paid(&bank).await, 10);
+}
+
+/// What a logbook's process sent just before it died.
+async fn arrive_late(bank: &Client, seq: u64, name: &str) -> Result<Decision, Error> {
+    bank.submit(7, Seq(seq), pay(5).with_id(PaymentId::from_name(&format!("logbook 7 {name}"))))
+        .await
+}
+
+#[tokio::test]
+async fn a_logbook_of_the_last_release_goes_on_and_a_copy_that_lost_does_not() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    let link = |name| blake3::hash(format!("5f0c+ {name}").as_bytes()).to_hex();
+    let text = |name, star| {
+        let stamp = format!("5f0c {0:016x} {0:016x} {0:016x} ", 0);
+        let check = blake3::hash(stamp.as_bytes()).to_hex();
+        format!(
+            "kestrel logbook v4 member 1 client 7 id {stamp}{check:.8}\n{:.8}{star}+ {name}\n",
+            link(name)
+        )
+    };
+    let reference = Some(format!("logbook names {:.32}", link("old")).into());
+    let binding = Transfer { reference, ..Transfer::new(AccountId(0), AccountId(0), Amount(0)) };
+    for seq in [0, 1 << 52, (1 << 52) + 1] {
+        _ = bank.submit(7, Seq(seq), Operation::Transfer(binding.clone())).await.unwrap();
+    }
+    let first = bank.submit(7, Seq(1), pay(5)).await.unwrap();
+    let open = async |name, star| {
+        fs::write(&path, text(name, star)).unwrap();
+        Logbook::open(&bank, 7, &path).await
+    };
+    assert!(matches!(open("other", '*').await, Err(LogbookError::Behind)));
+    let repeat = open("old", ' ').await.unwrap().number("old", pay(5)).unwrap();
+    assert_eq!(repeat.send().await, Ok(first));
+
+    cluster.raise_floor(first.place.height.next()).await.unwrap();
+    assert!(matches!(open("other", ' ').await, Err(LogbookError::Behind)));
+    drop(open("old", '*').await.unwrap());
+    for _ in 0..2 {
+        let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+        assert_eq!(pay_invoice(&mut logbook, "old").await, Err(Error::TooOld));
+        assert_eq!(pay_invoice(&mut logbook, "new").await, Ok(Outcome::Settled));
+    }
+    assert_eq!(paid(&bank).await, 10);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -247,16 +247,21 @@ async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_wa
     );
 }
 
-/// A leader that is cut off can order a payment whose binding only the others have, and its log can be
-/// the one that is kept. The plain request below leaves the ledger in that state, with no need for luck.
+/// The payment that the logbook of client 7 sends for a name.
+fn named(name: &str) -> Operation {
+    one_cent().with_id(kestrel_types::PaymentId::from_name(&format!("logbook 7 {name}")))
+}
+
+/// A leader that is cut off can order a payment at another place than the others, and its log can be
+/// the one that is kept. The request below leaves the ledger in that state, with no need for luck.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too() -> Result<()> {
+async fn a_payment_that_a_deposed_leader_kept_is_not_made_by_the_copy_too() -> Result<()> {
     let cluster = launch(3).await?;
     let (bank, path) = (client(&cluster)?, |name| cluster.dir().join(name));
     let mut active = Logbook::open(&bank, 7, path("active")).await?;
     fs::copy(path("active"), path("standby"))?;
     let mut standby = Logbook::open(&bank, 7, path("standby")).await?;
-    _ = bank.submit(7, Seq(1), one_cent()).await?;
+    _ = bank.submit(7, Seq(1), named("invoice")).await?;
     leave_the_survivor_behind(&cluster).await?;
     assert_eq!(pay_invoice(&mut active, "invoice").await, Ok(Outcome::Settled));
     drop(active);
@@ -276,13 +281,13 @@ async fn a_payment_that_is_kept_without_its_binding_is_not_made_by_the_copy_too(
     Ok(())
 }
 
-/// The plain request stands for a deposed leader's log, as above.
+/// The request stands for a deposed leader's log, as above.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payment_that_is_kept_without_its_binding_is_not_called_retired() {
+async fn a_payment_that_a_deposed_leader_kept_is_not_called_retired() {
     let cluster = launch(3).await.unwrap();
     let bank = client(&cluster).unwrap();
     let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await.unwrap();
-    _ = bank.submit(7, Seq(1), one_cent()).await.unwrap();
+    _ = bank.submit(7, Seq(1), named("invoice")).await.unwrap();
     leave_the_survivor_behind(&cluster).await.unwrap();
     assert_eq!(pay_invoice(&mut logbook, "invoice").await, Ok(Outcome::Settled));
     recover_without(&cluster, &[0, 1].map(ReplicaId)).await.unwrap();
@@ -338,8 +343,8 @@ async fn the_copy_of_a_logbook_that_wins_after_a_recovery_goes_on() {
     assert_eq!(pay_invoice(&mut loser, "new").await, Err(LogbookError::Behind.into()));
     let second = pay_invoice(&mut winner, "second").await;
     assert_eq!(second, Ok(Outcome::Settled), "U1: the copy that lost has stopped the one that won");
-    let has_star = |name| fs::read_to_string(path(name)).unwrap().contains('*');
-    assert!(has_star("winner") && !has_star("loser"), "U3: past retention the loser would open");
+    drop(loser);
+    assert!(matches!(Logbook::open(&bank, 7, path("loser")).await, Err(LogbookError::Behind)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -389,34 +394,35 @@ async fn a_token_that_is_lowered_covers_a_transfer_that_ended_during_the_read() 
     Ok(())
 }
 
-/// The payment waits in its client, beyond the member's limit on ranges, while its binding is lost.
+/// The payment waits in its client, beyond the member's limit on ranges, while the cluster is recovered.
 #[tokio::test(flavor = "multi_thread")]
-async fn no_payment_is_applied_without_its_binding_after_a_recovery() -> Result<()> {
+async fn a_payment_that_a_recovery_overtakes_is_checked_and_sent_again() -> Result<()> {
     let cluster = with_a_survivor_behind().await?;
-    let (bank, binding) = (client(&cluster)?, Seq((1 << 52) + 1));
+    let bank = client(&cluster)?;
     let mut active = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await?;
     // It is never sent, so the next payment needs a range of its own.
     _ = active.number("skipped", one_cent())?;
     let member = bank.member(MemberId(1), Freshness::Linearizable).await?.value;
     let change = LimitsChange { ranges_max: Some(member.ranges), ..LimitsChange::default() };
     _ = administer(&cluster, 1, Admin::SetLimits { member: member.id, change }).await?;
-    let paying = tokio::spawn(active.number("invoice", one_cent())?.send());
-    while bank.next_seq(7).await? <= binding {
-        sleep(Duration::from_millis(20)).await;
-    }
+    let mut paying = tokio::spawn(active.number("invoice", one_cent())?.send());
+    assert!(
+        tokio::time::timeout(Duration::from_secs(1), &mut paying).await.is_err(),
+        "it was not held up"
+    );
     recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
 
-    // Until the name is bound again, a copy of the file could give it another number.
+    // Without the id, a copy of the file could pay the name under another number.
     let paid = paying.await??;
-    let bound = bank.status(7, binding, Freshness::Linearizable).await?.expect("it is bound");
-    assert!(bound.decision.place < paid.place, "{bound:?} and {paid:?}");
+    let recorded = bank.status(7, Seq(2), Freshness::Linearizable).await?.expect("it is paid");
+    assert_eq!((recorded.operation, recorded.decision), (named("invoice"), paid));
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1);
     Ok(())
 }
 
 /// A limit on the rate holds the repeat up until the recovery, which loses that limit too.
 #[tokio::test(flavor = "multi_thread")]
-async fn no_payment_of_a_retired_logbook_is_applied_without_its_binding() -> Result<()> {
+async fn no_payment_of_a_retired_logbook_is_applied_without_its_id() -> Result<()> {
     let cluster = with_a_survivor_behind().await?;
     let (bank, member) = (client(&cluster)?, MemberId(1));
     let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await?;
@@ -442,8 +448,8 @@ async fn no_payment_of_a_retired_logbook_is_applied_without_its_binding() -> Res
     recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
 
     let paid = repeat.await??;
-    let bound = bank.status(7, Seq((1 << 52) + 1), Freshness::Linearizable).await?;
-    assert!(bound.as_ref().is_some_and(|it| it.decision.place < paid.place), "{bound:?}, {paid:?}");
+    let recorded = bank.status(7, Seq(1), Freshness::Linearizable).await?.expect("it is paid");
+    assert_eq!((recorded.operation, recorded.decision), (named("invoice"), paid));
     assert_eq!(received(&cluster, ReplicaId(2)).await?, 1 + 1);
     Ok(())
 }
@@ -769,29 +775,22 @@ async fn a_cursor_outlasts_just_those_restores_that_keep_its_block() -> Result<(
     Ok(())
 }
 
-/// The active copy's binding is left in the survivor's log, as in that of a deposed leader. The
-/// standby's star stands for a binding under the same number that was final, and is lost. One
-/// replica then calls the binding too old while another still answers, as when a floor has reached only the first.
+/// The active copy's payment is left in the survivor's log, as in that of a deposed leader. The
+/// standby has another name under the same number. One
+/// replica then calls the payment too old while another still answers, as when a floor has reached only the first.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on() -> Result<()> {
+async fn a_payment_that_only_some_replicas_call_too_old_lets_one_copy_go_on() -> Result<()> {
     let spec = Spec { is_unlimited: true, ..spec(3) };
     let cluster = Cluster::launch(spec.set("storage.retention_mib=1")).await?;
     let (bank, path) = (client(&cluster)?, |name| cluster.dir().join(name));
-    let (trimmed, keeper, binding) = (ReplicaId(0), ReplicaId(2), Seq((1 << 52) + 1));
+    let (trimmed, keeper, first) = (ReplicaId(0), ReplicaId(2), Seq(1));
     drop(Logbook::open(&bank, 7, path("active")).await?);
     fs::copy(path("active"), path("standby"))?;
     for (copy, name) in [("standby", "invoice"), ("active", "other")] {
         drop(Logbook::open(&bank, 7, path(copy)).await?.number(name, one_cent())?);
     }
     drop(Logbook::open(&bank, 7, path("active")).await?.number("invoice", one_cent())?);
-    // The reference of a binding holds the hash of the id and the first line.
-    let text = fs::read_to_string(path("active"))?;
-    let id = text.split(' ').nth(8).expect("the heading has an id");
-    let link = blake3::hash(format!("{id}+ other").as_bytes()).to_hex();
-    let reference = Some(format!("logbook names {link:.32}").into());
-    let nothing = Transfer { reference, ..Transfer::new(AccountId(0), AccountId(0), Amount(0)) };
-    _ = bank.submit(7, binding, Operation::Transfer(nothing)).await?;
-    fs::write(path("standby"), fs::read_to_string(path("standby"))?.replace(" + ", "*+ "))?;
+    _ = bank.submit(7, first, named("other")).await?;
     leave_the_survivor_behind(&cluster).await?;
     let before = received(&cluster, trimmed).await?;
     cluster.set(trimmed, "storage.snapshot_interval_blocks=20");
@@ -808,7 +807,7 @@ async fn a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
             _ = answer.await?;
         }
     }
-    let bound = far.status(7, binding, Freshness::Linearizable).await?.expect("it was kept");
+    let bound = far.status(7, first, Freshness::Linearizable).await?.expect("it was kept");
     cluster.terminate(trimmed).await?;
     let mut history = kestrel_store::History::open(
         kestrel_store::RealDisk::new(cluster.data_dir(trimmed))?,
@@ -816,43 +815,37 @@ async fn a_binding_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
     )?;
     history.raise_floor(history.reader().newest());
     while history.reader().stored([bound.decision.place.height.0]).all(|it| it.is_ok()) {
-        ensure!(history.trim(history.reader().newest())?, "the binding is in the last segment");
+        ensure!(history.trim(history.reader().newest())?, "the payment is in the last segment");
     }
     cluster.start(trimmed)?;
     assert_eq!(
-        near.status(7, binding, Freshness::Linearizable).await.err(),
+        near.status(7, first, Freshness::Linearizable).await.err(),
         Some(kestrel_client::Error::TooOld)
     );
-    assert!(far.status(7, binding, Freshness::Linearizable).await?.is_some());
+    assert!(far.status(7, first, Freshness::Linearizable).await?.is_some());
 
-    let mut standby = Logbook::open(&near, 7, path("standby")).await?;
-    assert_eq!(pay_invoice(&mut standby, "invoice").await, Ok(Outcome::Settled));
-    let opened = Logbook::open(&far, 7, path("active")).await;
-    let is_refused = matches!(opened, Err(LogbookError::Behind));
-    if let Ok(mut active) = opened {
-        _ = pay_invoice(&mut active, "invoice").await;
+    for replica in [&near, &far] {
+        assert!(matches!(
+            Logbook::open(replica, 7, path("standby")).await,
+            Err(LogbookError::Behind)
+        ));
+        let mut active = Logbook::open(replica, 7, path("active")).await?;
+        assert_eq!(pay_invoice(&mut active, "invoice").await, Ok(Outcome::Settled));
     }
     assert_eq!(received(&cluster, keeper).await?, before + 1, "M3: the invoice is paid twice");
-    assert!(is_refused);
 
-    // A retirement hides the pledge from the opening. The standby's payment has the number of "other".
-    // Here "invoice" has an unused number, and `Retired` would be a licence to pay it again.
+    // A retirement hides the checksums. In the standby, "invoice" has the number of the payment of "other".
     let retire = Admin::RetireClients { member: MemberId(1), first: 7, last: 7 };
     assert_eq!(administer(&cluster, 1, retire).await?.outcome, Outcome::Settled);
-    let mut active = Logbook::open(&far, 7, path("active")).await?;
+    let mut standby = Logbook::open(&far, 7, path("standby")).await?;
+    let paid = far.status(7, Seq(2), Freshness::Linearizable).await?.expect("the invoice is paid");
+    let told = standby.number("invoice", one_cent())?.send().await;
+    assert_eq!(told, Ok(paid.decision), "M3: it is told of another name's payment");
     let another = Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(2)));
-    for (name, operation) in [("other", one_cent()), ("other", another), ("invoice", one_cent())] {
-        let told = active.number(name, operation)?.send().await;
-        assert_eq!(
-            told,
-            Err(LogbookError::Behind.into()),
-            "M3: {name} is told of a copy's payment"
-        );
-    }
+    assert_eq!(standby.number("invoice", another)?.send().await, Err(LogbookError::Behind.into()));
     Ok(())
 }
 
-/// Its last binding is from after a recovery, so the feed takes only a cursor that names the timeline.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sole_logbook_that_is_retired_after_a_recovery_gets_its_answers() -> Result<()> {
     let cluster = launch(3).await?;

@@ -24,7 +24,6 @@ mod lost_majority_mishaps;
 mod lost_revocations;
 #[cfg(target_os = "linux")]
 mod memory;
-mod overtaken_opening;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;

@@ -1,0 +1,178 @@
+"""A logbook's file, which is the same as the Rust client's:
+
+kestrel logbook v5 member 1 client 7
+3fa81c02 > invoice-17                    has number 1, and is sent with a payment id
+91b7d4e0 - freeze-205                    has number 2, and its operation takes no id
+5be0a1f3 ! 1 90 0 insufficient_funds     number 1 was refused, at place 90:0
+07c55a9d > invoi                         torn, so never sent: dropped
+
+A name's line starts with 8 hex digits of its link: the BLAKE3 hash of the last name's link, in hex,
+and the line from its kind on. Other lines are hashed likewise with the first link, which is empty.
+
+A file of version 4 has more in its heading, and names of other kinds: see `logbook_v4`.
+"""
+
+import contextlib
+import fcntl
+import os
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+from blake3 import blake3
+
+from .errors import LogbookError
+from .logbook_v4 import Group, Version4
+from .model import Decision, Place, payment_id_of
+
+WITH_ID, WITHOUT_ID, REFUSAL, CONVERSION = b"> ", b"- ", b"! ", b"^ "
+OLD_NEW_GROUP, OLD_SAME_GROUP = b"+ ", b"= "
+LINE = re.compile(rb"(\w{8})([ *])([->!^+=] )(.*)", re.DOTALL)
+FIND_THEM = "Its payments may have been made: find them in the feed before you pay any again"
+
+
+class LogbookFile:
+    """All that it holds in memory is durable. Its owner must lock it against other threads."""
+
+    def __init__(self, path: Path, member: int, number: int) -> None:
+        self.path, self._number, self._pid = path, number, os.getpid()
+        self.seqs = dict[bytes, int]()
+        self.refusals = dict[int, Decision]()
+        self.old: Version4 | None = None
+        self.needs_conversion = False
+        # By number: the payment id, and the checksum of all ids up to there.
+        self.ids: list[str | None] = [None]
+        self._sums = [0]
+        self._first_link = self._link = ""
+        # Where the next line goes. Whatever follows is torn.
+        self._length = 0
+        # A forked child would inherit a buffer, and write it out when it closes the file.
+        self.raw = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0)
+        try:
+            self._load(f"member {member} client {number}")
+        except BaseException:
+            self.close()
+            raise
+
+    def _load(self, owner: str) -> None:
+        try:
+            fcntl.flock(self.raw, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise LogbookError(f"another process is using {self.path}") from None
+        data, heading = self.path.read_bytes(), f"kestrel logbook v5 {owner}\n".encode()
+        old_prefix = f"kestrel logbook v4 {owner} id ".encode()
+        if not any(data[: len(it)] == it[: len(data)] for it in (heading, old_prefix)):
+            raise LogbookError(f"{self.path} is not a logbook of {owner}, of version 4 or 5")
+        is_new = b"\n" not in data
+        # This also syncs what the last process wrote just before it died.
+        self._write(heading * is_new)
+        directory = os.open(self.path.absolute().parent, os.O_RDONLY)
+        try:
+            os.fsync(directory)
+        finally:
+            os.close(directory)
+
+        first, *lines, _ = (heading if is_new else data).split(b"\n")
+        if first.startswith(old_prefix):
+            self.old, self.needs_conversion = Version4.read(first[len(old_prefix) :]), True
+            if not self.old:
+                raise LogbookError(f"line 1 of {self.path} is damaged. {FIND_THEM}")
+            self._first_link = self._link = self.old.id
+        self._length = len(first) + 1
+        for nth, line in enumerate(lines, 1):
+            if self._read(line):
+                continue
+            # A power cut may spoil the last line, or leave zeros anywhere in the last write.
+            if nth < len(lines) and b"\0" not in line:
+                raise LogbookError(f"line {nth + 1} of {self.path} is damaged. {FIND_THEM}")
+            break
+
+    def _hash(self, last_link: str, kind: bytes, text: bytes) -> str:
+        before = self._first_link if kind in (REFUSAL, CONVERSION) else last_link
+        return blake3(before.encode() + kind + text).hexdigest()
+
+    def _read(self, line: bytes) -> bool:
+        """Takes in the next line, if it is sound."""
+        if not (parts := LINE.fullmatch(line)):
+            return False
+        check, star, kind, text = parts.groups()
+        link = self._hash(self._link, kind, text)
+        if not link.startswith(check.decode()):
+            return False
+        if kind == REFUSAL:
+            seq, height, position, code = text.decode().split()
+            self.refusals[int(seq)] = Decision(Place(int(height), int(position)), code)
+        elif kind == CONVERSION:
+            self._convert([int(it) for it in text.split()])
+        elif text in self.seqs:
+            return False
+        else:
+            self.seqs[text], self._link = len(self.ids), link
+            id = payment_id_of(f"logbook {self._number} {text.decode()}")
+            self._add_id(None if kind == WITHOUT_ID else id)
+            if self.old and kind in (OLD_NEW_GROUP, OLD_SAME_GROUP):
+                kept = len(self.old.groups) - (kind == OLD_SAME_GROUP)
+                self.old.groups[kept:] = [Group(len(self.seqs), link, star == b"*")]
+        self._length += len(line) + 1
+        return True
+
+    def _add_id(self, id: str | None) -> None:
+        term = int(id[:18].replace("-", ""), 16) * (2 * len(self.ids) + 1) if id else 0
+        self.ids.append(id)
+        self._sums.append((self._sums[-1] + term) % 2**64)
+
+    def _convert(self, bounds: list[int]) -> None:
+        """Each pair of `bounds` is a range of numbers that were used with no id."""
+        ids, self.ids, self._sums, self.needs_conversion = self.ids, [None], [0], False
+        for first, last in zip(bounds[::2], bounds[1::2], strict=True):
+            ids[first : last + 1] = [None] * (last + 1 - first)
+        for id in ids[1:]:
+            self._add_id(id)
+
+    def id_sum(self, first: int, last: int) -> int | None:
+        """The ledger's checksum for a range of numbers, if this file's names have used them."""
+        if first < 1 or last > len(self.seqs):
+            return None
+        return (self._sums[last] - self._sums[first - 1]) % 2**64
+
+    def append(self, entries: Sequence[tuple[bytes, bytes]]) -> None:
+        """Makes a line of each kind and text durable, with one sync."""
+        if not entries:
+            return
+        self.require_open()
+        lines, last_link = [], self._link
+        for kind, text in entries:
+            link = self._hash(last_link, kind, text)
+            last_link = link if kind in (WITH_ID, WITHOUT_ID) else last_link
+            lines.append(link[:8].encode() + b" " + kind + text)
+        try:
+            self._write(b"\n".join(lines) + b"\n")
+            for line in lines:
+                self._read(line)
+        except BaseException:
+            # The file may hold what the memory lacks, and a later sync may hide lost bytes.
+            self.close()
+            raise
+
+    def _write(self, data: bytes) -> None:
+        """Puts `data`, if there is any, in place of all that follows the last sound line."""
+        if data:
+            self.raw.truncate(self._length)
+            self.raw.seek(self._length)
+        while data:
+            data = data[self.raw.write(data) :]
+        os.fsync(self.raw.fileno())
+
+    def require_open(self) -> None:
+        if self.raw.closed:
+            raise LogbookError(f"{self.path} is closed, or a write has failed: open it again")
+
+    def is_forked(self) -> bool:
+        """A child shares the file and its lock, but not the memory."""
+        return os.getpid() != self._pid
+
+    def close(self) -> None:
+        with contextlib.closing(self.raw):
+            if not self.raw.closed and not self.is_forked():
+                # Closing is not enough, since a child shares the file's lock.
+                fcntl.flock(self.raw, fcntl.LOCK_UN)

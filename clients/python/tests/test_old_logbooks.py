@@ -1,0 +1,85 @@
+"""Logbooks of release 0.1.0 go on, and those that that release would have refused do not."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+from blake3 import blake3
+from forgetful import PAY, Entry, Ledger
+
+from kestrel import Logbook, LogbookError, TooOld, Transfer
+from kestrel.logbook_v4 import BINDINGS, MARKS
+from kestrel.model import wire_request
+
+ID = "5f0c" * 8
+
+
+def old_file(names: str, star: str = "*", marks: int = 0) -> tuple[str, list[Entry]]:
+    """A file in which each name is a group, and what it has recorded in the ledger."""
+    stamp, link = f"{ID} {0:016x} {marks:016x} {marks:016x} ", ID
+    text = (
+        f"kestrel logbook v4 member 1 client 7 id {stamp}{blake3(stamp.encode()).hexdigest()[:8]}\n"
+    )
+    log = [(seq, Transfer(0, 0, 0, f"logbook {ID}")) for seq in (0, BINDINGS)]
+    for seq, name in enumerate(names, 1):
+        link = blake3(f"{link}+ {name}".encode()).hexdigest()
+        text += f"{link[:8]}{star}+ {name}\n"
+        log += [(BINDINGS + seq, Transfer(0, 0, 0, f"logbook names {link[:32]}")), (seq, PAY)]
+    return text, [Entry(wire_request(*it)) for it in log]
+
+
+@pytest.mark.parametrize("is_past_retention", [False, True])
+def test_old_names_keep_their_numbers(tmp_path: Path, is_past_retention: bool) -> None:
+    ledger: Any = Ledger()
+    path, (text, log) = tmp_path / "logbook", old_file("abc")
+    path.write_text(text)
+    # The last name was bound, and never paid.
+    ledger.log, ledger.expired = log[:-1], is_past_retention * (len(log) - 1)
+    for _ in range(2):
+        with Logbook(ledger, 7, path) as logbook:
+            ends: Any = logbook.submit_many((name, PAY) for name in "abcd")
+        assert all(isinstance(it, TooOld) if is_past_retention else it.settled for it in ends[:2])
+        assert [
+            (it.request.seq, bool(it.request.payment_id)) for it in ledger.log[len(log) - 1 :]
+        ] == [(3, True), (4, True)]
+    # A copy from before the conversion lacks what has been paid since.
+    path.write_text(text)
+    with pytest.raises(LogbookError, match="old copy"):
+        Logbook(ledger, 7, path)
+
+
+@pytest.mark.parametrize(
+    ("text", "extra", "is_past_retention", "opens"),
+    [
+        (old_file("a")[0], None, False, False),
+        (old_file("ax")[0], None, False, False),
+        (old_file("ab", star=" ")[0], None, False, True),
+        (old_file("ab", star=" ")[0], None, True, False),
+        (old_file("ax")[0], MARKS + 2, True, False),
+        (old_file("ab", marks=MARKS + 2)[0], MARKS + 2, True, True),
+        (old_file("ax")[0], MARKS + 3, True, False),
+    ],
+    ids=["shorter", "lost", "binding", "no star", "other mark", "own mark", "other pledge"],
+)
+def test_only_the_old_copy_that_won_opens(
+    tmp_path: Path, text: str, extra: int | None, is_past_retention: bool, opens: bool
+) -> None:
+    ledger: Any = Ledger()
+    ledger.log = old_file("ab")[1] + [Entry(wire_request(it, PAY)) for it in [extra] if it]
+    ledger.expired = is_past_retention * len(ledger.log)
+    (path := tmp_path / "logbook").write_text(text)
+    if opens:
+        return Logbook(ledger, 7, path).close()
+    for ledger.is_retired in {False, not is_past_retention}:
+        with pytest.raises(LogbookError, match="old copy"):
+            Logbook(ledger, 7, path)
+    assert path.read_text() == text
+
+
+def test_an_old_copy_whose_binding_was_kept_yields_to_the_others_pledge(tmp_path: Path) -> None:
+    ledger: Any = Ledger()
+    text, log = old_file("a")
+    ledger.log = [*log, Entry(wire_request(MARKS + 3, PAY))]
+    (tmp_path / "logbook").write_text(text)
+    with pytest.raises(LogbookError, match="old copy"):
+        Logbook(ledger, 7, tmp_path / "logbook")

@@ -1,0 +1,361 @@
+//! A logbook's file.
+//!
+//! ```text
+//! kestrel logbook v5 member 1 client 7
+//! 3fa81c02 > invoice-17                    has number 1, and is sent with a payment id
+//! 91b7d4e0 - freeze-205                    has number 2, and its operation takes no id
+//! 5be0a1f3 ! 1 90 0 insufficient_funds     number 1 was refused, at place 90:0
+//! 07c55a9d > invoi                         torn, so never sent: dropped
+//! ```
+//!
+//! A name's line starts with 8 hex digits of its *link*: the BLAKE3 hash of the last name's link, in hex,
+//! and the line from its kind on. Other lines are hashed likewise with the first link, which is empty.
+//!
+//! A file of [version 4](super::version4) has more in its heading, and names of other kinds.
+
+use std::{
+    collections::HashMap,
+    fs::File,
+    io::{self, Write},
+    path::Path,
+};
+
+use kestrel_api::pb::SeqRange;
+use kestrel_types::{MemberId, Outcome, PaymentId, Place, Refusal, Seq};
+
+use super::{
+    LogbookError,
+    version4::{Group, Version4},
+};
+use crate::{Decision, locked::LockedFile};
+
+const CHECK_DIGITS: usize = 8;
+const WITH_ID: &str = "> ";
+const WITHOUT_ID: &str = "- ";
+const REFUSAL: &str = "! ";
+const CONVERSION: &str = "^ ";
+const OLD_NEW_GROUP: &str = "+ ";
+const OLD_SAME_GROUP: &str = "= ";
+
+/// The file, and what it holds. Nothing may rely on a new line before [`Self::sync`].
+#[derive(Default)]
+pub(super) struct LogbookFile {
+    /// `None` once it is closed, or after a failure. A later sync might succeed without the lost bytes.
+    file: Option<LockedFile>,
+    number: u64,
+    /// The numbers from 1 up, with no gap.
+    pub(super) seqs: HashMap<Box<str>, Seq>,
+    /// For each of them, its payment id and the checksum of all ids up to there.
+    ids: Vec<(Option<PaymentId>, u64)>,
+    pub(super) refusals: HashMap<Seq, Decision>,
+    pub(super) old: Option<Version4>,
+    pub(super) needs_conversion: bool,
+    first_link: String,
+    last_link: String,
+    /// Where the next line goes. Whatever follows is torn, and is cut off only then.
+    length: u64,
+    is_torn: bool,
+    is_unsynced: bool,
+}
+
+impl LogbookFile {
+    pub(super) fn open(path: &Path, member: MemberId, number: u64) -> Result<Self, LogbookError> {
+        let (mut file, mut bytes) = LockedFile::open(path)?.ok_or(LogbookError::Locked)?;
+        let heading = format!("kestrel logbook v5 member {member} client {number}\n");
+        let old_prefix = format!("kestrel logbook v4 member {member} client {number} id ");
+        if [&heading, &old_prefix].iter().all(|it| it.bytes().zip(&bytes).any(|(a, b)| a != *b)) {
+            return Err(LogbookError::Foreign);
+        }
+        if !bytes.contains(&b'\n') {
+            file.0.set_len(0)?;
+            bytes = heading.into_bytes();
+            file.0.write_all(&bytes)?;
+        }
+        // This also syncs what the last process wrote just before it died.
+        file.0.sync_data()?;
+        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
+
+        let lines = bytes.split_inclusive(|&byte| byte == b'\n');
+        let mut lines = lines.filter_map(|line| line.strip_suffix(b"\n")).zip(1..).peekable();
+        let (first, _) = lines.next().expect("it has a heading");
+        let mut own =
+            Self { file: Some(file), number, length: first.len() as u64 + 1, ..Self::default() };
+        if let Some(rest) = first.strip_prefix(old_prefix.as_bytes()) {
+            let old = Version4::read(rest).ok_or(LogbookError::Damaged(1))?;
+            (own.first_link, own.last_link) = (old.id.clone(), old.id.clone());
+            (own.old, own.needs_conversion) = (Some(old), true);
+        }
+        while let Some((line, nth)) = lines.next() {
+            if own.read(line).is_some() {
+                continue;
+            }
+            // A power cut may spoil the last line, or leave zeros in any that was not synced.
+            if lines.peek().is_some() && !line.contains(&0) {
+                return Err(LogbookError::Damaged(nth));
+            }
+            break;
+        }
+        own.is_torn = own.length < bytes.len() as u64;
+        Ok(own)
+    }
+
+    fn link(&self, kind: &str, text: &str) -> String {
+        let before =
+            if [REFUSAL, CONVERSION].contains(&kind) { &self.first_link } else { &self.last_link };
+        blake3::hash([before, kind, text].concat().as_bytes()).to_string()
+    }
+
+    /// Takes in the next line, if it is sound.
+    fn read(&mut self, line: &[u8]) -> Option<()> {
+        let (check, rest) = str::from_utf8(line).ok()?.split_at_checked(CHECK_DIGITS)?;
+        let (kind, text) = rest.strip_prefix(['*', ' '])?.split_at_checked(WITH_ID.len())?;
+        let link = Some(self.link(kind, text)).filter(|link| link.starts_with(check))?;
+        match kind {
+            REFUSAL => self.read_refusal(text)?,
+            CONVERSION => self.read_conversion(text)?,
+            _ if self.seqs.contains_key(text) => return None,
+            _ => {
+                let id = PaymentId::from_name(&format!("logbook {} {text}", self.number));
+                let seq = self.push_id((kind != WITHOUT_ID).then_some(id));
+                self.seqs.insert(text.into(), seq);
+                if let (Some(old), OLD_NEW_GROUP | OLD_SAME_GROUP) = (&mut self.old, kind) {
+                    old.groups.pop_if(|_| kind == OLD_SAME_GROUP);
+                    old.groups.push(Group {
+                        seq,
+                        link: link.clone(),
+                        has_star: rest.starts_with('*'),
+                    });
+                }
+                self.last_link = link;
+            }
+        }
+        self.length += line.len() as u64 + 1;
+        Some(())
+    }
+
+    fn read_refusal(&mut self, text: &str) -> Option<()> {
+        let [seq, height, index, code] = Vec::from_iter(text.split(' '))[..] else { return None };
+        let place = Place { height: height.parse().ok()?, index: index.parse().ok()? };
+        let outcome = Outcome::Refused(*Refusal::ALL.iter().find(|it| it.code() == code)?);
+        self.refusals.insert(seq.parse().ok()?, Decision { outcome, place });
+        Some(())
+    }
+
+    /// Each pair of numbers is a range that was used with no ids.
+    fn read_conversion(&mut self, text: &str) -> Option<()> {
+        let bounds: Vec<usize> =
+            text.split_whitespace().map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        for &[first, last] in bounds.as_chunks().0 {
+            self.ids.get_mut(first.checked_sub(1)?..last)?.fill((None, 0));
+        }
+        std::mem::take(&mut self.ids).into_iter().for_each(|(id, _)| _ = self.push_id(id));
+        self.needs_conversion = false;
+        Some(())
+    }
+
+    fn push_id(&mut self, id: Option<PaymentId>) -> Seq {
+        let (seq, before) =
+            (Seq(self.ids.len() as u64 + 1), self.ids.last().map_or(0, |(_, sum)| *sum));
+        self.ids.push((id, before.wrapping_add(id.map_or(0, |id| id.checksum(seq)))));
+        seq
+    }
+
+    pub(super) fn payment_id(&self, seq: Seq) -> Option<PaymentId> {
+        self.ids[seq.0 as usize - 1].0
+    }
+
+    /// Whether each used number has the id of this file's name for it.
+    pub(super) fn agrees_with(&self, used: &[SeqRange]) -> bool {
+        let names = self.old.as_ref().map_or_else(|| used.to_vec(), |old| old.names_in(used));
+        let sum_through = |seq: u64| self.ids[..seq as usize].last().map_or(0, |(_, sum)| *sum);
+        names.iter().all(|range| {
+            (1..=range.last).contains(&range.first)
+                && range.last <= self.ids.len() as u64
+                && sum_through(range.last).wrapping_sub(sum_through(range.first - 1))
+                    == range.id_sum()
+        })
+    }
+
+    pub(super) fn add_name(&mut self, name: &str, has_id: bool) -> io::Result<Seq> {
+        self.append(if has_id { WITH_ID } else { WITHOUT_ID }, name)?;
+        Ok(self.seqs[name])
+    }
+
+    /// Makes a decision durable, if it is a refusal.
+    pub(super) fn record_refusal(&mut self, seq: Seq, decision: Decision) -> io::Result<()> {
+        let Decision { outcome: Outcome::Refused(refusal), place } = decision else {
+            return Ok(());
+        };
+        if !self.refusals.contains_key(&seq) {
+            self.append(
+                REFUSAL,
+                &format!("{seq} {} {} {}", place.height, place.index, refusal.code()),
+            )?;
+        }
+        self.sync()
+    }
+
+    /// Records that the names of these numbers have been sent with no ids.
+    pub(super) fn convert(&mut self, used: &[SeqRange]) -> io::Result<()> {
+        let bounds =
+            Vec::from_iter(used.iter().map(|range| format!("{} {}", range.first, range.last)));
+        self.append(CONVERSION, &bounds.join(" "))?;
+        self.sync()
+    }
+
+    fn append(&mut self, kind: &str, text: &str) -> io::Result<()> {
+        let line = format!("{} {kind}{text}\n", &self.link(kind, text)[..CHECK_DIGITS]);
+        let (length, is_torn) = (self.length, std::mem::take(&mut self.is_torn));
+        self.change(|file| {
+            if is_torn {
+                file.set_len(length)?;
+            }
+            file.write_all(line.as_bytes())
+        })?;
+        self.is_unsynced = true;
+        self.read(&line.as_bytes()[..line.len() - 1]).expect("a new line is sound");
+        Ok(())
+    }
+
+    /// A name that a power cut took back would lose its number.
+    pub(super) fn sync(&mut self) -> io::Result<()> {
+        if self.is_unsynced {
+            self.change(|file| file.sync_data())?;
+        }
+        self.is_unsynced = false;
+        Ok(())
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
+        let mut file = self
+            .file
+            .take()
+            .ok_or_else(|| io::Error::other("it is closed, or a write has failed"))?;
+        change(&mut file.0)?;
+        self.file = Some(file);
+        Ok(())
+    }
+
+    /// Lets another process open it. If its last names cannot be synced, nothing more is sent.
+    pub(super) fn close(&mut self) {
+        _ = self.sync();
+        self.file = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::fd::OwnedFd, path::PathBuf};
+
+    use kestrel_types::Height;
+
+    use super::*;
+
+    const HEADING: &str = "kestrel logbook v5 member 1 client 7\n";
+
+    fn open(path: &Path) -> Result<LogbookFile, LogbookError> {
+        LogbookFile::open(path, MemberId(1), 7)
+    }
+
+    fn seq(file: &mut LogbookFile, name: &str) -> u64 {
+        file.seqs.get(name).copied().unwrap_or_else(|| file.add_name(name, true).unwrap()).0
+    }
+
+    /// A file with these names, and its text.
+    fn written(names: &[&str]) -> (tempfile::TempDir, PathBuf, String) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("logbook");
+        let mut file = open(&path).unwrap();
+        names.iter().for_each(|name| _ = seq(&mut file, name));
+        let text = fs::read_to_string(&path).unwrap();
+        (directory, path, text)
+    }
+
+    /// `test_logbook.py` has the same values, since either client may open the other's file.
+    #[test]
+    fn lines_ids_and_checksums_are_those_of_the_python_client() {
+        let (_directory, path, text) = written(&["a", "bb"]);
+        assert_eq!(text, format!("{HEADING}943183a5 > a\n828836a5 > bb\n"));
+        let file = open(&path).unwrap();
+        assert_eq!(file.payment_id(Seq(1)), "7fefc4ed-51e7-8340-80fd-a35e4b258095".parse().ok());
+        assert!(file.agrees_with(&[SeqRange {
+            first: 1,
+            last: 2,
+            id_sum: Some(0xd6bb6d9c37c126b7)
+        }]));
+    }
+
+    #[test]
+    fn a_name_keeps_its_number_through_a_crash_at_any_byte() {
+        let (_directory, path, whole) = written(&["a", "bb", "a"]);
+        for length in 0..=whole.len() {
+            fs::write(&path, &whole[..length]).unwrap();
+            let mut file = open(&path).unwrap();
+            assert_eq!(["a", "bb"].map(|name| seq(&mut file, name)), [1, 2]);
+            assert_eq!(fs::read_to_string(&path).unwrap(), whole);
+        }
+    }
+
+    #[test]
+    fn a_refusal_is_read_back_and_leaves_the_chain_of_names_alone() {
+        let (_directory, path, _) = written(&[]);
+        let (mut file, place) = (open(&path).unwrap(), Place { height: Height(90), index: 3 });
+        let refused = Decision { outcome: Outcome::Refused(Refusal::InsufficientFunds), place };
+        for (name, outcome) in [("a", refused.outcome), ("b", Outcome::Settled)] {
+            let seq = Seq(seq(&mut file, name));
+            file.record_refusal(seq, Decision { outcome, place }).unwrap();
+        }
+        drop(file);
+        assert_eq!(open(&path).unwrap().refusals, HashMap::from([(Seq(1), refused)]));
+        let text = fs::read_to_string(&path).unwrap();
+        assert_eq!(text.lines().last(), written(&["a", "b"]).2.lines().last());
+        fs::write(
+            &path,
+            text.replace(" ! 1 90 3 insufficient_funds", " ! 2 90 3 insufficient_funds"),
+        )
+        .unwrap();
+        assert!(matches!(open(&path), Err(LogbookError::Damaged(3))));
+    }
+
+    /// A power cut kept only the second of two sectors.
+    #[test]
+    fn a_spoiled_end_stays_until_a_new_name_takes_its_place() {
+        let (_directory, path, whole) = written(&["a"]);
+        let spoiled = whole + "\0\0\0voice-18\n12345678 > invoice-19\n";
+        fs::write(&path, &spoiled).unwrap();
+        let mut file = open(&path).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), spoiled);
+        assert_eq!(seq(&mut file, "b"), 2);
+        assert_eq!(fs::read_to_string(&path).unwrap(), written(&["a", "b"]).2);
+    }
+
+    /// A pipe takes a write, and fails a sync.
+    #[test]
+    fn a_name_is_not_durable_until_it_is_synced_and_a_failed_sync_stops_the_file() {
+        let (_reader, writer) = io::pipe().unwrap();
+        let mut file = LogbookFile {
+            file: Some(LockedFile(OwnedFd::from(writer).into())),
+            ..LogbookFile::default()
+        };
+        file.add_name("a", true).unwrap();
+        assert!(file.sync().is_err() && file.sync().is_err() && file.add_name("b", true).is_err());
+    }
+
+    #[test]
+    fn a_logbook_that_could_pay_twice_is_refused() {
+        let (_directory, path, whole) = written(&["a"]);
+        let file = open(&path).unwrap();
+        assert!(matches!(open(&path), Err(LogbookError::Locked)));
+        let repeated = format!("{whole}{:.8} > a\n", file.link(WITH_ID, "a"));
+        drop(file);
+        assert!(matches!(LogbookFile::open(&path, MemberId(1), 70), Err(LogbookError::Foreign)));
+        for (text, line) in [(repeated, 3), (whole.replace("> a", "> `"), 2)] {
+            fs::write(&path, text + "a later line\n").unwrap();
+            assert!(matches!(open(&path), Err(LogbookError::Damaged(at)) if at == line));
+        }
+        let older = whole.replace("v5", "v3") + "torn";
+        fs::write(&path, &older).unwrap();
+        assert!(matches!(open(&path), Err(LogbookError::Foreign)));
+        assert_eq!(fs::read_to_string(&path).unwrap(), older);
+    }
+}

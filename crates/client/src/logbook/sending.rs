@@ -1,0 +1,171 @@
+//! Checks a logbook against the ledger, and sends its payments.
+
+use std::sync::Arc;
+
+use kestrel_api::pb::GetClientResponse;
+use kestrel_types::{Operation, Seq, TimelineId};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{LogbookError, file::LogbookFile};
+use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin};
+
+/// A file, and the client number that it is of.
+pub(super) struct Book {
+    pub(super) client: Client,
+    pub(super) number: u64,
+    pub(super) file: Mutex<LogbookFile>,
+}
+
+/// A payment that waits for the next check.
+struct Payment {
+    seq: Seq,
+    operation: Operation,
+    /// Why its last attempt must be made again, and the timeline of that.
+    last: Option<(Error, u64)>,
+    done: oneshot::Sender<Result<Decision, Error>>,
+    /// Its way back into the queue, which keeps the task alive.
+    queue: Queue,
+}
+
+/// A handle to the task that sends a logbook's payments in order.
+#[derive(Clone)]
+pub(super) struct Queue(mpsc::UnboundedSender<Payment>);
+
+impl Queue {
+    pub(super) fn start(book: Arc<Book>) -> Self {
+        let (queue, mut payments) = mpsc::unbounded_channel::<Payment>();
+        tokio::spawn(async move {
+            // All that wait share one sync and one check.
+            let mut waiting = Vec::new();
+            while payments.recv_many(&mut waiting, usize::MAX).await > 0 {
+                let checked = book.check().await.map_err(Error::from);
+                for payment in waiting.drain(..) {
+                    match &checked {
+                        Ok(checked) => book.attempt(payment, checked.as_ref()),
+                        Err(error) => _ = payment.done.send(Err(error.clone())),
+                    }
+                }
+            }
+        });
+        Self(queue)
+    }
+
+    pub(super) fn submit(
+        &self,
+        seq: Seq,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
+        let (done, result) = oneshot::channel();
+        _ = self.0.send(Payment { seq, operation, last: None, done, queue: self.clone() });
+        async { result.await.expect("the client's runtime outlives its calls") }
+    }
+}
+
+impl Book {
+    /// Fails if the file is behind the ledger. Says whether the client number is retired.
+    pub(super) async fn check_at_opening(&self) -> Result<bool, LogbookError> {
+        if !self.check().await?.ok_or(LogbookError::Behind)?.retired() {
+            return Ok(false);
+        }
+        let (names, old) = {
+            let file = self.file.lock();
+            (file.seqs.len() as u64, file.old.clone())
+        };
+        if names == 0 {
+            return Err(LogbookError::UnknownName);
+        }
+        // This finds most old copies, but an unused number says nothing of those after it.
+        match self.status(Seq(names + 1)).await {
+            Ok(None) | Err(Error::Retired | Error::TooOld) => {}
+            Ok(Some(_)) => return Err(LogbookError::Behind),
+            Err(error) => return Err(error.into()),
+        }
+        if let Some(old) = old
+            && old.compare_bindings(&self.client, self.number, old.groups.len() + 1).await?
+                == Some(false)
+        {
+            return Err(LogbookError::Behind);
+        }
+        Ok(true)
+    }
+
+    /// Syncs the file. Gives the ledger's height and timeline, unless the file is behind it.
+    async fn check(&self) -> Result<Option<GetClientResponse>, LogbookError> {
+        self.file.lock().sync()?;
+        loop {
+            let reply = self.client.used(self.number, true).await?;
+            let old = {
+                let file = self.file.lock();
+                match &file.old {
+                    Some(old) if file.needs_conversion && !reply.retired() => old.clone(),
+                    _ => return Ok(file.agrees_with(&reply.used).then_some(reply)),
+                }
+            };
+            if reply.used.iter().any(|range| range.id_sum() != 0)
+                || !old.has_won(&self.client, self.number, &reply.used).await?
+            {
+                return Ok(None);
+            }
+            // A lookup names no timeline, so it may be from after a recovery.
+            if self.client.used(self.number, true).await?.timeline == reply.timeline {
+                self.file.lock().convert(&old.names_in(&reply.used))?;
+            }
+        }
+    }
+
+    /// A file that is behind sends nothing. Nor is a refused name sent again, since a recovery may have lost
+    /// the refusal, and the name would be paid beside its replacement.
+    fn attempt(self: &Arc<Self>, payment: Payment, checked: Option<&GetClientResponse>) {
+        let (book, seq, is_current) = (Arc::clone(self), payment.seq, checked.is_some());
+        let sent =
+            checked.filter(|_| !self.file.lock().refusals.contains_key(&seq)).map(|checked| {
+                let origin =
+                    Origin::named(self.number, TimelineId(checked.timeline()), checked.height);
+                let origin = Origin { since: Some(checked.height), ..origin };
+                (
+                    self.client.submit_from(origin, seq, payment.operation.clone()),
+                    checked.timeline(),
+                )
+            });
+        tokio::spawn(async move {
+            let answer = match sent {
+                None => book.look_up(&payment, is_current).await,
+                Some((answer, timeline)) => match answer.await {
+                    // A new check gives a new timeline, or a later `since`.
+                    Err(error @ (Error::Recovered | Error::TooOld))
+                        if payment.last != Some((error.clone(), timeline)) =>
+                    {
+                        let queue = payment.queue.0.clone();
+                        _ = queue.send(Payment { last: Some((error, timeline)), ..payment });
+                        return;
+                    }
+                    // It may be with a copy's payment under that number, and is then no word on this one.
+                    Err(Error::Conflict) => book.look_up(&payment, false).await,
+                    answer => answer,
+                },
+            };
+            _ = payment.done.send(answer.and_then(|decision| {
+                book.file.lock().record_refusal(seq, decision).map_err(LogbookError::Io)?;
+                Ok(decision)
+            }));
+        });
+    }
+
+    async fn look_up(&self, payment: &Payment, is_current: bool) -> Result<Decision, Error> {
+        let Payment { seq, operation, .. } = payment;
+        let refusal = self.file.lock().refusals.get(seq).copied().filter(|_| is_current);
+        match self.status(*seq).await {
+            Ok(Some(found)) if found.operation.payment_id() == operation.payment_id() => {
+                operation.repeats(&found.operation).then_some(found.decision).ok_or(Error::Conflict)
+            }
+            Ok(None) | Err(Error::Retired) => refusal.ok_or_else(|| LogbookError::Behind.into()),
+            Err(error) if is_current || error != Error::TooOld => Err(error),
+            _ => Err(LogbookError::Behind.into()),
+        }
+    }
+
+    async fn status(&self, seq: Seq) -> Result<Option<Recorded>, Error> {
+        self.client.status(self.number, seq, Freshness::Linearizable).await
+    }
+}

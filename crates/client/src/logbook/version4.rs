@@ -1,0 +1,114 @@
+//! Judges a logbook of release 0.1.0, whose payments have no ids, before it is converted.
+//!
+//! Such a file wrote its names in groups. Before it paid those of the nth, it recorded that group's last
+//! link in the ledger, as a *binding* under the number [`BINDINGS`] + n, and put a star on that line. After a
+//! recovery it used an even number above [`MARKS`], a *mark*, and kept the sum of its marks in its heading. A
+//! star counts only while the ledger's marks have that sum. An odd number there *pledges* one group.
+//!
+//! The conversion adds a line with the numbers that are used by then. Those names go on without ids.
+
+use kestrel_api::pb::SeqRange;
+use kestrel_types::Seq;
+
+use crate::{Client, Error, Freshness, sender::remark};
+
+const MARKS: u64 = 1 << 51;
+const BINDINGS: u64 = 1 << 52;
+/// Each recovery may have left one binding above another copy's, so several are compared.
+const BINDINGS_CHECKED: usize = 8;
+
+/// The last line of a group.
+#[derive(Clone)]
+pub(super) struct Group {
+    pub(super) seq: Seq,
+    pub(super) link: String,
+    pub(super) has_star: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Version4 {
+    pub(super) id: String,
+    /// The sums of the marks without the last one, and with it.
+    mark_sums: [u64; 2],
+    pub(super) groups: Vec<Group>,
+}
+
+impl Version4 {
+    /// Reads a heading from its id on, if that is sound.
+    pub(super) fn read(heading: &[u8]) -> Option<Self> {
+        let heading = str::from_utf8(heading).ok()?;
+        let [id, _home, earlier, marks, check] = Vec::from_iter(heading.split(' '))[..] else {
+            return None;
+        };
+        let hash = blake3::hash(heading.strip_suffix(check)?.as_bytes()).to_hex();
+        let mark_sums =
+            [u64::from_str_radix(earlier, 16).ok()?, u64::from_str_radix(marks, 16).ok()?];
+        (hash[..8] == *check).then(|| Self { id: id.into(), mark_sums, groups: Vec::new() })
+    }
+
+    /// The used ranges without the claim, which is number 0, the marks and this file's bindings.
+    pub(super) fn names_in(&self, used: &[SeqRange]) -> Vec<SeqRange> {
+        let others = used
+            .iter()
+            .filter(|it| it.first < MARKS || it.last > BINDINGS + self.groups.len() as u64);
+        others
+            .filter(|it| it.last > 0)
+            .map(|it| SeqRange { first: it.first.max(1), ..*it })
+            .collect()
+    }
+
+    /// Whether this file, and no copy with other names, has made the payments under `used`.
+    pub(super) async fn has_won(
+        &self,
+        client: &Client,
+        number: u64,
+        used: &[SeqRange],
+    ) -> Result<bool, Error> {
+        let Some(last_paid) = self.names_in(used).iter().map(|it| it.last).max() else {
+            return Ok(true);
+        };
+        let paid = 1 + self.groups.partition_point(|group| group.seq.0 < last_paid);
+        let bindings = used.iter().find(|it| (it.first..=it.last).contains(&(BINDINGS + 1)));
+        let bound = bindings.map_or(0, |range| (range.last - BINDINGS) as usize);
+        if paid.max(bound) > self.groups.len() {
+            return Ok(false);
+        }
+        let extras = used.iter().map(|it| it.first).filter(|it| (MARKS..BINDINGS).contains(it));
+        let (marks, pledges): (Vec<u64>, Vec<u64>) = extras.partition(|it| it % 2 == 0);
+        let is_own = |pledge: &u64| {
+            let digits = format!("{:012x}", (pledge - MARKS) / 2);
+            self.groups.iter().any(|group| group.link.starts_with(&digits))
+        };
+        if !pledges.iter().all(is_own) {
+            return Ok(false);
+        }
+        if let Some(agrees) = self.compare_bindings(client, number, bound).await?
+            && (!agrees || paid <= bound)
+        {
+            return Ok(agrees);
+        }
+        Ok(self.groups[paid.max(bound) - 1..].iter().any(|group| group.has_star)
+            && self.mark_sums.contains(&marks.iter().sum()))
+    }
+
+    /// Whether the ledger's bindings up to the `last` are this file's. `None` if it shows none.
+    pub(super) async fn compare_bindings(
+        &self,
+        client: &Client,
+        number: u64,
+        last: usize,
+    ) -> Result<Option<bool>, Error> {
+        let mut agrees = None;
+        for nth in (1..=last).rev().take(BINDINGS_CHECKED) {
+            let own =
+                self.groups.get(nth - 1).map(|it| remark(format!("logbook names {:.32}", it.link)));
+            match client.status(number, Seq(BINDINGS + nth as u64), Freshness::Linearizable).await {
+                Ok(Some(found)) if Some(&found.operation) == own.as_ref() => agrees = Some(true),
+                Ok(Some(_)) => return Ok(Some(false)),
+                Ok(None) | Err(Error::Retired | Error::TooOld) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(agrees)
+    }
+}
