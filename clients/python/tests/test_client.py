@@ -143,7 +143,7 @@ def test_a_logbook_resumes_and_refuses_to_forget(cluster: Dev) -> None:
         with Logbook(bank, 7, path) as logbook:
             assert logbook.submit("a", pay) == first
             assert logbook.submit("b", pay).settled
-        assert re.fullmatch(re.escape(old) + rb"[0-9a-f]{8}\*\+ b\n", path.read_bytes())
+        assert re.fullmatch(re.escape(old) + rb"[0-9a-f]{8} > b\n", path.read_bytes())
         assert bank.balance(101).balance == FUNDS - 10
         for length in range(len(old) + 1):
             path.write_bytes(old[:length])

@@ -5,8 +5,8 @@ name. The number keeps this file from paying the name twice, for ever. The id ke
 file from paying it under another number.
 
 A gateway finds an id only in the retained history. So before it sends, the logbook reads the
-ledger's checksums of the ids under its client number. If they are those of the file, no name was paid
-under another number up to that height, and the payments name it as `since`.
+ledger's checksums of the ids under its client number. If they are those of the file, no name was
+paid under another number up to that height, and the payments name it as `since`.
 """
 
 import contextlib

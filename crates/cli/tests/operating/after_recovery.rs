@@ -239,7 +239,7 @@ async fn a_copy_of_a_logbook_that_lost_is_told_no_conflict_for_a_payment_that_wa
     let mut winner = Logbook::open(&bank, 7, path("winner")).await.unwrap();
     assert_eq!(pay_invoice(&mut winner, "other").await, Ok(Outcome::Settled));
     let kept = bank.status(7, Seq(1), Freshness::Linearizable).await.unwrap().unwrap();
-    assert_eq!((kept.operation, kept.decision.outcome), (one_cent(), Outcome::Settled));
+    assert_eq!((kept.operation, kept.decision.outcome), (named("kept"), Outcome::Settled));
     assert_ne!(
         pay_invoice(&mut loser, "kept").await,
         Err(Error::Conflict),
@@ -790,6 +790,8 @@ async fn a_payment_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
         drop(Logbook::open(&bank, 7, path(copy)).await?.number(name, one_cent())?);
     }
     drop(Logbook::open(&bank, 7, path("active")).await?.number("invoice", one_cent())?);
+    fs::copy(path("standby"), path("longer"))?;
+    drop(Logbook::open(&bank, 7, path("longer")).await?.number("unpaid", one_cent())?);
     _ = bank.submit(7, first, named("other")).await?;
     leave_the_survivor_behind(&cluster).await?;
     let before = received(&cluster, trimmed).await?;
@@ -837,12 +839,13 @@ async fn a_payment_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
     // A retirement hides the checksums. In the standby, "invoice" has the number of the payment of "other".
     let retire = Admin::RetireClients { member: MemberId(1), first: 7, last: 7 };
     assert_eq!(administer(&cluster, 1, retire).await?.outcome, Outcome::Settled);
-    let mut standby = Logbook::open(&far, 7, path("standby")).await?;
+    assert!(matches!(Logbook::open(&far, 7, path("standby")).await, Err(LogbookError::Behind)));
+    // This copy has as many names as there are payments, so it opens.
+    let mut longer = Logbook::open(&far, 7, path("longer")).await?;
     let paid = far.status(7, Seq(2), Freshness::Linearizable).await?.expect("the invoice is paid");
-    let told = standby.number("invoice", one_cent())?.send().await;
+    let told = longer.number("invoice", one_cent())?.send().await;
     assert_eq!(told, Ok(paid.decision), "M3: it is told of another name's payment");
-    let another = Operation::Transfer(Transfer::new(PAYER, PAYEE, Amount(2)));
-    assert_eq!(standby.number("invoice", another)?.send().await, Err(LogbookError::Behind.into()));
+    assert_eq!(pay_invoice(&mut longer, "unpaid").await, Err(LogbookError::Behind.into()));
     Ok(())
 }
 
