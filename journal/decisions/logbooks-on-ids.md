@@ -1,6 +1,6 @@
 # Logbooks on payment ids
 
-**Status:** current
+**Status:** current.
 
 **Summary:** Each name is sent with a number and an id, and the ledger keeps a checksum of the ids for each range of numbers. That replaces claims, bindings, marks, pledges and stars.
 

@@ -64,9 +64,11 @@ function show(receipt, height, index) {
 
 /** Only a payment is called "settled". The operator's receipts hide no transfer of a link. */
 function proven({ request, event, verdict, refusal }) {
-  if (event) return ["warn", `${event.kind.replace("_", " ")}; nothing paid`];
+  if (event?.kind === "accepted") return ["good", "accepted and settled"];
+  if (event) return ["warn", `${event.kind.replace("_", " ")}${event.reason ? ` for ${event.reason}` : ""}; nothing paid`];
   if (verdict !== "settled") return ["bad", `refused: ${refusal}; nothing paid`];
   if (request.hold) return ["warn", "held; nothing paid, and it may have ended since"];
+  if (request.offer) return ["warn", "offered; nothing paid, and it may have ended since"];
   if (request.withdraw) return ["dim", "withdrawn"];
   if (request.release) return ["warn", "released; nothing paid"];
   return request.admin ? ["dim", "administered"] : ["good", "settled"];
@@ -84,6 +86,7 @@ function describe({ request, event, legs, currency }) {
     return [`${count(amount)}${units(currency)} from account ${account} ${quote(reference)}`];
   }
   if (transfer) return [payment(transfer, currency)];
+  if (request.offer) return [`offer for ${count(request.offer.lifetime_ms)} ms: ${payment(request.offer.transfer, currency)}`];
   if (linked) return linked.transfers.map((one, leg) => payment(one, legs[leg].currency));
   if (hold) return [`hold ${hold.id}, for ${count(hold.lifetime_ms)} ms: ${payment(hold.transfer, currency)}`];
   if (confirm) return [`confirm hold ${confirm.id}: ${payment(confirm.transfer, currency)}`];

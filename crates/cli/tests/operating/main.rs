@@ -24,6 +24,7 @@ mod lost_majority_mishaps;
 mod lost_revocations;
 #[cfg(target_os = "linux")]
 mod memory;
+mod observers;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;

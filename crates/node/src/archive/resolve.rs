@@ -16,7 +16,9 @@ use kestrel_store::{
     Disk, HistoryReader,
     history::{Attempt, Finder, Unavailable},
 };
-use kestrel_types::{Answer, Batch, ClientId, Effect, MemberId, Place, Request, codec};
+use kestrel_types::{
+    Answer, Batch, ClientId, Effect, MemberId, Outcome, Place, Refusal, Request, codec,
+};
 
 use super::IdSearch;
 use crate::{Fatal, Work, Worker};
@@ -198,8 +200,14 @@ fn look_up<D: Disk>(
     finder: &mut Finder<'_, D>,
     client: ClientId,
     request: &Request,
-    effect: Effect,
+    (effect, place): (Effect, Place),
 ) -> Result<Answer, Unavailable> {
+    if let Some((payer, id, asked)) = request.operation.answer() {
+        return Ok(match finder.find_offer_end(payer, client.member, id)? {
+            Some((end, place)) => Answer::Final(end.outcome_of(asked), place),
+            None => Answer::Final(Outcome::Refused(Refusal::UnknownOffer), place),
+        });
+    }
     let compare = |first: &Attempt| match request.operation.repeats(&first.operation) {
         true => Answer::Final(first.outcome, first.place),
         false => Answer::Conflict,
@@ -221,20 +229,26 @@ impl Pending {
         }
         let request = &self.batch.requests[self.answers.len()];
         let effect = self.unresolved.effects[self.answers.len()];
-        self.answers.push(match look_up(finder, self.batch.client, request, effect) {
-            Ok(answer) => answer,
-            Err(Unavailable::Expired { .. }) => Answer::TooOld,
-            Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
-        });
+        self.answers.push(
+            match look_up(finder, self.batch.client, request, (effect, self.next_place())) {
+                Ok(answer) => answer,
+                Err(Unavailable::Expired { .. }) => Answer::TooOld,
+                Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
+            },
+        );
+    }
+
+    /// Where the first request that has no answer yet stands in the log.
+    fn next_place(&self) -> Place {
+        let first = self.unresolved.first;
+        Place { index: first.index + self.answers.len() as u32, ..first }
     }
 
     /// Answers the requests that need no search, and says whether none is left.
     fn answer_up_to_a_repeat(&mut self) -> bool {
-        let Unresolved { first, effects, .. } = &self.unresolved;
-        for effect in &effects[self.answers.len()..] {
-            let place = Place { index: first.index + self.answers.len() as u32, ..*first };
+        for effect in &self.unresolved.effects[self.answers.len()..] {
             self.answers.push(match *effect {
-                Effect::Recorded(outcome) => Answer::Final(outcome, place),
+                Effect::Recorded(outcome) => Answer::Final(outcome, self.next_place()),
                 Effect::OverBound => Answer::OverBound,
                 Effect::KeyRevoked => Answer::KeyRevoked,
                 Effect::Denied(denial) => Answer::Denied(denial),
