@@ -58,6 +58,19 @@ It adds about 1 ms to the p99, presumably because a message now waits for the wh
 
 ## Columns
 
-COLUMNS
+A batch of transfers, identified payments, offers and accepts may have a column for each field, and its answers may be one run. The gateway turns columns into the same `Request`s as rows, so signatures, ids and the log know nothing of them.
+The trial encoded the log's bytes straight from the columns, which would have been a second encoder.
+
+The nanoseconds for each request, to convert, encode and decode it and its answer at both ends, from `cargo run --release --example columns`. These are the least of 50 rounds, with the test profile and the system's allocator on a loaded machine.
+
+| Requests in the batch | Transfers: rows, columns | Offers with references: rows, columns |
+|---|---|---|
+| 1 | 775, 1,110 | 1,329, 2,002 |
+| 4 | 466, 351 | 941, 716 |
+| 8 | 439, 255 | 910, 506 |
+| 32 | 362, 151 | 961, 326 |
+| 1,024 | 426, 88 | 1,066, 203 |
+
+The Rust client packs from 8 requests on, and only once a pong has said that the replica can read columns. The gain in a whole cluster has not been timed.
 
 Summarising each batch once as it is decoded was not built. The trial gave 15% of the protocol's thread, which is under 2% of a replica at a million a second.

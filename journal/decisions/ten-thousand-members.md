@@ -15,7 +15,12 @@ The peer port reserved as many files for strangers as the client port, though on
 
 `crates/lab/tests/crowd.rs` has 10,000 real clients pay through one replica, from one address, before and after a restart. Clients and replica shared four cores of a heavily loaded machine, so only the ratio means anything.
 
-CROWD
+| One run each | All have paid: at the start | After the restart |
+|---|---|---|
+| With the files alone | 59.3 s | 45.3 s |
+| With a grace for tokens | 9.9 s | 7.6 s |
+
+The second run also gave the clients a faster allocator. Allocation had been about an eighth of their profile.
 
 Without the grace the replica refused about 3,000 connections a second and gained about 300. The one address was over its share of the 2,000 places for handshakes, so each new handshake evicted the oldest at once, and both ends spent their time on handshakes that never finished.
 Now the first two connections that show a member's token count as that member's, and have five seconds. They are ordered by that deadline and not by their arrival, or one replayed token at the head of the set would keep everybody out.
