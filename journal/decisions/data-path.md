@@ -47,6 +47,7 @@ A vote is held for as long as it still arrives 3 ms before the one that complete
 The loss of two at once can cost up to 14 ms more. In the simulator a block takes 35.5 writes in the cluster, where its parcels, appends and votes are 54.
 
 A replica already verified only the votes that its certificate needs. The trial's skipping of checks was not taken, since every stored certificate must verify, and nor was batch verification, which accepts signatures that the strict check of a receipt refuses.
+The library's AVX-512 back end, which `--cfg curve25519_dalek_backend="avx512"` compiles in and which is chosen at run time, takes a strict check from 48.7 to 29.8 µs in a loop. The table above is without it.
 
 ## The beat
 
