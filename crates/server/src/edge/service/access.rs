@@ -30,6 +30,8 @@ const _: () = assert!(MEMBER_CORES / LOOK_WEIGHT as f64 <= 0.05);
 pub(super) const STANDSTILL_MAX: Duration = Duration::from_secs(2);
 const HEARTBEATS_WAIT_MAX: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How long an observer waits for a token's block before it doubts the token.
+const OBSERVER_LAG_MAX: Duration = Duration::from_millis(200);
 
 const UNREACHED: Invalid = Invalid("no replica has reached that height");
 
@@ -196,6 +198,9 @@ impl Service {
     ) -> Result<T, Problem> {
         let token = token.map(ReadToken);
         self.screen(key).await?;
+        if let Some(token) = token {
+            self.let_observer_reach(token.height()).await;
+        }
         let may_answer_alone = self.gateway.current_at().is_some_and(is_recent);
         match token {
             Some(token) if may_answer_alone && self.is_near(token.height()) => {
@@ -257,6 +262,16 @@ impl Service {
         let recent = self.gateway.current_at().filter(|at| is_recent(*at));
         let current_at = recent.unwrap_or_else(Instant::now);
         self.view(key, recent.map(|_| 0), move |_| Ok(current_at)).await
+    }
+
+    /// A client often has a token before an observer has its block, which still comes sooner than a survey.
+    async fn let_observer_reach(&self, height: Height) {
+        let is_observer = self.gateway.must_vote().is_err();
+        let mut waited = Duration::ZERO;
+        while is_observer && waited < OBSERVER_LAG_MAX && !self.is_near(height) {
+            sleep(POLL_INTERVAL).await;
+            waited += POLL_INTERVAL;
+        }
     }
 
     /// Whether this replica holds a block at `height`, final or not.
