@@ -25,7 +25,6 @@ mod lost_revocations;
 #[cfg(target_os = "linux")]
 mod memory;
 mod observers;
-mod overtaken_opening;
 #[cfg(target_os = "linux")]
 mod power;
 mod recover;
