@@ -166,6 +166,16 @@ impl Limits {
         }
     }
 
+    /// The same, for a port that few have any use for. Where files are scarce, members need them more.
+    pub(crate) fn for_peers(files_max: usize) -> Self {
+        Self::public((files_max / 3).max(files_max.min(4096)))
+    }
+
+    /// The most files that its strangers can hold.
+    pub(crate) fn files(self) -> usize {
+        self.silent + self.with_tokens() + self.strangers
+    }
+
     /// How many may await their handshakes, beyond the silent ones, because they have shown a token.
     pub(crate) fn with_tokens(self) -> usize {
         self.silent / 8
@@ -238,8 +248,16 @@ impl Listener {
                 let passed = handshake_queue.pass(&stream, &handle, &queue, slot, is_known).await;
                 drop(file);
                 match passed {
-                    // Boxed only now, so that a silent connection does not pay for its size.
-                    Ok(()) => Box::pin(serve(stream, ConnectionHandle::new(address))).await,
+                    Ok(()) => {
+                        let handle = ConnectionHandle::new(address);
+                        if let Some(member @ Party::Member(_)) =
+                            handshake_queue.tokens.party_of(&stream)
+                        {
+                            handle.token.get_or_init(|| member);
+                        }
+                        // Boxed only now, so that a silent connection does not pay for its size.
+                        Box::pin(serve(stream, handle)).await
+                    }
                     Err(reason) => handshake_queue.usage.refuse(Party::Address(address), reason),
                 }
             });

@@ -37,7 +37,6 @@ use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt},
     net::TcpStream,
     runtime::Handle,
-    task::JoinSet,
     time::sleep,
 };
 
@@ -46,7 +45,6 @@ pub(crate) use self::{call::Runtimes, http1::builder as http1};
 use crate::{
     edge::service::Service,
     net::{
-        beat::Beat,
         budget::{Capacity, ConnectionHandle, MeasuredStream, Meter, Work},
         capped::Capped,
         identity::{Identity, session},
@@ -71,17 +69,15 @@ pub(crate) struct ClientPort {
     pub(crate) service: Arc<Service>,
     pub(crate) routes: Router,
     pub(crate) runtimes: Runtimes,
-    pub(crate) beat: Arc<Beat>,
     pub(crate) connections: Gauge,
     pub(crate) known: KnownAddresses,
 }
 
 /// What the port's budgets allow, in a process that may have this many files open.
 pub(crate) fn capacity(files_max: usize, settling_threads: usize) -> Capacity {
-    let limits = Limits::public(files_max);
-    // The peer port has as many of each.
     let for_others = FILES_RESERVED.min(files_max / 4)
-        + 2 * (limits.silent + limits.with_tokens() + limits.strangers);
+        + Limits::for_members(files_max).files()
+        + Limits::for_peers(files_max).files();
     let members_connections = files_max - for_others;
     Capacity { members_connections, settling_threads }
 }
@@ -143,13 +139,10 @@ impl ClientPort {
         }
         let proof = connection.proof.get().expect("it is set before the bell rings");
         self.known.add(connection.meter.handle.address, proof.clone());
-        // Dropping the set ends the conversation.
-        let mut moved = JoinSet::new();
-        moved.spawn_on(conversation, &self.runtimes.settling);
         tokio::select! {
             biased;
             reason = connection.until_uncertified() => Err(reason),
-            ended = moved.join_next() => ended.and_then(Result::ok).unwrap_or(Ok(())),
+            ended = self.runtimes.settling.clone().run(conversation) => ended.unwrap_or(Ok(())),
         }
     }
 
@@ -186,8 +179,8 @@ impl ClientPort {
             tls,
             read_quota: connection.read_quota.clone(),
             frames: is_http2.then(hpack::Frames::new),
-            beat: self.beat.clone(),
-            is_on_beat: None,
+            settling: self.runtimes.settling.clone(),
+            watcher: None,
         };
         if is_http2 {
             return Box::pin(http2::serve(api, connection, socket)).await;
