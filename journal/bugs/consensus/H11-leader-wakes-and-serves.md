@@ -67,3 +67,8 @@ Those are up to 80 ms apart, and the window holds 1 KiB. They answer a steady 83
 
 So no way of sharing a gateway's memory cures this scenario. The next bound is probably the window, which we did not trace. The changes help in the other scenario, but only by protecting members less from each other,
 or by counting less memory than a batch takes.
+
+## Seen again
+
+When the simulator gained payments with ids, fault seed 259 failed in this way at `ac8456ee`, the only one of 2,000. One healed gateway was cut off from the leader. The other had 2 KiB, and answered 2,273
+retries with `over_bound`. Member 1's single batches were refused for load at both for 30 s. The likely cause is that `Member::decide` keeps room for a stream's waiting batches, and none for a single batch. It is not fixed.
