@@ -20,7 +20,7 @@ The ledger has 3 million accounts and 900 members, and the traffic is that of `k
 | Prefetching in bursts of 64: the index, the accounts, the dirty set | 662 → 577 | 790 → 719 | |
 | Prefetching senders, positions and the index's next line | not measured | 560 → 549 | within the noise |
 | Inlining the rules; aligned positions | not measured | 549 → 524 | |
-| The direct decoder | 546 → 553 | 530 → 542 | **No gain was shown.** The second binary also had the rules for offers. The prototype had gained 17 |
+| The direct decoder | 546 → 553 | 530 → 542 | **No gain was shown.** The second binary also had the rules for offers. The prototype had gained 17. It also took overlong numbers that the general decoder refuses, as its own test found. So it was [withdrawn](../../experiments/direct-decoder) |
 | Adding up a slot's two tags first; 64 leaves at a time, padded without a call | 553 → 536 | 542 → 523 | |
 | Prefetching ids and offers for 128 requests, and not for the block | 452 → 495, and later 431 → 438 | | Offers: 1,131 → 964, and 1,512 → 1,151 in blocks of 8,000 |
 
@@ -54,6 +54,6 @@ The rivals now pay for one more pass, which lists the openings in order.
 BLAKE3 takes 135 to 155 ns, which is near its limit. Most of the rest is cache misses that the roofline left out, because it assumed that the small tables stay in the cache. A block of 2,000
 has some 800 batches and streams over a megabyte through the L2 cache, so each sender's key, member, range and position is fetched again for every block. So is the memory for each batch's decoded requests.
 
-- Sharing a block among threads costs about 180 ns a transfer at this size. The threshold for it rose from 20 to 96 KiB of waiting blocks.
+- Sharing a block among threads costs about 180 ns a transfer at this size. The threshold for it rose from 20 to 96 KiB of waiting blocks. It is now 64, since a full batch with long references no longer woke the threads, which a test demands. That was not timed.
 - The prototype had a second, shorter path through the rules for plain transfers, and a second encoder that wrote their leaves in place. Neither was taken, since each repeats logic that decides money or signatures.
 - Not tried: one allocation for all of a block's requests; one row for a sender's key, member and range; and tags by AES, which would save about 40 ns by arithmetic.

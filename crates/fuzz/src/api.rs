@@ -22,6 +22,8 @@ use tower::ServiceExt;
 use crate::{host::genesis, recording::batches};
 
 const SIGNING_KEY: [u8; 32] = [1; 32];
+/// The id of the operator's key that signs the recording's last batch.
+const SIGNER: u8 = 5;
 
 static API: LazyLock<(Runtime, Router)> = LazyLock::new(|| start().expect("a replica starts"));
 
@@ -72,12 +74,16 @@ fn start() -> anyhow::Result<(Runtime, Router)> {
     Ok((runtime, routes))
 }
 
-/// The caller's member, the method and the target on one line, then the body.
+/// The caller, the method and the target on one line, then the body. The caller is a member, or [`SIGNER`].
 fn request(bytes: &[u8]) -> Option<Request<Body>> {
     let (&member, bytes) = bytes.split_first()?;
     let mut parts = bytes.splitn(2, |byte| *byte == b'\n');
     let (method, target) = str::from_utf8(parts.next()?).ok()?.split_once(' ')?;
-    let bearer = format!("Bearer {}", key(MemberId(u64::from(member % 4)), KeyId(0)).reveal());
+    let key = match member {
+        SIGNER => kestrel_model::signing_key(MemberId::OPERATOR, SIGNER.into()),
+        _ => key(MemberId(u64::from(member % 4)), KeyId(0)),
+    };
+    let bearer = format!("Bearer {}", key.reveal());
     let mut request = Request::builder().method(method).uri(target).header("authorization", bearer);
     let mut body = parts.next().unwrap_or_default().to_vec();
     if !target.starts_with("/v1") {
@@ -132,11 +138,12 @@ pub(crate) fn calls() -> Vec<Vec<u8>> {
         r#"{"client":"1","seq":"1","from":"1","to":"3","amount":"1","reference":"=\"a,\n"}"#;
     let mut seeds = vec![seed(1, "POST /v1/transfers", transfer.as_bytes())];
     for batch in batches() {
-        let (member, requests) = (batch.client.member.0 as u8, batch.requests.iter());
+        let member =
+            if batch.annex.signature.is_some() { SIGNER } else { batch.client.member.0 as u8 };
         let batch = pb::SubmitBatchRequest {
             client: 0,
             timeline: None,
-            requests: requests.map(Into::into).collect(),
+            requests: batch.requests.iter().map(Into::into).collect(),
             signature: batch.annex.signature.as_deref().copied().map(Into::into),
             approval: batch.annex.approval.as_deref().map(Into::into),
             since: None,

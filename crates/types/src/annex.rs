@@ -18,9 +18,7 @@ use serde::{
     ser::{self, SerializeTuple},
 };
 
-use crate::{
-    Batch, ClientId, Height, KeyId, MemberId, Query, Request, Signature, TimelineId, Timestamp,
-};
+use crate::{Batch, Height, KeyId, Query, Signature, TimelineId, Timestamp};
 
 const COUNT_BITS: u32 = 20;
 const COUNT_MAX: u32 = (1 << COUNT_BITS) - 1;
@@ -131,69 +129,40 @@ impl<'de> de::Visitor<'de> for BatchVisitor {
         f.write_str("a batch")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, parts: A) -> Result<Batch, A::Error> {
-        let batch = read_batch(&mut Elements(parts))?;
-        batch.ok_or_else(|| {
-            de::Error::custom("the timeline is too large, or the annex has an unknown part")
-        })
-    }
-}
-
-/// Where the parts of a batch are read from.
-pub(crate) trait Parts<'de> {
-    type Error;
-
-    fn next<T: Deserialize<'de>>(&mut self) -> Result<T, Self::Error>;
-
-    /// The next part, which is an unsigned number of more than one byte.
-    fn number<T: Deserialize<'de> + TryFrom<u64>>(&mut self) -> Result<T, Self::Error> {
-        self.next()
-    }
-
-    /// Appends the next part, which is a request.
-    fn request(&mut self, into: &mut Vec<Request>) -> Result<(), Self::Error> {
-        self.next().map(|request| into.push(request))
-    }
-}
-
-/// `None` if the parts are well formed and make no batch.
-#[inline]
-pub(crate) fn read_batch<'de, P: Parts<'de>>(parts: &mut P) -> Result<Option<Batch>, P::Error> {
-    let client = ClientId { member: MemberId(parts.number()?), number: parts.number()? };
-    let (packed, counted): (u128, u32) = (parts.number()?, parts.number()?);
-    let Ok(timeline) = u64::try_from(packed >> u32::BITS) else { return Ok(None) };
-    let (flags, count) = (counted >> COUNT_BITS, (counted & COUNT_MAX) as usize);
-    let mut requests = Vec::with_capacity(count.min(crate::BATCH_REQUESTS_MAX));
-    for _ in 0..count {
-        parts.request(&mut requests)?;
-    }
-    let has = |flag| flags & flag != 0;
-    let annex = Annex {
-        signature: has(HAS_SIGNATURE).then(|| parts.next()).transpose()?,
-        absent_through: if has(HAS_ABSENT_THROUGH) { parts.next()? } else { Height(0) },
-        approval: has(HAS_APPROVAL).then(|| parts.next()).transpose()?,
-        repeats: if has(HAS_REPEATS) { parts.next()? } else { Box::default() },
-        query: has(HAS_QUERY).then(|| parts.next()).transpose()?,
-    };
-    let (key, timeline) = (KeyId(packed as u32), TimelineId(timeline));
-    Ok((annex.flags() == flags).then_some(Batch { client, key, timeline, requests, annex }))
-}
-
-struct Elements<A>(A);
-
-impl<'de, A: SeqAccess<'de>> Parts<'de> for Elements<A> {
-    type Error = A::Error;
-
     #[inline]
-    fn next<T: Deserialize<'de>>(&mut self) -> Result<T, A::Error> {
-        self.0.next_element()?.ok_or_else(|| de::Error::custom("the batch ends early"))
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Batch, A::Error> {
+        let (client, packed, counted): (_, u128, u32) = next(&mut parts)?;
+        let timeline = u64::try_from(packed >> u32::BITS).map_err(de::Error::custom)?;
+        let (flags, count) = (counted >> COUNT_BITS, (counted & COUNT_MAX) as usize);
+        let mut requests = Vec::with_capacity(count.min(crate::BATCH_REQUESTS_MAX));
+        for _ in 0..count {
+            requests.push(next(&mut parts)?);
+        }
+        let has = |flag| flags & flag != 0;
+        let annex = Annex {
+            signature: has(HAS_SIGNATURE).then(|| next(&mut parts)).transpose()?,
+            absent_through: if has(HAS_ABSENT_THROUGH) { next(&mut parts)? } else { Height(0) },
+            approval: has(HAS_APPROVAL).then(|| next(&mut parts)).transpose()?,
+            repeats: if has(HAS_REPEATS) { next(&mut parts)? } else { Box::default() },
+            query: has(HAS_QUERY).then(|| next(&mut parts)).transpose()?,
+        };
+        if annex.flags() != flags {
+            return Err(de::Error::custom("the annex has an unknown part"));
+        }
+        let (key, timeline) = (KeyId(packed as u32), TimelineId(timeline));
+        Ok(Batch { client, key, timeline, requests, annex })
     }
+}
+
+#[inline]
+fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(parts: &mut A) -> Result<T, A::Error> {
+    parts.next_element()?.ok_or_else(|| de::Error::custom("the batch ends early"))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{HoldId, Operation, Seq, codec};
+    use crate::{ClientId, HoldId, MemberId, Operation, Request, Seq, codec};
 
     const CLIENT: ClientId = ClientId { member: MemberId(3), number: 4 };
 
