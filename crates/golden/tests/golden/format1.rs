@@ -83,6 +83,7 @@ fn converted(table: usize, chunk: &[u8]) -> Result<Vec<u8>> {
         }),
         4 => each(chunk, |row: (Currency, i64, i64)| (row, 0)),
         5 => each(chunk, |row: Hold| (row, None::<Reference>)),
+        7 => each(chunk, |row: [u64; 4]| (row, 0)),
         _ => Ok(chunk.to_vec()),
     }
 }
