@@ -36,7 +36,8 @@ The library is `reed-solomon-simd`. Its README gives 10 GiB/s for encoding and a
 
 Small parity rides on later datagrams, one shard on each. The first leaves at once, so that the usual loss costs no time at all.
 
-**Outages** take a whole group, which no small share of parity survives. Once one has been seen, a group gets at least twice its size in parity, timed as the repeats were, and the relayed copy as before.
+**Outages** take a whole group, which no small share of parity survives. Once one has been seen, a group gets three times its size in parity, after a half, three quarters and the whole of an outage, and the relayed copy as before.
+With blocks every 4 ms, the third share took the worst p99 of eight seeds from 22.4 ms above the floor to 19.5. The table below is from before that.
 Without outages only signals and light paths are relayed, so the first outage on a busy path now costs a round trip. Outages are therefore remembered twenty times as long as before.
 
 ## Results
@@ -67,4 +68,4 @@ The bytes of datagrams for each byte of messages, from the transport's own tests
 
 - Outages on a thin link still cost up to 200 ms, since parity for a whole group does not fit.
 - Parity is sized for 1% loss, and the loss is not measured.
-- Each datagram is still a system call, and a path that carries over 16 MB/s stays on TCP.
+- Each datagram is still a system call, so a path that carries over 16 MB/s stays on TCP, as does a site that sends over 32 MB/s. At a million a second a loss still costs a round trip.

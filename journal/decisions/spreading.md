@@ -57,7 +57,29 @@ Each row was measured on the scenario that it names. Rows with one letter were m
 | c | That queue is also judged by the marks that have arrived | The same, on eight seeds | 214 to 251 | 139 to 157 |
 | c | A link is shared by the demands that its owner hears | Four one-way cuts | grew without end | 180 |
 
+Blocks every 4 ms later added 2 to 10 ms to the steady figures. With each of the 35 sets of three replicas down, the p99 at the live gateways was then at most 188 ms, not counting the way from a dead site.
+
 The gateway's own fair queue, and flow control's allowance for planned detours, were added by reasoning and not measured alone.
+
+## A backlog on thin links
+
+All the scenarios above passed while real processes on 50 Mbit/s carried 15,400 of 50,000 a second, which is what the leader's link takes. They had started with a backlog, and the scenarios never had one.
+In the simulator a pause of 400 ms at the peak, on 100 Mbit/s at 1% loss, then left the cluster collapsed for the rest of the run. Four things kept a queue long once it was long:
+
+| Cause | Fix |
+|---|---|
+| Members with a backlog send full batches. One copy of those was longer than a virtual queue might be, so they were not spread. | The bound grows with the message. |
+| Followers asked for copies that were 40 ms late, and were only in a queue. | They wait 250 ms, unless a peer seems to have failed. |
+| Copies took 80% of the link, and datagrams' headers and parity a third more. | They take 55% of a thin link. |
+| Fair turns at the leader broke each message into pieces, and each piece's name took 56 bytes. | An append lists each copy's hash once, and a gateway puts each member's batches together. |
+
+| Transfers that wait, 2.4 s later | After that pause (5,500 when steady) | After a backlog of 39,000, at 40,000/s on 50 Mbit/s (3,600) |
+|---|---|---|
+| With the first three fixes | 74,600 | 59,200 |
+| And [the oldest messages first](../../experiments/oldest-first.patch), in three blocks of four | 67,000, and 38,000 after 4 s | 49,500, and growing |
+| **With all four fixes** | 5,900 | 3,600 |
+
+Taking the oldest first failed, because the one fair block in four still broke up every message.
 
 ## Wrong guesses
 
@@ -72,4 +94,6 @@ The gateway's own fair queue, and flow control's allowance for planned detours, 
 - Every replica receives every byte, so ten times the load needs links of 10 Gbit/s, or shards.
 - The protocol's thread hashes each spread byte once and copies it once more.
 - A thin link that nobody has configured is probed every few seconds, and each probe costs up to 150 ms.
-- With 70% from one site *and* 1% loss on 100 Mbit/s, the p99 was about 200 ms.
+- With 70% from one site *and* 1% loss on 100 Mbit/s, the p99 was about 200 ms, before those four fixes.
+- When a follower that was away for 300 ms caught up at the full load, the others waited up to 1.2 s for two seconds. The simulator serves all that it missed in one unpaced message, which a real replica does not.
+  So this may overstate it, but bulk and copies do compete for a link, and nothing has measured that on real processes.

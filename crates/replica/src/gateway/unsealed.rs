@@ -44,6 +44,8 @@ impl Unsealed {
         let bytes = self.fresh.iter().map(Submission::size).sum::<usize>() as f64;
         if self.held.is_empty() && bytes <= allowance.left(now) {
             allowance.charge(now, bytes);
+            // The leader takes members in turn, and each member's then make one piece.
+            self.fresh.sort_by_key(|batch| batch.member);
             return mem::take(&mut self.fresh);
         }
         for batch in self.fresh.drain(..) {
@@ -57,6 +59,7 @@ impl Unsealed {
             allowance.charge(now, if batch.interest.is_gone() { 0.0 } else { batch.size() as f64 });
             taken.push(batch);
         }
+        taken.sort_by_key(|batch| batch.member);
         taken
     }
 

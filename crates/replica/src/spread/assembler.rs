@@ -15,13 +15,16 @@ use super::copies::Copies;
 use crate::{
     config::Tuning,
     context::Context,
+    gaps::{Gap, Piece},
     interface::{Notice, SpreadStep},
-    message::{CompactAppend, ENVELOPE_BYTES_MAX, Envelope, Gap, Message, Piece, RaftKind},
+    message::{CompactAppend, ENVELOPE_BYTES_MAX, Envelope, Message, RaftKind},
 };
 
-/// A copy may be this much later than its gateway has planned: it meets a queue or two, and perhaps
-/// waits for parity. Asking sooner would load the leader's link just when links are full.
-const COPY_WAIT: Duration = Duration::from_millis(40);
+/// A copy may be this much later than its gateway has planned. While every peer is heard it is most likely
+/// in a queue, and asking would load the leader's link just when links are full.
+const COPY_WAIT: Duration = Duration::from_millis(250);
+/// Or this much, if its gateway or a possible carrier seems to have failed.
+const COPY_WAIT_MIN: Duration = Duration::from_millis(20);
 /// An append is given up once this many requests have gone unanswered. Raft then sends it again.
 const REQUESTS_MAX: u8 = 3;
 /// What the waiting appends may come to, once they are whole.
@@ -157,18 +160,18 @@ impl Assembler {
         }
     }
 
-    /// Runs at every heartbeat. The copies of a gateway that seems to have failed get half of the wait, since
-    /// carriers may still bring them. Those that had come and have been dropped again get none.
+    /// Runs at every heartbeat. It ends the wait for copies that are unlikely to come, and for those that
+    /// had come and have been dropped again.
     pub(crate) fn review(&mut self, cx: &Context<'_>) {
         self.copies.trim(cx.now);
-        let has_failed = |gateway| {
-            cx.peers.others().any(|peer| peer == gateway && cx.peers.is_suspected(peer, cx.now))
-        };
+        let suspected = || cx.peers.others().filter(|peer| cx.peers.is_suspected(*peer, cx.now));
+        let has_just_failed = |peer| cx.peers.live_heartbeat(peer, cx.now).is_some();
+        let has_failed = |gateway| suspected().any(|peer| peer == gateway || has_just_failed(peer));
         for waiting in self.waiting.values_mut().flatten() {
             let is_hopeless = |gap: &Gap| match waiting.due {
                 Some(due) => {
                     waiting.requests == 0
-                        && due <= cx.now + COPY_WAIT / 2
+                        && due + COPY_WAIT_MIN <= cx.now + COPY_WAIT
                         && has_failed(gap.gateway)
                 }
                 None => waiting.requests <= REQUESTS_MAX,

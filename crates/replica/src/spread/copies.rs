@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use kestrel_types::Digest;
 
-use crate::message::Piece;
+use crate::gaps::Piece;
 
 /// A copy outlives its blocks, because Raft may send those again, or a new leader may order it again.
 pub(super) const USED_KEPT_FOR: Duration = Duration::from_secs(3);

@@ -10,7 +10,10 @@ use bytes::Bytes;
 use kestrel_types::{Block, Digest, Height, ReplicaId, ReplicaSet};
 
 use super::copies::USED_KEPT_FOR;
-use crate::message::{CompactAppend, Forward, Gap, Holders, Message, Piece, RaftKind, RaftMessage};
+use crate::{
+    gaps::{self, Gap, Piece},
+    message::{CompactAppend, Forward, Holders, Message, RaftKind, RaftMessage},
+};
 
 /// A forwarded message of which there are copies.
 pub(crate) struct Source {
@@ -91,10 +94,11 @@ impl Layout {
     /// How much shorter the block is on its way to the mean of the `followers`.
     pub(crate) fn saved_bytes(&self, followers: Followers) -> usize {
         let saved = |span: &Span| {
-            let bytes = (span.piece.size as usize).saturating_sub(size_of::<Gap>());
+            let bytes = span.piece.size as usize;
             bytes - followers.mean_bytes(bytes, span.holders)
         };
-        self.spans.iter().map(saved).sum()
+        let names = gaps::wire_bytes(self.spans.iter().map(|span| span.piece));
+        self.spans.iter().map(saved).sum::<usize>().saturating_sub(names)
     }
 
     /// How long after the block the last of its copies should arrive.

@@ -13,6 +13,9 @@ use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet};
 const QUEUE_MAX: Duration = Duration::from_millis(12);
 /// A message's first copy may make it this long, since carriers can turn that one into all the others.
 pub(super) const FIRST_COPY_QUEUE_MAX: Duration = Duration::from_millis(24);
+/// Both are longer by this many copies of the message. Members whose credit has run out send full batches,
+/// so if those were not spread, a backlog on a thin link would never drain.
+const QUEUED_COPIES_MAX: u32 = 5;
 /// A gateway uses its own link until that has this much more queue than another's. A second hop can fail too.
 const HOP_PENALTY: Duration = Duration::from_millis(4);
 
@@ -100,7 +103,9 @@ impl Plan {
 
     /// What one more copy would wait on this way, if it may be sent.
     fn wait(&self, way: Way) -> Option<Duration> {
-        let within = |queue: Queue, most| Some(queue.with_copy()).filter(|wait| *wait <= most);
+        let within = |queue: Queue, most: Duration| {
+            Some(queue.with_copy()).filter(|wait| *wait <= queue.step * QUEUED_COPIES_MAX + most)
+        };
         match way {
             Way::Direct if self.copies.ids().is_empty() => {
                 within(self.queues.own, FIRST_COPY_QUEUE_MAX)

@@ -22,6 +22,10 @@ const UNSPREAD_PART: f64 = 0.5;
 const UNSPREAD_BURST: Duration = Duration::from_millis(2);
 /// The part of a link that batches and copies may take. Votes and packets' headers need the rest.
 const LINK_PART: f64 = 0.8;
+/// Under loss a thin link carries datagrams, whose headers and parity add a third. So more of it is left,
+/// up to what those take at the most that the transport sends that way, in bytes a second.
+const THIN_LINK_PART: f64 = 0.55;
+const DATAGRAM_OVERHEAD_MAX: f64 = 15e6;
 /// The leader's own gateway takes only this much of that, and leaves the rest to the blocks.
 const LEADER_PART: f64 = 0.75;
 /// Any other gateway forwards at no more than this part of it, since most messages need a first copy too.
@@ -89,7 +93,8 @@ impl Spreader {
         let step = time_for(size, (usable(cx) * part) as u64);
         self.forwarded.add(size, now);
         if !leads {
-            self.own_until = (self.own_until.max(now) + step).min(now + FIRST_COPY_QUEUE_MAX);
+            let most = self.own_until.max(now + FIRST_COPY_QUEUE_MAX + step);
+            self.own_until = (self.own_until.max(now) + step).min(most);
         }
         if size == 0 || !self.pays(size, leader, cx) {
             return *holders;
@@ -176,7 +181,8 @@ impl Spreader {
 
 /// The bytes a second that batches and copies may take of this replica's link.
 fn usable(cx: &Context<'_>) -> f64 {
-    cx.uplink.capacity(cx.now) as f64 * LINK_PART
+    let rate = cx.uplink.capacity(cx.now) as f64;
+    (rate - DATAGRAM_OVERHEAD_MAX).clamp(rate * THIN_LINK_PART, rate * LINK_PART)
 }
 
 /// This gateway's part of a link's spare capacity, which gateways share in proportion to their demands.

@@ -167,6 +167,32 @@ fn the_peak_with_references_fits_into_thin_links_that_lose_packets() {
     }
 }
 
+#[test]
+fn thin_links_that_lose_packets_carry_the_peak_again_after_a_pause() {
+    let (link, loss) = (GIGABIT / 10, Loss { share: 0.01, burst: Duration::ZERO });
+    let packets = Some(Packets { loss, has_udp: true, uplink_bytes_per_second: link });
+    let setup = Setup { packets, members: 70, reference_bytes: REFERENCE_BYTES, ..seed::setup() };
+    let mut cluster = on_links(link, setup);
+    cluster.run(1000 * MS, |cluster| cluster.offer(60_000));
+    (0..7).for_each(|site| cluster.pause(site, 400 * MS));
+    let since = cluster.now + 6000 * MS;
+    cluster.run(7000 * MS, |cluster| cluster.offer(60_000));
+    cluster.run(500 * MS, |_| {});
+    assert_within(cluster.worst_p99(|payment| payment.due_at >= since), 0..=250);
+}
+
+/// After an outage the members send full batches, each of which takes a link for 10 ms.
+#[test]
+fn a_backlog_of_full_batches_drains_through_thin_links() {
+    let setup = Setup { members: 14, reference_bytes: REFERENCE_BYTES, ..seed::setup() };
+    let mut cluster = on_links(GIGABIT / 20, setup);
+    (1..=14).for_each(|member| cluster.pay(member, 12_000 / member));
+    let since = cluster.now + 4000 * MS;
+    cluster.run(5000 * MS, |cluster| cluster.offer(40_000));
+    cluster.run(1000 * MS, |_| {});
+    assert_within(cluster.worst_p99(|payment| payment.due_at >= since), 0..=145);
+}
+
 /// Its last messages reach only the leader. The others wait for a heartbeat to be late, and a round trip.
 #[test]
 fn a_gateway_that_dies_half_way_through_sending_costs_the_others_one_round_trip() {
