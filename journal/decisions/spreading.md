@@ -87,6 +87,8 @@ Taking the oldest first failed, because the one fair block in four still broke u
 - **Copies were first kept for three seconds, in one queue.** A batch can wait longer than that at the leader. Its bytes would then go through the leader's link, which keeps the queue long. Unused copies now have as much room as that queue.
 - **The excess was first left to the leader,** where members take turns. But each such byte takes the leader's link five times, and holds up every gateway. So a gateway whose capacity is known holds the excess back, in a fair queue.
 - **Late heartbeats were the first sign of a full link.** A busy processor makes them late too, and they give no rate. The marks on the links give both.
+- **Spreading first made one member's file dearer for the others.** A carrier dropped what its window had no room for, which cost them 378 ms. Without that they waited 143 to 170 ms on twelve seeds:
+  copies took detours, and kept the link to the leader from its spare window. With no detours on a link that is merely assumed, and that window back, they wait 139 to 141.
 - **Gateways first shared spare capacity by what each could see.** Across a one-way cut two of them each took all of the leader's.
 
 ## What binds next

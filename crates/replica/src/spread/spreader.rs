@@ -57,8 +57,7 @@ impl Spreader {
 
     /// The bytes a second that this gateway can get to every replica, if its link's capacity is known.
     pub(crate) fn rate_max(&self, leads: bool, cx: &Context<'_>) -> Option<u64> {
-        let is_measured = cx.uplink.capacity(cx.now) < cx.tuning.assumed_link_bytes_per_second;
-        if cx.tuning.link_bytes_per_second.is_none() && !is_measured {
+        if !is_link_known(cx) {
             return None;
         }
         let takers = || cx.peers.live(cx.now).filter(|(id, _)| cx.peers.takes_blocks(*id, cx.now));
@@ -121,10 +120,11 @@ impl Spreader {
         Holders { replicas, late_ms: plan.lateness.as_millis().try_into().unwrap_or(u8::MAX) }
     }
 
-    /// Passes on another gateway's copy. A follower whose link has no room for it will ask the leader.
+    /// Passes on another gateway's copy, even beyond the link's window: a block already counts on it, and
+    /// the next heartbeat stops the gateway. A follower behind a link that is stuck will ask the leader.
     pub(crate) fn carry(bytes: &Bytes, onward: ReplicaSet, cx: &mut Context<'_>) {
         for to in cx.peers.others().filter(|to| onward.contains(*to)) {
-            if cx.has_room(to) {
+            if !cx.uplink.is_late(to) {
                 cx.send(to, Message::Copy { onward: ReplicaSet::default(), bytes: bytes.clone() });
                 cx.notice(Notice::Spread { step: SpreadStep::Carried, bytes: bytes.len() as u64 });
             }
@@ -165,18 +165,26 @@ impl Spreader {
             cx.peers.others().filter(|id| !holders.with(leader).contains(*id)).filter(follows),
         );
         ids.sort_by_key(|id| map.delay(me, *id));
+        // A detour holds up every member, which a mere assumption about the link does not justify.
+        let detour_max = if is_link_known(cx) { Duration::MAX } else { cx.tuning.block_interval };
         let follower = |&id: &ReplicaId| {
             let through = |other| Some(map.delay(me, other)? + map.delay(other, id)?);
             let lateness = |other| Some(through(other)?.saturating_sub(through(leader)?));
             let carried = |&carrier: &ReplicaId| {
                 cx.peers.live_heartbeat(carrier, cx.now).filter(|it| it.link.open.contains(id))?;
-                Some((Way::Carrier(carrier), lateness(carrier)?))
+                Some((Way::Carrier(carrier), lateness(carrier).filter(|it| *it <= detour_max)?))
             };
             let direct = lateness(me).filter(|_| is_open(id, cx)).map(|late| (Way::Direct, late));
             Follower { id, ways: ids.iter().filter_map(carried).chain(direct).collect() }
         };
         ids.iter().map(follower).collect()
     }
+}
+
+/// Whether the link's capacity is configured or measured, and not merely assumed.
+fn is_link_known(cx: &Context<'_>) -> bool {
+    cx.tuning.link_bytes_per_second.is_some()
+        || cx.uplink.capacity(cx.now) < cx.tuning.assumed_link_bytes_per_second
 }
 
 /// The bytes a second that batches and copies may take of this replica's link.
