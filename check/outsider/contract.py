@@ -11,6 +11,7 @@ from grpc_tools import protoc
 
 ROOT = Path(__file__).resolve().parents[2]
 OPERATOR = 0
+FIRST_OBSERVER = 7
 
 
 def _compile():
@@ -41,6 +42,7 @@ class Profile:
     authority: str
     addresses: list[str]
     public_keys: list[bytes]
+    observers: dict[int, str]  # each one's address, by its id
 
     @staticmethod
     def load(path: Path) -> "Profile":
@@ -50,6 +52,7 @@ class Profile:
             text["ca_certificate"],
             [replica["address"] for replica in text["replica"]],
             [bytes.fromhex(replica["public_key"]) for replica in text["replica"]],
+            {observer["id"]: observer["address"] for observer in text.get("observer", ())},
         )
 
 

@@ -176,4 +176,4 @@ class Neighbours(Worker):
             else:
                 await self.wire.call(method, replica, key, request, 0.5)
 
-        await asyncio.gather(*map(read, range(len(self.wire.channels))))
+        await asyncio.gather(*map(read, self.wire.addresses))
