@@ -57,12 +57,18 @@ impl SignedTraffic {
         let beyond =
             self.batch(MemberId(1), FULL, vec![command(register(MemberId(1), 2000, Role::Full))]);
         batches.push(signing_key(MemberId(1), FULL).signed(beyond, self.cluster, NEVER));
+        let issue = |amount| Admin::Issue { account: AccountId(1), amount: Amount(amount) };
+        batches.push(self.order([issue(0), issue(5)]));
         batches.push(self.set_policy(Policy::default()));
         batches
     }
 
     fn set_policy(&mut self, policy: Policy) -> Batch {
-        let mut batch = self.batch(OPERATOR, FULL, vec![command(Admin::SetPolicy { policy })]);
+        self.order([Admin::SetPolicy { policy }])
+    }
+
+    fn order<const N: usize>(&mut self, commands: [Admin; N]) -> Batch {
+        let mut batch = self.batch(OPERATOR, FULL, commands.map(command).into());
         self.approve(&mut batch, &APPROVERS, NEVER);
         signing_key(OPERATOR, FULL).signed(batch, self.cluster, NEVER)
     }

@@ -3,17 +3,21 @@
 //! Execution decides, on every replica. A gateway asks the same questions first, only to give a clearer
 //! answer and to keep what must fail out of the log.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, ops::Range, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    Admin, Batch, Digest, Effect, Executed, Identity, MemberId, MemberKey, Operation, ReplicaId,
-    Signature, SignedMessage, VerifyingKey,
+    Admin, Batch, Digest, Effect, Executed, Identity, KeyId, MemberId, MemberKey, Operation,
+    ReplicaId, Signature, SignedMessage, VerifyingKey,
 };
 
 /// The most signatures on one order, and so the highest threshold.
 pub const APPROVALS_MAX: usize = 16;
+
+/// The operator's client numbers from which each order draws its own. They lie above the automatic ones of
+/// any past day, which the operator may have retired, and are exact in any JSON reader.
+pub const ORDER_CLIENTS: Range<u64> = 1 << 52..1 << 53;
 
 /// An Ed25519 public key, as it was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -211,6 +215,8 @@ impl Admin {
         match self {
             // A leaked key must be stopped at once.
             Self::RevokeKey { member, .. } => *member == MemberId::OPERATOR,
+            // Or a stolen key could bar the order that revokes it.
+            Self::RetireClients { .. } => self.bars_orders(),
             Self::AddMember { .. }
             | Self::OpenAccount { .. }
             | Self::SetFrozen { .. }
@@ -219,12 +225,17 @@ impl Admin {
             | Self::CloseAccount { .. }
             | Self::SetDebitCap { .. }
             | Self::SetLimits { .. }
-            | Self::RetireClients { .. }
             | Self::ReleaseHolds { .. }
             | Self::SetFloor { .. }
             | Self::ConfirmDate { .. } => false,
             _ => true,
         }
+    }
+
+    /// Whether it retires a span that reaches into [`ORDER_CLIENTS`]. A single number only withdraws one order.
+    pub fn bars_orders(&self) -> bool {
+        matches!(*self, Self::RetireClients { member: MemberId::OPERATOR, first, last }
+            if first < last && first < ORDER_CLIENTS.end && ORDER_CLIENTS.start <= last)
     }
 
     /// The command that adds a key. A full bearer key is added as it has always been.
@@ -247,6 +258,14 @@ impl Admin {
             }
             _ => None,
         }
+    }
+}
+
+impl KeyId {
+    /// Whether a member's key of this id may add one of the id `new`. A key's row is never freed, so both must
+    /// be in the same thousand, and it takes the operator to begin another.
+    pub fn may_add(self, new: Self) -> bool {
+        self.0 / 1000 == new.0 / 1000
     }
 }
 

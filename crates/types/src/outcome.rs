@@ -149,6 +149,7 @@ refusals! {
     OfferAccepted "offer_accepted" None, "The offer has already been accepted, and was paid.";
     OfferRejected "offer_rejected" None, "The offer has already been rejected.";
     UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";
+    OrderStopped "order_stopped" None, "An earlier command of the order was refused, or its number was already used.";
 }
 
 impl fmt::Display for Outcome {

@@ -159,7 +159,9 @@ pub(super) async fn highest_key(
     } else {
         [known.keys, known.revoked_keys]
     };
-    Ok(lists.into_iter().flatten().max())
+    let own = session.client.identity();
+    let can_follow = |id: &KeyId| own.member == MemberId::OPERATOR || own.key.may_add(*id);
+    Ok(lists.into_iter().flatten().filter(can_follow).max())
 }
 
 impl KeyFile {

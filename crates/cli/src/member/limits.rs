@@ -11,7 +11,7 @@ use kestrel_types::{
 
 use super::{
     history::parse_time,
-    number::{Numbering, STEP_CLIENTS, Submitted},
+    number::{Numbering, Submitted},
     session::Session,
 };
 use crate::limits::LimitOptions;
@@ -69,9 +69,9 @@ pub(super) async fn run(
         }
         Command::RetireClients { member, first, last, keep } => {
             ensure!(
-                member != MemberId::OPERATOR || last < STEP_CLIENTS || first >= 2 * STEP_CLIENTS,
+                !Admin::RetireClients { member, first, last }.bars_orders(),
                 "the operator's commands need its client numbers from 2^52 to 2^53 - 1, so nothing \
-                 was sent: retire the spans below and above those"
+                 was sent: retire the spans below and above those, or the one number of an order"
             );
             let retire = |(first, last)| Admin::RetireClients { member, first, last };
             let commands = spans(first, last, keep).into_iter().map(retire).collect();

@@ -18,9 +18,8 @@ use serde_json::{Value, json};
 use super::session::Session;
 use crate::output::note;
 
-/// The client numbers of later steps lie from here to twice this. That is above the automatic ones
-/// of any past day, which the operator may have retired, and exact in any JSON reader.
-pub(super) const STEP_CLIENTS: u64 = 1 << 52;
+/// The client numbers of later steps lie from here to twice this, as those of orders do.
+const STEP_CLIENTS: u64 = kestrel_types::ORDER_CLIENTS.start;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Numbering")]

@@ -12,12 +12,13 @@ use clap::Subcommand;
 use ed25519_dalek::Signer;
 use kestrel_client::{Freshness, Member};
 use kestrel_types::{
-    Admin, Approval, Expiry, MemberId, MemberKey, Operation, Outcome, Request, Role, Seq,
+    Admin, Approval, Expiry, Identity, MemberId, MemberKey, ORDER_CLIENTS, Operation, Outcome,
+    Request, Role, Seq,
 };
 use serde_json::json;
 
 use super::{
-    number::{Key, Numbering, STEP_CLIENTS, Submitted},
+    number::{Key, Numbering, Submitted},
     order_file::OrderFile,
     session::{Connection, Session},
 };
@@ -185,9 +186,10 @@ impl Proposal {
         numbering: &Numbering,
         admin: Admin,
     ) -> Result<ExitCode> {
+        let Identity { member, key } = session.client.identity();
         if self.is_wanted() {
             return self.write(session, vec![admin], &[]).await;
-        } else if admin.needs_approval() {
+        } else if admin.needs_approval() && admin != (Admin::RevokeKey { member, key }) {
             Self::ensure_needless(session).await?;
         }
         numbering.submit(session, Operation::Admin(admin.into())).await?.report(session, &[])
@@ -223,7 +225,7 @@ impl Proposal {
         let file = OrderFile {
             cluster: session.client.cluster(),
             timeline: session.client.timeline(),
-            client: rand::random_range(STEP_CLIENTS..2 * STEP_CLIENTS),
+            client: rand::random_range(ORDER_CLIENTS),
             requests: (1..).zip(commands).map(request).collect(),
             approval: Approval { expires: expiry(self.valid_hours), signatures: Vec::new() },
         };

@@ -72,6 +72,37 @@ fn a_stopped_cluster_gives_the_same_answers_and_goes_on() -> Result<()> {
     Ok(())
 }
 
+/// Follows "Requiring signatures" in docs/signing.md.
+#[test]
+fn a_migrated_ledger_moves_to_signatures_and_orders() -> Result<()> {
+    let mut fixture = Fixture::unpack("stopped")?;
+    fixture.run(MIGRATE)?;
+    fixture.start(0..3)?;
+    fixture.wait_until_healthy()?;
+    let settle = |line: &str| {
+        fixture.run(line).map(|answer| assert_eq!(answer["outcome"], "settled", "{line}"))
+    };
+    settle("member keys add 0 --signing --out operator.key")?;
+    for (member, role) in [(1, "full"), (0, "approver")] {
+        let made = fixture.run(&format!("key new {member} --id 1000 --out {role}.key"))?;
+        let key = made["registration"].as_str().context("it is text")?;
+        let add = format!("member keys add {member} --role {role} --registration {key}");
+        settle(&format!("{add} --key operator.key"))?;
+    }
+    settle("member keys add 0 --archiver --key operator.key")?;
+    settle("policy require-signatures --approvals 1 --key operator.key")?;
+
+    let pay = "transfer --from 10 --to 20 --amount 5";
+    fixture.fail(&format!("{pay} --as 1"), "requires a signing key")?;
+    settle(&format!("{pay} --key full.key"))?;
+    fixture.run("account issue 20 --amount 5 --propose order.json --key operator.key")?;
+    fixture.run("order approve order.json --key approver.key")?;
+    settle("order submit order.json --key operator.key")?;
+    fixture.run("archive --once --to ../archive")?;
+    assert_eq!(fixture.run("audit ../archive")?["first_height"], 1);
+    Ok(())
+}
+
 /// The fixture's last block placed this hold for five seconds, long ago by the date.
 #[test]
 fn a_hold_lasts_for_all_the_time_that_it_had_left() -> Result<()> {

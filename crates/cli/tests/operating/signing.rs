@@ -5,7 +5,9 @@ use std::{fs, time::Duration};
 use anyhow::Result;
 use kestrel_client::{Client, Error, Freshness, Obstacle, Options};
 use kestrel_lab::cluster::{Cluster, Spec, eventually};
-use kestrel_types::{Height, KeyId, MemberId, MemberKey, Outcome, Policy, ReplicaId, Request, Seq};
+use kestrel_types::{
+    Admin, Height, KeyId, MemberId, MemberKey, Operation, Outcome, Policy, ReplicaId, Request, Seq,
+};
 use serde_json::Value;
 
 use crate::{
@@ -56,8 +58,8 @@ async fn money_is_issued_once_and_only_by_the_very_order_that_two_approvers_sign
     let cluster = launch(1).await?;
     assert_fails(&cluster, "account issue 20 --amount 5000", "takes 2 approvals");
     let operator = cluster.client(MemberId::OPERATOR)?;
-    let issue = kestrel_types::Admin::Issue { account: PAYEE, amount: kestrel_types::Amount(1) };
-    let alone = operator.submit(1, Seq(1), kestrel_types::Operation::Admin(issue.into())).await;
+    let issue = Admin::Issue { account: PAYEE, amount: kestrel_types::Amount(1) };
+    let alone = operator.submit(1, Seq(1), Operation::Admin(issue.into())).await;
     assert!(matches!(alone, Err(Error::Forbidden(_))), "{alone:?}");
 
     run(&cluster, "account issue 20 --amount 5000 --propose a.json --key keys/daily.key")?;
@@ -84,6 +86,75 @@ async fn money_is_issued_once_and_only_by_the_very_order_that_two_approvers_sign
 
     order(&cluster, "member keys revoke 0 6")?;
     assert!(order(&cluster, "member keys revoke 0 5").is_err(), "two approvers must stay");
+    Ok(())
+}
+
+/// Proposes a command and has it approved. Returns the client number of the order.
+fn approved(cluster: &Cluster, command: &str, file: &str) -> Result<u64> {
+    run(cluster, &format!("{command} --propose {file}"))?;
+    approve(cluster, file, 1)?;
+    Ok(approve(cluster, file, 2)?["client"].as_str().expect("it is text").parse()?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_admits_a_newcomer_gives_it_no_key_of_another_member() -> Result<()> {
+    let cluster = launch(1).await?;
+    let joiner = registration(&cluster, 1, 1000, "joiner.key")?;
+    let admit = format!("member add 1 --name Joiner --registration {joiner}");
+    approved(&cluster, &admit, "taken.json")?;
+    for _ in 0..2 {
+        assert_fails(&cluster, "order submit taken.json", "member_exists");
+    }
+
+    // A daily key uses the first command's number, so that only the second is left.
+    let client = approved(&cluster, &admit, "cut.json")?;
+    run(&cluster, &format!("account unfreeze 10 --key keys/daily.key --client {client} --seq 1"))?;
+    assert_fails(&cluster, "order submit cut.json --json", "conflict");
+    let second = run(&cluster, &format!("request --as 0 --client {client} --seq 2"));
+    assert!(format!("{second:?}").contains("order_stopped"), "{second:?}");
+
+    let member = cluster.client(MemberId(1))?.member(MemberId(1), Freshness::Linearizable).await?;
+    assert_eq!(member.value.keys, [KeyId(1)]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_key_can_withdraw_one_order_and_cannot_bar_them_all() -> Result<()> {
+    let cluster = launch(1).await?;
+    let all = Admin::RetireClients { member: MemberId::OPERATOR, first: 2, last: u64::MAX };
+    let thief = cluster.client(MemberId::OPERATOR)?;
+    let barred = thief.submit(1, Seq(1), Operation::Admin(all.into())).await;
+    assert!(matches!(barred, Err(Error::Forbidden(_))), "{barred:?}");
+
+    let client = approved(&cluster, "account issue 20 --amount 5", "regretted.json")?;
+    run(&cluster, &format!("member retire-clients 0 --first {client} --last {client}"))?;
+    assert_fails(&cluster, "order submit regretted.json", "retired");
+    order(&cluster, "account issue 20 --amount 7")?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 7);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operators_key_revokes_itself_without_an_order_unless_it_is_needed() -> Result<()> {
+    let cluster = launch(1).await?;
+    run(&cluster, "member keys revoke 0 2 --key keys/daily.key")?;
+    run(&cluster, "member keys revoke 0 6 --key approvers/approver-3.key")?;
+    for needed in ["5 --key approvers/approver-2.key", "1"] {
+        assert_fails(&cluster, &format!("member keys revoke 0 {needed}"), "last_operator_key");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_rotates_its_first_key_after_it_was_given_one_of_another_thousand() -> Result<()> {
+    let cluster = launch(1).await?;
+    let spare = registration(&cluster, 1, 1000, "spare.key")?;
+    order(&cluster, &format!("member keys add 1 --registration {spare}"))?;
+    for (old, new) in [("keys/member-1.key", 2), ("spare.key", 1001)] {
+        run(&cluster, &format!("member keys add 1 --key {old} --out {new}.key"))?;
+        let key = fs::read_to_string(cluster.dir().join(format!("{new}.key")))?;
+        assert_eq!(key.trim().parse::<MemberKey>()?.identity.key, KeyId(new));
+    }
     Ok(())
 }
 

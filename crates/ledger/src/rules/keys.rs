@@ -7,9 +7,6 @@ use crate::{rows::KeyRow, state::State};
 
 /// A member may add a key only while it has fewer than this many in force.
 const OWN_KEYS_MAX: u32 = 32;
-/// A key's row is never freed. So a member may add only ids of the same thousand as the key that signs, and
-/// it takes the operator to begin another thousand.
-const OWN_IDS: u32 = 1000;
 
 impl Rules<'_> {
     /// The only commands that a member may send, and only in a signed batch. Otherwise whoever had seen its
@@ -19,7 +16,7 @@ impl Rules<'_> {
         match *admin {
             Admin::RegisterKey { member, key, credential } if member == sender => {
                 let has_room = self.state.member_row(member).keys_in_force < OWN_KEYS_MAX;
-                require(has_room && key.0 / OWN_IDS == signer.0 / OWN_IDS, Refusal::TooManyKeys)?;
+                require(has_room && signer.may_add(key), Refusal::TooManyKeys)?;
                 self.state.add_key(Identity { member, key }, credential)
             }
             Admin::RevokeKey { member, key } if member == sender => {
