@@ -187,6 +187,27 @@ mod tests {
     }
 
     #[test]
+    fn shards_that_contradict_each_other_spoil_only_their_own_group() {
+        use rand::{RngExt, SeedableRng, rngs::StdRng};
+        let (mut rng, mut encoder, mut decoder) =
+            (StdRng::seed_from_u64(0), Encoder::default(), Decoder::default());
+        let mut pick = || rng.random_range(0..6);
+        let (counts, sizes) =
+            ([0, 1, 2, 3, 64, 255], [0, 1, 2, 2, SHARD_BYTES_MAX, SHARD_BYTES_MAX + 1]);
+        for _ in 0..5000 {
+            for _ in 0..6 {
+                let code = Code { originals: counts[pick()], parity: counts[pick()] };
+                let (code, bytes) = ((pick() < 4).then_some(code), vec![1; sizes[pick()]].into());
+                decoder.take(Shard { group: encoder.group, index: counts[pick()], code, bytes });
+            }
+            encoder.close(0);
+            let sound = group(&mut encoder, 2, 1).into_iter().skip(1);
+            assert_eq!(sound.flat_map(|shard| decoder.take(shard)).count(), 2);
+            assert!(decoder.shards <= KEPT_SHARDS_MAX);
+        }
+    }
+
+    #[test]
     fn groups_that_never_become_whole_are_forgotten() {
         let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
         for shard in (0..500).flat_map(|_| group(&mut encoder, 20, 0)) {

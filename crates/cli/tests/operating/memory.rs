@@ -3,6 +3,7 @@
 use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
+use kestrel_api::{REQUEST_BYTES_MAX, pb};
 use kestrel_lab::cluster::{Cluster, Genesis, Spec, eventually};
 use kestrel_types::*;
 
@@ -84,5 +85,26 @@ async fn an_account_for_which_there_is_no_memory_is_opened_only_once_there_is() 
     cluster.start(id)?;
     cluster.serving(id).await?;
     assert_eq!(open(FITTING + 1).await?, Outcome::Settled);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_with_too_many_batches_is_refused_before_they_take_memory() -> Result<()> {
+    let (cluster, id) =
+        (Cluster::launch(Spec::with_accounts(1, &[(1, 1, 1)])).await?, ReplicaId(0));
+    let (sender, mut responses) = cluster.direct(id, &cluster.key(BANK)?)?.stream().await?;
+    let before_kib = status_kib(&cluster, id, "VmHWM:")?;
+    // It takes four bytes on the wire.
+    let batch = pb::Batch { columns: Some(Box::default()), ..Default::default() };
+    sender.send(pb::SubmitRequest { batches: vec![batch; REQUEST_BYTES_MAX / 4], ping: 0 }).await?;
+    let refusal = loop {
+        match responses.message().await {
+            Ok(response) => _ = response.context("the stream has ended well")?,
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(refusal.message().contains("at most 16384 batches"), "{refusal}");
+    let grown = (status_kib(&cluster, id, "VmHWM:")?.saturating_sub(before_kib) << 10) as usize;
+    assert!(grown <= 16 * REQUEST_BYTES_MAX, "it took {} MiB", grown >> 20);
     Ok(())
 }

@@ -212,3 +212,25 @@ async fn after_a_recovery_an_observer_follows_unless_it_holds_what_was_given_up(
     assert_eq!(received(&cluster, ahead).await?, 1);
     Ok(())
 }
+
+/// A source's word decides how recent its follower's reads are, so a stolen one must lose that say.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_hangs_up_on_a_source_that_has_been_removed() -> Result<()> {
+    let mut cluster = launch(1).await?;
+    let source = cluster.add_observer(0, None).await?;
+    let follower = cluster.add_observer(0, Some(source)).await?;
+    let last_event = |cluster: &Cluster| {
+        let (log, address) = (cluster.log(follower), cluster.addresses(source).peers.to_string());
+        log.lines().rfind(|line| line.contains(&address)).map(String::from)
+    };
+    let is_up = || async { last_event(&cluster).filter(|it| it.contains("link up")) };
+    eventually(is_up).await.expect("it dials its source");
+
+    cluster.remove_observer(source)?;
+    let is_down = || async { last_event(&cluster).filter(|it| it.contains("no longer lists")) };
+    eventually(is_down).await.expect("it hangs up");
+    assert_eq!(client(&cluster)?.submit(7, Seq(1), one_cent()).await?.outcome, Outcome::Settled);
+    assert_eq!(received(&cluster, follower).await?, 1);
+    assert!(is_down().await.is_some(), "it has dialed again\n{}", cluster.log(follower));
+    Ok(())
+}

@@ -41,12 +41,13 @@ impl Peers {
         let peer = &self.peers[id];
         let mut backoff = BACKOFF_MIN;
         loop {
+            self.until_removed(id, false).await;
             let seen = peer.seen.notified();
             let broken = match self.dial(id, traffic_class).await {
                 Ok(stream) if self.is_observer() => {
                     backoff = BACKOFF_MIN;
                     self.note_trouble(id, traffic_class, None);
-                    self.use_observer_link(id, traffic_class, stream).await
+                    self.use_link_to_source(id, traffic_class, stream).await
                 }
                 Err(Broken::Closed) if self.is_observer() => {
                     // Each attempt costs the voter a handshake.

@@ -111,8 +111,36 @@ impl Peers {
         peer.outboxes[traffic_class as usize].close();
     }
 
+    /// Uses a link that this observer has dialed, until it breaks or the other end is removed.
+    pub(super) async fn use_link_to_source(
+        &self,
+        id: ReplicaId,
+        traffic_class: TrafficClass,
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    ) -> Broken {
+        tokio::select! {
+            biased;
+            () = self.until_removed(id, true) => {}
+            broken = self.use_observer_link(id, traffic_class, stream) => return broken,
+        }
+        self.peers[id].outboxes[traffic_class as usize].close();
+        self.tls.members.set_required_by(id, false);
+        Broken::Removed
+    }
+
+    /// Waits until a peer `is_removed`, or until it is not. A voter never is.
+    ///
+    /// A roster that does not list this observer may be from before its source was added, and so tells nothing.
+    pub(super) async fn until_removed(&self, id: ReplicaId, is_removed: bool) {
+        let lists = |roster: &Roster, id| roster.key(id) == self.identity.keys.roster.key(id);
+        let shuts_out = |roster: &Roster| {
+            !self.voters.contains(id) && lists(roster, self.id) && !lists(roster, id)
+        };
+        _ = self.observers.roster.subscribe().wait_for(|it| shuts_out(it) == is_removed).await;
+    }
+
     /// Carries messages both ways at either end of a link, until it breaks.
-    pub(super) async fn use_observer_link(
+    async fn use_observer_link(
         &self,
         id: ReplicaId,
         traffic_class: TrafficClass,

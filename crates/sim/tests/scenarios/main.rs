@@ -117,17 +117,23 @@ fn a_voter_that_missed_the_last_blocks_does_not_delay_a_bare_majority() {
 
 #[test]
 fn a_deposed_leader_rolls_back_and_its_clients_are_answered() {
-    // The count of blocks below is for one in every 2 ms.
-    let mut cluster = launch(&Tuning { relaxed_interval: 2 * MS, ..Tuning::default() });
-    cluster.sites[3].cut_off = true;
-    cluster.run(200 * MS, |cluster| _ = cluster.submit(3, 3, 1));
-    cluster.run(1000 * MS, trickle);
-    assert!(!cluster.status(3).serving);
-    assert!(cluster.calls.iter().all(|call| call.site != 3 || call.reply.is_none()));
-    cluster.sites[3].cut_off = false;
-    worst_latency(&mut cluster, |_| true);
-    assert!(cluster.notices.contains(&(3, Notice::RolledBack { blocks: 101 })));
-    assert_eq!(cluster.status(3).final_header, cluster.status(0).final_header);
+    let brisk = Tuning { relaxed_interval: 2 * MS, ..Tuning::default() };
+    for (tuning, blocks) in [(brisk, 101), (Tuning::default(), 51)] {
+        let mut cluster = launch(&tuning);
+        cluster.sites[3].cut_off = true;
+        cluster.run(200 * MS, |cluster| _ = cluster.submit(3, 3, 1));
+        cluster.run(1000 * MS, trickle);
+        assert!(!cluster.status(3).serving);
+        assert!(cluster.calls.iter().all(|call| call.site != 3 || call.reply.is_none()));
+        cluster.sites[3].cut_off = false;
+        worst_latency(&mut cluster, |_| true);
+        assert!(
+            cluster.notices.contains(&(3, Notice::RolledBack { blocks })),
+            "{:?}",
+            cluster.notices
+        );
+        assert_eq!(cluster.status(3).final_header, cluster.status(0).final_header);
+    }
 }
 
 #[test]

@@ -55,10 +55,11 @@ fn a_step_to_a_million_a_second_is_let_in_at_once() {
     assert_within(p99_under(&mut cluster, 600 * MS, |it| it.offer(1_000_000), |_| true), 0..=250);
 }
 
-/// One block of 8 ms at a time would hold 8,600 transfers, and carry 1,075,000 a second.
+/// On this slower machine, one block of 8 ms at a time would hold 8,600 transfers, and carry 1,075,000 a second.
 #[test]
 fn the_stages_of_full_blocks_overlap() {
-    let mut cluster = warm(large(), 15_000);
+    let costs = Costs { ledger: Duration::from_micros(900), ..large().costs };
+    let mut cluster = warm(Setup { costs, ..large() }, 15_000);
     cluster.run(1500 * MS, |it| (0..7).for_each(|n| it.offer_from(FLOODER - n, 250_000)));
     let goodput = cluster.goodput(500 * MS, |_| true);
     assert!(goodput >= 1_300_000, "only {goodput} a second");

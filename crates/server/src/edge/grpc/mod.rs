@@ -1,5 +1,7 @@
 //! The gRPC skin over the [`Service`], with health and reflection.
 
+mod submit_codec;
+
 use std::sync::Arc;
 
 use axum::{
@@ -7,10 +9,11 @@ use axum::{
     extract::State,
     middleware::{self, Next},
     response::Response as HttpResponse,
-    routing::any_service,
+    routing::{any, any_service},
 };
 use futures_util::{
     StreamExt, TryStreamExt,
+    future::BoxFuture,
     stream::{self, BoxStream},
 };
 use kestrel_api::{
@@ -22,9 +25,13 @@ use kestrel_api::{
     },
 };
 use kestrel_types::MemberKey;
-use tonic::{Request, Response, Status, Streaming, server::NamedService};
+use tonic::{
+    Request, Response, Status, Streaming,
+    server::{NamedService, StreamingService},
+};
 use tonic_health::{ServingStatus, server::HealthReporter};
 
+use self::submit_codec::SubmitCodec;
 use crate::edge::{
     http::{read_body, too_long},
     service::{BATCH_BYTES_MAX, CALL_BYTES_MAX, Service, bearer},
@@ -53,7 +60,7 @@ pub(crate) fn routes(service: &Arc<Service>) -> Router {
     let v1alpha = reflection().build_v1alpha().expect(sound);
 
     Router::new()
-        .route_service("/kestrel.v1.Ledger/Submit", ledger(REQUEST_BYTES_MAX))
+        .route("/kestrel.v1.Ledger/Submit", any(submit_stream).with_state(grpc.clone()))
         .route("/kestrel.v1.Ledger/SubmitBatch", reserved(BATCH_BYTES_MAX))
         .route("/kestrel.v1.Ledger/SubmitTransfer", reserved(CALL_BYTES_MAX))
         .route_service("/kestrel.v1.Ledger/{call}", ledger(CALL_BYTES_MAX))
@@ -65,6 +72,25 @@ pub(crate) fn routes(service: &Arc<Service>) -> Router {
 
 fn path_of<S: NamedService>(_: &S) -> String {
     format!("/{}/{{call}}", S::NAME)
+}
+
+async fn submit_stream(
+    State(grpc): State<Grpc>,
+    request: axum::extract::Request,
+) -> HttpResponse<tonic::body::Body> {
+    let server = tonic::server::Grpc::new(SubmitCodec);
+    server.max_decoding_message_size(REQUEST_BYTES_MAX).streaming(grpc, request).await
+}
+
+impl StreamingService<pb::SubmitRequest> for Grpc {
+    type Response = pb::SubmitResponse;
+    type ResponseStream = Replies<pb::SubmitResponse>;
+    type Future = BoxFuture<'static, Reply<Self::ResponseStream>>;
+
+    fn call(&mut self, request: Request<Streaming<pb::SubmitRequest>>) -> Self::Future {
+        let grpc = self.clone();
+        Box::pin(async move { grpc.submit(request).await })
+    }
 }
 
 /// tonic would decode a batch and then wait for the body to end, which a caller can put off while
