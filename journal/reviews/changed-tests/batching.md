@@ -1,6 +1,6 @@
 # Tests changed for the relaxed interval and for coalesced votes
 
-Both are in `crates/sim/tests/scenarios/main.rs`. **Nobody else has checked these changes yet.**
+Both are in `crates/sim/tests/scenarios/main.rs`.
 
 ## `a_deposed_leader_rolls_back_and_its_clients_are_answered`
 
@@ -23,3 +23,11 @@ answers of the old term come later, and the gap begins later.
 
 The test now compares the longest latency of the transfers that are sent from the fault on, which is the time until service resumes. The limits of 20 and 700 ms are the same,
 and the limit of 700 ms on the gap now applies to both runs.
+
+## A second engineer's verdict
+
+**The first was as strict, but no longer ran the defaults.** It now runs both intervals, and demands exactly 101 and 51 blocks.
+
+**The second is accepted.** On the seeds 0 to 20 the two gaps differ by anything from -33 to +30 ms, while the time until service resumes is the same to the microsecond in both runs of every seed.
+So the gaps end together, and only their beginnings move. A voter that delayed the majority would move the end, which the new figure measures alone.
+The limit of 700 ms is also stricter, since that figure is over 80 ms longer than the gap.

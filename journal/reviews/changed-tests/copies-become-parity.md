@@ -9,3 +9,13 @@
 | `repeats_share_no_packet_and_the_last_is_clear_of_an_outage` pinned when two repeats leave. | `shards_share_no_packet_and_the_last_is_clear_of_an_outage` pins the same times in an outage. Otherwise the first shard leaves at once, in a packet of its own. |
 
 The list of scenarios that were expected to fail held only [H15](../../bugs/consensus/H15-every-copy-is-lost.md), and is gone. Any failure now fails `.ci/scenario-seeds`.
+
+## A second engineer's verdict
+
+**All three are accepted.** Each old test pinned the replaced design.
+
+- The first allows a narrower range than before, and still holds the stream to 0.01, which is what shows that losses are covered.
+- The second allows 0.09 more in datagrams and 0.09 less on the stream. The sum is what fills the uplink, and it is unchanged.
+- The third keeps both cases with an outage, adds one, and now asserts outright that no two shards share a packet.
+
+Dropping the list is stricter. H15's scenario passes on its seed, 6. That proves little by itself, because the seeds were redrawn. `small_messages_outlive_heavy_loss` is the test of the fix.

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use kestrel_client::Error;
+use kestrel_lab::cluster::Genesis;
 use kestrel_types::{Admin, Height, KeyId, Place, Request, Seq};
 
 use super::*;
@@ -232,5 +233,21 @@ async fn an_observer_hangs_up_on_a_source_that_has_been_removed() -> Result<()> 
     assert_eq!(client(&cluster)?.submit(7, Seq(1), one_cent()).await?.outcome, Outcome::Settled);
     assert_eq!(received(&cluster, follower).await?, 1);
     assert!(is_down().await.is_some(), "it has dialed again\n{}", cluster.log(follower));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observer_joins_a_restored_cluster_and_serves_the_history_from_before() -> Result<()> {
+    let mut old = launch(1).await?;
+    let id = old.add_observer(0, None).await?;
+    let paid = client(&old)?.submit(7, Seq(1), one_cent()).await?;
+    kestrel_json(&old.dir(), "backup --out backup --profile cluster.toml --deadline-ms 120000")?;
+    let genesis = Genesis::Backup(vec![old.dir().join("backup")], old.dir());
+    let mut new = Cluster::launch(Spec { genesis, ..spec(1) }).await?;
+    new.remove_observer(id)?;
+    assert_eq!(new.add_observer(0, None).await?, id);
+    assert_eq!(received(&new, id).await?, 1);
+    let found = client(&new)?.pinned(id).status(7, Seq(1), Freshness::Linearizable).await?;
+    assert_eq!(found.map(|it| it.decision), Some(paid));
     Ok(())
 }

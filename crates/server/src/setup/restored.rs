@@ -23,11 +23,12 @@ pub fn restored_history_dir(home: &Path, cluster: ClusterId) -> PathBuf {
     home.join(format!("restored-history-{:.12}", cluster.0))
 }
 
-/// Whether the genesis is the one that `kestrel restore` wrote. One from `kestrel migrate` has a term.
+/// Whether `kestrel restore` made this replica, as its genesis shows. One from `kestrel migrate` has a term.
+/// An observer shares that genesis, but is added later, and fetches the history from its peers.
 /// Booting says what is wrong with a genesis that cannot be read.
 pub(crate) fn is_restored(config: &Config) -> bool {
     let follows_backup = |genesis: &Header| genesis.height.0 > 0 && genesis.term.0 == 0;
-    config.genesis_file().is_ok_and(|(home, name)| {
+    !config.is_observer() && config.genesis_file().is_ok_and(|(home, name)| {
         matches!(SnapshotFile::open(&home, &name), Ok(Some(genesis)) if follows_backup(genesis.summary().anchor.header()))
     })
 }
@@ -60,7 +61,7 @@ fn is_whole(from: &Path) -> io::Result<bool> {
 }
 
 /// Moves the history in `from` into a data directory that has never been used. If the genesis shows that
-/// the cluster `is_restored`, a replica's very first start does not go on without all of it: every replica
+/// the replica `is_restored`, its very first start does not go on without all of it: every replica
 /// may lack the same part, and once there is a log it is too late.
 pub(crate) fn adopt(
     from: &Path,

@@ -306,6 +306,10 @@ impl Config {
         })
     }
 
+    pub(crate) fn is_observer(&self) -> bool {
+        self.observer.is_some()
+    }
+
     /// Where to dial each voter, and any observer that this replica follows.
     pub(crate) fn peer_addresses(&self) -> ReplicaMap<String> {
         let source = self.observer.as_ref().and_then(|it| it.source.zip(it.source_address.clone()));
