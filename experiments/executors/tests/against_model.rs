@@ -19,10 +19,8 @@ fn check(seed: u64, shape: Shape, blocks: u64, threads: &[usize]) {
     {
         let mut ledger = Ledger::genesis(genesis.clone(), Options { threads }).unwrap();
         for (executed, expected) in ledger.execute_with(&blocks, rival, 1).iter().zip(&expected) {
-            let mut openings = executed.openings.clone();
-            openings.sort_by_key(|opening| opening.account);
             assert_eq!(executed.effects, expected.effects);
-            assert_eq!(openings, expected.openings);
+            assert_eq!(executed.openings, expected.openings);
             assert_eq!(executed.header, expected.header);
         }
     }
