@@ -81,6 +81,15 @@ In the simulator a pause of 400 ms at the peak, on 100 Mbit/s at 1% loss, then l
 
 Taking the oldest first failed, because the one fair block in four still broke up every message.
 
+The longer wait then failed two scenarios on other seeds, because it also applied to copies that would never come:
+
+| Cause | Fix | Before | After |
+|---|---|---|---|
+| After a pause the leader briefly suspected a follower, and cut out bytes that nobody had sent it. | The append says so, and the follower asks at once. | The longest wait was 428 ms (seed 6) | AFTER1 |
+| A new leader counted on copies whose carrier had died, and by then that no longer counted as a recent failure. | A failure counts for 1.5 s, which outlasts the reuse of copies. | With three down the p99 was 714 ms after 2.5 s (seed 4) | 185 |
+
+The second also showed that a backlog drained at only about 200,000 a second while the leader's own site sent 55% of a million. That has not changed.
+
 ## Wrong guesses
 
 - **The first scenarios were too kind.** Their batches repeated, and a copy that is named by its hash stood in for later ones that never came. A gateway's death seemed to cost nothing. Each simulated batch now has its own reference.

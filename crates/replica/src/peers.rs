@@ -328,6 +328,11 @@ impl Peers {
         heard.is_none_or(|(_, at)| self.suspected_from(id, *at + self.heartbeat_interval) <= now)
     }
 
+    /// When its last heartbeat arrived.
+    pub(crate) fn heard_at(&self, id: ReplicaId) -> Option<Duration> {
+        self.peers[id].heard.as_ref().map(|(_, at)| *at)
+    }
+
     pub(crate) fn me(&self) -> Endpoint {
         self.me
     }

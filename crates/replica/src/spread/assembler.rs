@@ -25,6 +25,8 @@ use crate::{
 const COPY_WAIT: Duration = Duration::from_millis(250);
 /// Or this much, if its gateway or a possible carrier seems to have failed.
 const COPY_WAIT_MIN: Duration = Duration::from_millis(20);
+/// A new leader's blocks may count on copies that a carrier took this long ago, just before it failed.
+const FAILURE_MATTERS_FOR: Duration = Duration::from_millis(1500);
 /// An append is given up once this many requests have gone unanswered. Raft then sends it again.
 const REQUESTS_MAX: u8 = 3;
 /// What the waiting appends may come to, once they are whole.
@@ -93,7 +95,10 @@ impl Assembler {
             return None;
         }
         self.waiting_bytes += bytes;
-        let due = Some(cx.now + COPY_WAIT + Duration::from_millis(late_ms.into()));
+        let due = Some(match late_ms {
+            super::NEVER_MS => cx.now,
+            _ => cx.now + COPY_WAIT + Duration::from_millis(late_ms.into()),
+        });
         let gaps = gaps.into_iter().map(|gap| (gap, None)).collect();
         let waiting = Waiting { envelope, gaps, due, requests: 0, bytes };
         self.waiting.entry(from).or_default().push_back(waiting);
@@ -165,7 +170,8 @@ impl Assembler {
     pub(crate) fn review(&mut self, cx: &Context<'_>) {
         self.copies.trim(cx.now);
         let suspected = || cx.peers.others().filter(|peer| cx.peers.is_suspected(*peer, cx.now));
-        let has_just_failed = |peer| cx.peers.live_heartbeat(peer, cx.now).is_some();
+        let has_just_failed =
+            |peer| cx.peers.heard_at(peer).is_some_and(|at| cx.now < at + FAILURE_MATTERS_FOR);
         let has_failed = |gateway| suspected().any(|peer| peer == gateway || has_just_failed(peer));
         for waiting in self.waiting.values_mut().flatten() {
             let is_hopeless = |gap: &Gap| match waiting.due {

@@ -155,11 +155,12 @@ impl Layouts {
         }
     }
 
-    /// Cuts out of an append the spans whose holders are `chosen`.
+    /// Cuts out of an append the spans that a follower has, or all of them if it is suspected.
     pub(crate) fn compact(
         &self,
         mut append: RaftMessage,
-        chosen: impl Fn(Holders) -> bool,
+        to: ReplicaId,
+        is_suspected: bool,
     ) -> Message {
         let RaftKind::Append { blocks, .. } = &mut append.kind else {
             return Message::Raft(append);
@@ -169,11 +170,13 @@ impl Layouts {
             let known = self.find(block.id.height).filter(|(own, _)| own.id == block.id);
             let spans = known.into_iter().flat_map(|(_, layout)| &layout.spans);
             let (mut rest, mut from) = (Vec::new(), 0);
-            for span in spans.filter(|span| chosen(span.holders)) {
+            let is_held = |span: &Span| span.holders.replicas.contains(to);
+            for span in spans.filter(|span| is_held(span) || is_suspected) {
                 rest.extend_from_slice(&block.bytes[from..span.at]);
                 let Span { piece, gateway, holders, .. } = *span;
                 gaps.push(Gap { height: block.id.height, at: rest.len() as u32, piece, gateway });
-                (from, late_ms) = (span.end(), holders.late_ms.max(late_ms));
+                let late = if is_held(span) { holders.late_ms } else { super::NEVER_MS };
+                (from, late_ms) = (span.end(), late.max(late_ms));
             }
             if from > 0 {
                 rest.extend_from_slice(&block.bytes[from..]);

@@ -34,6 +34,9 @@ pub(crate) use self::{
     spreader::Spreader,
 };
 
+/// The lateness of a copy that is not worth waiting for, as when nobody has sent it.
+const NEVER_MS: u8 = u8::MAX;
+
 fn name(copy: &[u8]) -> Digest {
     Digest(blake3::hash(copy).into())
 }

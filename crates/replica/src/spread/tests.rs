@@ -62,7 +62,7 @@ impl Pair {
         let parent = BlockId { term, height: Height(height - 1) };
         let kind = RaftKind::Append { parent, blocks: vec![block], commit: Height(0) };
         let whole = RaftMessage { term, kind };
-        let compact = self.layouts.compact(whole.clone(), |_| true);
+        let compact = self.layouts.compact(whole.clone(), FOLLOWER.replica, false);
         assert!(matches!(compact, Message::Compact(_)));
         (from_leader(Message::Raft(whole)), from_leader(compact))
     }
@@ -115,6 +115,17 @@ fn a_copy_with_other_bytes_fills_no_gap_and_the_leader_supplies_the_piece() {
     assert_eq!(pair.whole(), [], "only the leader's word counts");
     pair.assembler.on_pieces(LEADER.replica, pieces);
     assert_eq!(pair.whole(), [whole]);
+}
+
+#[test]
+fn a_follower_that_was_wrongly_suspected_asks_at_once_for_copies_that_nobody_sent_it() {
+    let mut pair = Pair::new();
+    let Message::Raft(whole) = pair.cut(1, b"..one").0.message else { unreachable!() };
+    let not_a_holder = ReplicaId(2);
+    pair.receive(from_leader(pair.layouts.compact(whole.clone(), FOLLOWER.replica, true)));
+    assert!(pair.assembler.due() > Some(pair.now));
+    pair.receive(from_leader(pair.layouts.compact(whole, not_a_holder, true)));
+    assert_eq!(pair.assembler.due(), Some(pair.now));
 }
 
 /// A restored leader has cut another block under the same term and height.
