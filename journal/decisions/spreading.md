@@ -85,7 +85,7 @@ The longer wait then failed two scenarios on other seeds, because it also applie
 
 | Cause | Fix | Before | After |
 |---|---|---|---|
-| After a pause the leader briefly suspected a follower, and cut out bytes that nobody had sent it. | The append says so, and the follower asks at once. | The longest wait was 428 ms (seed 6) | AFTER1 |
+| After a pause the leader briefly suspected a follower, and cut out bytes that nobody had sent it. | The append says so, and the follower asks at once. | The longest wait was 428 ms (seed 6) | 190 |
 | A new leader counted on copies whose carrier had died, and by then that no longer counted as a recent failure. | A failure counts for 1.5 s, which outlasts the reuse of copies. | With three down the p99 was 714 ms after 2.5 s (seed 4) | 185 |
 
 The second also showed that a backlog drained at only about 200,000 a second while the leader's own site sent 55% of a million. That has not changed.
