@@ -59,10 +59,10 @@ pub fn run(args: &Args) -> anyhow::Result<Report> {
         let progress = ProgressBar::new(args.seeds).with_style(style);
         kestrel_sim::run_each(seeds, run, |tally| {
             progress.inc(1);
-            tally
-                .failures
-                .iter()
-                .for_each(|one| progress.println(format!("seed {} fails", one.seed)));
+            for Failure { seed, violation } in &tally.failures {
+                // The bar's own `println` prints nothing into a file or a pipe.
+                progress.suspend(|| eprintln!("seed {seed} fails: {violation}"));
+            }
         })
     };
     Ok(Report {

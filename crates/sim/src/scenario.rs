@@ -119,6 +119,15 @@ impl Scenario {
         }
     }
 
+    /// On half of the seeds with a tuning of their own, the replicas never relax. These dice are its
+    /// own too: one more draw among the others would change the scenarios that tests name by their seed.
+    pub(crate) fn draw_relaxation(&mut self, seed: u64) {
+        let mut rng = Rng::new(seed ^ u64::from_le_bytes(*b"relaxing"));
+        if self.tuning != Tuning::default() {
+            self.tuning.relaxed_interval = rng.pick(&[ms(0), ms(4)]);
+        }
+    }
+
     pub(crate) fn resize(&mut self, replicas: usize) {
         let all_may_go_wrong = self.wrong_clocks_max == self.replicas;
         self.wrong_clocks_max = if all_may_go_wrong { replicas } else { replicas / 2 };
@@ -199,7 +208,6 @@ fn draw_tuning(rng: &mut Rng) -> Tuning {
         pipeline,
         parcel_interval: rng.pick(&[us(100), ms(1), ms(1), ms(10)]),
         block_interval: rng.pick(&[us(500), ms(2), ms(2), ms(20)]),
-        relaxed_interval: rng.pick(&[ms(0), ms(4)]),
         place_leader: rng.chance(0.7),
         block_bytes_max: rng.pick(&[64, 512, usual.block_bytes_max]),
         window_bytes_max: rng.pick(&[1024, usual.window_bytes_max, usual.window_bytes_max]),

@@ -103,6 +103,7 @@ impl World {
         let hardship = if has_observers { Observers::companion(seed) } else { family };
         let mut rng = Rng::new(seed);
         let mut scenario = Scenario::draw(&mut rng);
+        scenario.draw_relaxation(seed);
         scenario.draw_spreading(seed);
         hardship.inspect(|it| it.shape(&mut scenario, seed));
         let replicas = scenario.replicas;
