@@ -88,6 +88,8 @@ pub struct Offer {
     pub(crate) requests: usize,
     /// A query serves a read, so a suspended member may send one.
     pub(crate) is_query: bool,
+    /// It came outside a stream, and so cannot wait for room.
+    pub(crate) is_single: bool,
     pub(crate) submission: Submission,
 }
 
@@ -99,12 +101,14 @@ impl Offer {
             cost: Cost::of(batch),
             requests: batch.requests.len(),
             is_query: batch.annex.query.is_some(),
+            is_single: true,
             submission,
         }
     }
 
-    pub(crate) fn after(self, height: Height) -> Self {
-        Self { submission: self.submission.after(height), ..self }
+    /// For a batch of a stream, which is to be ordered only `after` that height.
+    pub(crate) fn on_stream(self, after: Height) -> Self {
+        Self { is_single: false, submission: self.submission.after(after), ..self }
     }
 
     /// Sets [`Submission::since`].

@@ -11,6 +11,7 @@ mod member;
 mod refusal;
 mod session;
 mod signature;
+mod single_turn;
 
 pub use control::AdmissionControl;
 pub use demand::{Cost, Offer, Quota};
