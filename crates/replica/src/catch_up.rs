@@ -76,8 +76,15 @@ impl Gap {
 }
 
 impl CatchUp {
-    pub(crate) fn new(goal: Height) -> Self {
-        Self { goal, ..Self::default() }
+    /// Soon after a snapshot it pulls blocks, if any peer has them. A snapshot makes the gateway send its
+    /// batches again, and another would skip their blocks too, and so on for ever.
+    pub(crate) fn new(goal: Height, snapshot_installed_at: Option<Duration>) -> Self {
+        Self {
+            goal,
+            snapshot_tried_at: snapshot_installed_at,
+            was_selective: true,
+            ..Self::default()
+        }
     }
 
     /// Asks for the next thing that is missing. If the replica `may_end` its catch-up, returns
