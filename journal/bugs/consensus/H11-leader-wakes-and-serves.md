@@ -71,4 +71,14 @@ or by counting less memory than a batch takes.
 ## Seen again
 
 When the simulator gained payments with ids, fault seed 259 failed in this way at `ac8456ee`, the only one of 2,000. One healed gateway was cut off from the leader. The other had 2 KiB, and answered 2,273
-retries with `over_bound`. Member 1's single batches were refused for load at both for 30 s. The likely cause is that `Member::decide` keeps room for a stream's waiting batches, and none for a single batch. It is not fixed.
+retries with `over_bound`. Member 1's single batches were refused for load at both for 30 s. `Member::decide` kept room for a stream's waiting batches, and none for a single batch.
+So a stream that always had a batch waiting shut out its member's single batches, at a gateway of any size.
+
+This part is fixed. If a single batch is refused while a stream waits, and none gets in for a second, then single batches get a turn of one second. In it they pass the queue, and the member's streams get half
+of its room, which is still their whole credit. The test is `a_stream_that_always_waits_and_a_caller_of_single_batches_take_turns`. Seed 259 had been redrawn by then, so it could not confirm the fix.
+A place in the queue for a refused batch was not built: its caller may never come back, and the streams would stand still meanwhile.
+
+## When the two expected failures passed
+
+Both tests stopped failing, and the first guess was the simulator's new offers. The cause was one more draw in `draw_tuning`, for the relaxed interval. It shifted every later draw, so the seeds that tests name
+stood for other scenarios. That also held for the two tests of fixed bugs beside them, which went on passing. The interval now has dice of its own.
