@@ -57,7 +57,38 @@ Each row was measured on the scenario that it names. Rows with one letter were m
 | c | That queue is also judged by the marks that have arrived | The same, on eight seeds | 214 to 251 | 139 to 157 |
 | c | A link is shared by the demands that its owner hears | Four one-way cuts | grew without end | 180 |
 
+Blocks every 4 ms later added 2 to 10 ms to the steady figures. With each of the 35 sets of three replicas down, the p99 at the live gateways was then at most 188 ms, not counting the way from a dead site.
+
 The gateway's own fair queue, and flow control's allowance for planned detours, were added by reasoning and not measured alone.
+
+## A backlog on thin links
+
+All the scenarios above passed while real processes on 50 Mbit/s carried 15,400 of 50,000 a second, which is what the leader's link takes. They had started with a backlog, and the scenarios never had one.
+In the simulator a pause of 400 ms at the peak, on 100 Mbit/s at 1% loss, then left the cluster collapsed for the rest of the run. Four things kept a queue long once it was long:
+
+| Cause | Fix |
+|---|---|
+| Members with a backlog send full batches. One copy of those was longer than a virtual queue might be, so they were not spread. | The bound grows with the message. |
+| Followers asked for copies that were 40 ms late, and were only in a queue. | They wait 250 ms, unless a peer seems to have failed. |
+| Copies took 80% of the link, and datagrams' headers and parity a third more. | They take 55% of a thin link. |
+| Fair turns at the leader broke each message into pieces, and each piece's name took 56 bytes. | An append lists each copy's hash once, and a gateway puts each member's batches together. |
+
+| Transfers that wait, 2.4 s later | After that pause (5,500 when steady) | After a backlog of 39,000, at 40,000/s on 50 Mbit/s (3,600) |
+|---|---|---|
+| With the first three fixes | 74,600 | 59,200 |
+| And [the oldest messages first](../../experiments/oldest-first.patch), in three blocks of four | 67,000, and 38,000 after 4 s | 49,500, and growing |
+| **With all four fixes** | 5,900 | 3,600 |
+
+Taking the oldest first failed, because the one fair block in four still broke up every message.
+
+The longer wait then failed two scenarios on other seeds, because it also applied to copies that would never come:
+
+| Cause | Fix | Before | After |
+|---|---|---|---|
+| After a pause the leader briefly suspected a follower, and cut out bytes that nobody had sent it. | The append says so, and the follower asks at once. | The longest wait was 428 ms (seed 6) | 190 |
+| A new leader counted on copies whose carrier had died, and by then that no longer counted as a recent failure. | A failure counts for 1.5 s, which outlasts the reuse of copies. | With three down the p99 was 714 ms after 2.5 s (seed 4) | 185 |
+
+The second also showed that a backlog drained at only about 200,000 a second while the leader's own site sent 55% of a million. That has not changed.
 
 ## Wrong guesses
 
@@ -65,6 +96,8 @@ The gateway's own fair queue, and flow control's allowance for planned detours, 
 - **Copies were first kept for three seconds, in one queue.** A batch can wait longer than that at the leader. Its bytes would then go through the leader's link, which keeps the queue long. Unused copies now have as much room as that queue.
 - **The excess was first left to the leader,** where members take turns. But each such byte takes the leader's link five times, and holds up every gateway. So a gateway whose capacity is known holds the excess back, in a fair queue.
 - **Late heartbeats were the first sign of a full link.** A busy processor makes them late too, and they give no rate. The marks on the links give both.
+- **Spreading first made one member's file dearer for the others.** A carrier dropped what its window had no room for, which cost them 378 ms. Without that they waited 143 to 170 ms on twelve seeds:
+  copies took detours, and kept the link to the leader from its spare window. With no detours on a link that is merely assumed, and that window back, they wait 139 to 141.
 - **Gateways first shared spare capacity by what each could see.** Across a one-way cut two of them each took all of the leader's.
 
 ## What binds next
@@ -72,4 +105,6 @@ The gateway's own fair queue, and flow control's allowance for planned detours, 
 - Every replica receives every byte, so ten times the load needs links of 10 Gbit/s, or shards.
 - The protocol's thread hashes each spread byte once and copies it once more.
 - A thin link that nobody has configured is probed every few seconds, and each probe costs up to 150 ms.
-- With 70% from one site *and* 1% loss on 100 Mbit/s, the p99 was about 200 ms.
+- With 70% from one site *and* 1% loss on 100 Mbit/s, the p99 was about 200 ms, before those four fixes.
+- When a follower that was away for 300 ms caught up at the full load, the others waited up to 1.2 s for two seconds. The simulator serves all that it missed in one unpaced message, which a real replica does not.
+  So this may overstate it, but bulk and copies do compete for a link, and nothing has measured that on real processes.
