@@ -266,3 +266,25 @@ def test_a_failed_sync_stops_the_logbook(
         with pytest.raises(LogbookError, match="a write has failed"):
             active.submit("a", PAY)
     assert len(ledger.log) == syncs
+
+
+def test_a_payment_names_the_timeline_and_the_height_of_its_check(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    with active, standby:
+        active.submit_many((name, PAY) for name in "ab")
+        ledger.recover(ledger.log)
+        active.submit("c", PAY)
+    assert ledger.sent[-1][1:] == (1, 2, 2)
+
+
+def test_a_retired_logbook_takes_no_new_name_and_its_old_copy_does_not_open(tmp_path: Path) -> None:
+    ledger: Any = Ledger()
+    with Logbook(ledger, 7, path := tmp_path / "logbook") as logbook:
+        logbook.submit("a", PAY)
+        (tmp_path / "copy").write_bytes(path.read_bytes())
+        logbook.submit("b", PAY)
+    ledger.is_retired = True
+    with Logbook(ledger, 7, path) as logbook, pytest.raises(LogbookError, match="no new name"):
+        logbook.submit("c", PAY)
+    with pytest.raises(LogbookError, match="old copy"):
+        Logbook(ledger, 7, tmp_path / "copy")

@@ -7,7 +7,7 @@ import pytest
 from blake3 import blake3
 from forgetful import PAY, Entry, Ledger
 
-from kestrel import Logbook, LogbookError, TooOld, Transfer
+from kestrel import Conflict, Logbook, LogbookError, Retired, TooOld, Transfer
 from kestrel.logbook_v4 import BINDINGS, MARKS
 from kestrel.model import wire_request
 
@@ -83,3 +83,55 @@ def test_an_old_copy_whose_binding_was_kept_yields_to_the_others_pledge(tmp_path
     (tmp_path / "logbook").write_text(text)
     with pytest.raises(LogbookError, match="old copy"):
         Logbook(ledger, 7, tmp_path / "logbook")
+
+
+def test_a_retired_old_logbook_gets_its_answers(tmp_path: Path) -> None:
+    ledger: Any = Ledger()
+    path, (text, log) = tmp_path / "logbook", old_file("abc")
+    path.write_text(text)
+    ledger.log, ledger.is_retired = log[:-1], True
+    with Logbook(ledger, 7, path) as logbook:
+        ends: Any = logbook.submit_many([("a", PAY), ("b", Transfer(1, 2, 3)), ("c", PAY)])
+    assert ends[0] == ledger.status(7, 1, "linearizable").decision
+    assert [type(it) for it in ends[1:]] == [Conflict, Retired]
+
+
+def test_a_retirement_does_not_hide_the_other_old_copys_pledge(tmp_path: Path) -> None:
+    """That copy has paid "b" as number 1, and `Retired` would be a licence to pay it again."""
+    ledger: Any = Ledger()
+    path, (text, log) = tmp_path / "logbook", old_file("ab")
+    path.write_text(text)
+    ledger.recover([*log[:3], Entry(wire_request(MARKS + 3, PAY)), log[3]])
+    ledger.is_retired = True
+    with pytest.raises(LogbookError, match="may have been made"), Logbook(ledger, 7, path) as book:
+        book.submit("b", PAY)
+
+
+@pytest.mark.parametrize("names", ["a", "x"], ids=["own", "of a copy"])
+def test_an_old_payment_may_arrive_after_the_conversion(tmp_path: Path, names: str) -> None:
+    ledger: Any = Ledger()
+    (path := tmp_path / "logbook").write_text(old_file(names)[0])
+    *ledger.log, late = old_file("a")[1]
+    Logbook(ledger, 7, path).close()
+    ledger.log.append(late)
+    if names == "x":
+        with pytest.raises(LogbookError, match="old copy"):
+            Logbook(ledger, 7, path)
+        return
+    with Logbook(ledger, 7, path) as logbook:
+        assert logbook.submit("a", PAY).settled and ledger.log[-1] is late
+    ledger.expire()
+    with Logbook(ledger, 7, path) as logbook:
+        assert logbook.submit("b", PAY).settled
+
+
+def test_a_conversion_that_a_recovery_overtakes_is_judged_again(tmp_path: Path) -> None:
+    """The first read shows no pledge, and the binding is looked up in a log that has one."""
+    ledger: Any = Ledger()
+    text, ledger.log = old_file("a")
+    (path := tmp_path / "logbook").write_text(text)
+    kept = [*ledger.log, Entry(wire_request(MARKS + 3, PAY))]
+    ledger.meanwhile = lambda: ledger.timeline or ledger.recover(kept)
+    with pytest.raises(LogbookError, match="old copy"):
+        Logbook(ledger, 7, path)
+    assert path.read_text() == text

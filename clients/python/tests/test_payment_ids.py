@@ -7,6 +7,7 @@ import pytest
 from cluster import FUNDS, dev
 
 from kestrel import Conflict, InvalidProof, Linked, Receipt, Transfer, payment_id_of
+from kestrel.v1.ledger_pb2 import Cursor, FindPaymentsRequest, FindPaymentsResponse
 
 UETR = "eb6305c9-1f7f-49de-aed0-16487c27b42d"
 
@@ -42,3 +43,25 @@ def test_an_id_is_paid_once_and_its_parties_find_it(tmp_path: Path, flags: list[
         assert Receipt.from_json(text, cluster.profile).payment_id == UETR
         with pytest.raises(InvalidProof):
             Receipt.from_json(text.replace(UETR, payment_id_of("other")), cluster.profile)
+
+
+@pytest.mark.parametrize("own", [0, 100, 250])
+def test_a_search_shows_nothing_of_others_references(tmp_path: Path, own: int) -> None:
+    """Neither a full page nor a long scan may end at another member's payment."""
+
+    def pay(member: int, count: int) -> None:
+        transfer = Transfer(100 * member + 1, 100 * member + 2, 1, "salary")
+        with cluster.client(member) as bank:
+            for first in range(0, count, 1000):
+                bank.pay_batch([(uuid.uuid4(), transfer) for _ in range(first, count)[:1000]])
+
+    def cursor() -> Cursor:
+        request = FindPaymentsRequest(reference="salary")
+        return asker._read("Ledger/FindPayments", request, FindPaymentsResponse).next
+
+    with dev(tmp_path, 1) as cluster, cluster.client(1) as asker:
+        pay(1, own)
+        before = cursor()
+        pay(2, 1 if own else 68_000)
+        assert cursor() == before
+        assert len(asker.find_payments(reference="salary").entries) == own

@@ -1,7 +1,7 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{Admin, Batch, Height, MemberId, Operation};
+use kestrel_types::{Admin, Batch, Height, MemberId, Operation, ReadToken};
 
 const BATCH_BYTES: usize = 32;
 const SIGNATURE_BYTES: usize = 72;
@@ -107,10 +107,10 @@ impl Offer {
         Self { submission: self.submission.after(height), ..self }
     }
 
-    /// Sets [`Submission::since`].
+    /// Sets [`Submission::since`]. A checked token stands for its height.
     #[must_use]
     pub fn since(mut self, height: Option<u64>) -> Self {
-        self.submission.since = height.map(Height);
+        self.submission.since = height.map(|it| ReadToken(it).height());
         self
     }
 

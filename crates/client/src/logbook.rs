@@ -49,7 +49,7 @@ pub enum LogbookError {
     #[error("another process is using this logbook")]
     Locked,
     /// It is of another member, client number or version.
-    #[error("this is not a version 4 logbook of this member and client number")]
+    #[error("this is not a logbook of this member and client number, of version 4 or 5")]
     Foreign,
     /// A line does not match its checksum, so some payment's name may have changed.
     #[error(

@@ -20,8 +20,8 @@ from . import model
 from .client import Client
 from .errors import Conflict, KestrelError, LogbookError, Recovered, Retired, TooOld
 from .logbook_file import CONVERSION, FIND_THEM, REFUSAL, WITH_ID, WITHOUT_ID, LogbookFile
-from .model import Decision, Operation, whole
-from .v1.ledger_pb2 import GetClientResponse
+from .model import Decision, Operation, Recorded, whole
+from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
 
 BATCH_REQUESTS_MAX = 1024
@@ -131,7 +131,10 @@ class Logbook:
         used = file.old.names_in(reply.used) if file.old else reply.used
         with self._lock:
             file.require_open()
-            if file.old and file.needs_conversion and not reply.retired:
+            if file.old and file.needs_conversion:
+                if reply.retired:
+                    # A retirement hides the marks and the pledges that follow a recovery.
+                    return not reply.timeline
                 if not file.old.has_won(self._client, self._number, reply.used):
                     return False
                 # A lookup names no timeline, so it may be from after a recovery.
@@ -142,7 +145,28 @@ class Logbook:
                 file.append(
                     [(CONVERSION, b" ".join(b"%d %d" % (it.first, it.last) for it in used))]
                 )
-            return all(file.id_sum(it.first, it.last) == it.id_sum for it in used)
+            differing = [it for it in used if file.id_sum(it.first, it.last) != it.id_sum]
+            self._convert_late_payments(differing)
+            return all(file.id_sum(it.first, it.last) == it.id_sum for it in differing)
+
+    def _convert_late_payments(self, used: Sequence[SeqRange]) -> None:
+        """Notes those that release 0.1.0 sent, and the ledger recorded after the conversion."""
+        file, late = self._file, list[bytes]()
+        last_old = file.old.groups[-1].seq if file.old and file.old.groups else 0
+        seqs = (seq for it in used for seq in range(it.first, min(it.last, last_old) + 1))
+        for seq in (it for it in seqs if file.ids[it]):
+            with contextlib.suppress(Retired, TooOld):
+                found = self._client.status(self._number, seq, "linearizable")
+                if found and self._is_old_payment(found):
+                    late.append(b"%d %d" % (seq, seq))
+        if late:
+            file.append([(CONVERSION, b" ".join(late))])
+
+    def _is_old_payment(self, found: Recorded) -> bool:
+        """Whether release 0.1.0 sent it for this file's name of that number."""
+        if found.payment_id or not self._file.old:
+            return False
+        return self._file.old.has_bound(self._client, self._number, found.seq)
 
     def _behind(self) -> LogbookError:
         return LogbookError(
@@ -215,7 +239,8 @@ class Logbook:
             found = None
         except TooOld as error:
             return error if is_current else self._behind()
-        if found and found.payment_id == (request.payment_id or None):
+        id = request.payment_id or None
+        if found and (found.payment_id == id or self._is_old_payment(found)):
             is_same = found.operation == model.operation(request)
             return (
                 found.decision

@@ -6,8 +6,10 @@ recovery it used an even number above MARKS, a mark, and kept the sum of its mar
 star counts only while the ledger's marks have that sum. An odd number there pledges one group.
 
 The conversion adds a line with the numbers that are used by then. Those names go on without ids.
+A payment that was still on its way gets another such line once the ledger has recorded it.
 """
 
+import bisect
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -62,7 +64,7 @@ class Version4:
         last_paid = max((it.last for it in self.names_in(used)), default=0)
         if not last_paid:
             return True
-        paid = 1 + sum(it.seq < last_paid for it in self.groups)
+        paid = self._group_of(last_paid)
         bound = next((it.last - BINDINGS for it in used if it.first <= BINDINGS + 1 <= it.last), 0)
         extras = [it.first for it in used if MARKS <= it.first < BINDINGS]
         pledges = {MARKS + 2 * int(it.link[:12], 16) + 1 for it in self.groups}
@@ -78,10 +80,25 @@ class Version4:
             and sum(it for it in extras if it % 2 == 0) in self.mark_sums
         )
 
-    def compare_bindings(self, client: Client, number: int, last: int) -> bool | None:
+    def has_bound(self, client: Client, number: int, seq: int) -> bool:
+        """Whether a payment with no id under `seq` must be this file's.
+
+        After a recovery, a binding no longer shows that.
+        """
+        return (
+            self.compare_bindings(client, number, self._group_of(seq), count=1) is True
+            and not client._used(number).timeline
+        )
+
+    def _group_of(self, seq: int) -> int:
+        return 1 + bisect.bisect_left(self.groups, seq, key=lambda it: it.seq)
+
+    def compare_bindings(
+        self, client: Client, number: int, last: int, count: int = BINDINGS_CHECKED
+    ) -> bool | None:
         """Whether the ledger's bindings up to the `last` are this file's. `None` if unknown."""
         agrees = None
-        for nth in range(last, max(last - BINDINGS_CHECKED, 0), -1):
+        for nth in range(last, max(last - count, 0), -1):
             try:
                 found = client.status(number, BINDINGS + nth, "linearizable")
             except (Retired, TooOld):

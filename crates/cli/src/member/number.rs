@@ -289,7 +289,7 @@ impl Submitted {
             Err(error @ Error::Forked(_)) => (5, (undecided("forked", &error), error.to_string())),
             // The client may have sent it to several replicas, and this is the word of only one.
             Err(error) => {
-                let options = if key.has_number() { "these two options" } else { "this option" };
+                let options = if key.has_number() { "these options" } else { "this option" };
                 let advice = format!("It may still settle. Repeat the command with {options}:");
                 (5, (undecided("unknown", &error), format!("{error}\n{advice}")))
             }
@@ -302,6 +302,10 @@ impl Submitted {
         }
         json["timeline"] = json!(self.timeline.to_string());
         text += &format!("\n  {key}");
+        // A repeat may be the attempt that is recorded, or may meet a clone's payment under the number.
+        if let Some(id) = key.id.filter(|_| key.has_number() && json["outcome"] == "unknown") {
+            text += &format!(" --id {id}");
+        }
         for (name, value) in more {
             json[name] = json!(value);
             text += &format!("\n  {}: {value}", name.replace('_', " "));

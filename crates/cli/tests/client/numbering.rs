@@ -264,27 +264,68 @@ async fn arrive_late(bank: &Client, seq: u64, name: &str) -> Result<Decision, Er
         .await
 }
 
-#[tokio::test]
-async fn a_logbook_of_the_last_release_goes_on_and_a_copy_that_lost_does_not() {
-    let cluster = launch(1).await;
-    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
-    let link = |name| blake3::hash(format!("5f0c+ {name}").as_bytes()).to_hex();
-    let text = |name, star| {
-        let stamp = format!("5f0c {0:016x} {0:016x} {0:016x} ", 0);
-        let check = blake3::hash(stamp.as_bytes()).to_hex();
-        format!(
-            "kestrel logbook v4 member 1 client 7 id {stamp}{check:.8}\n{:.8}{star}+ {name}\n",
-            link(name)
-        )
-    };
-    let reference = Some(format!("logbook names {:.32}", link("old")).into());
+fn old_link(name: &str) -> String {
+    blake3::hash(format!("5f0c+ {name}").as_bytes()).to_string()
+}
+
+/// A logbook of release 0.1.0 with one name.
+fn old_file(name: &str, star: char) -> String {
+    let stamp = format!("5f0c {0:016x} {0:016x} {0:016x} ", 0);
+    let (check, link) = (blake3::hash(stamp.as_bytes()).to_hex(), old_link(name));
+    format!("kestrel logbook v4 member 1 client 7 id {stamp}{check:.8}\n{link:.8}{star}+ {name}\n")
+}
+
+/// Records what that logbook does before it pays the name "old".
+async fn bind_old(bank: &Client) {
+    let reference = Some(format!("logbook names {:.32}", old_link("old")).into());
     let binding = Transfer { reference, ..Transfer::new(AccountId(0), AccountId(0), Amount(0)) };
     for seq in [0, 1 << 52, (1 << 52) + 1] {
         _ = bank.submit(7, Seq(seq), Operation::Transfer(binding.clone())).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_retired_logbook_of_the_last_release_gets_its_answers() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    bind_old(&bank).await;
+    let first = bank.submit(7, Seq(1), pay(5)).await.unwrap();
+    let retire = Operation::Admin(Admin::RetireClients { member: BANK, first: 7, last: 7 }.into());
+    let retired = cluster.client(MemberId::OPERATOR).unwrap().submit(1, Seq(1), retire).await;
+    assert_eq!(retired.unwrap().outcome, Outcome::Settled);
+
+    fs::write(&path, old_file("old", '*')).unwrap();
+    let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
+    assert_eq!(logbook.number("old", pay(5)).unwrap().send().await, Ok(first));
+    assert_eq!(logbook.number("old", pay(6)).unwrap().send().await, Err(Error::Conflict));
+}
+
+#[tokio::test]
+async fn a_payment_of_the_last_release_may_arrive_after_its_logbook_is_converted() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    bind_old(&bank).await;
+    let open = async |name| {
+        fs::write(cluster.dir().join(name), old_file(name, '*')).unwrap();
+        Logbook::open(&bank, 7, cluster.dir().join(name)).await.unwrap()
+    };
+    let (mut winner, mut loser) = (open("old").await, open("other").await);
+    let late = bank.submit(7, Seq(1), pay(5)).await.unwrap();
+
+    assert_eq!(pay_invoice(&mut loser, "other").await, Err(LogbookError::Behind.into()));
+    assert_eq!(winner.number("old", pay(5)).unwrap().send().await, Ok(late));
+    assert_eq!(pay_invoice(&mut winner, "new").await, Ok(Outcome::Settled));
+    assert_eq!(paid(&bank).await, 10);
+}
+
+#[tokio::test]
+async fn a_logbook_of_the_last_release_goes_on_and_a_copy_that_lost_does_not() {
+    let cluster = launch(1).await;
+    let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
+    bind_old(&bank).await;
     let first = bank.submit(7, Seq(1), pay(5)).await.unwrap();
     let open = async |name, star| {
-        fs::write(&path, text(name, star)).unwrap();
+        fs::write(&path, old_file(name, star)).unwrap();
         Logbook::open(&bank, 7, &path).await
     };
     assert!(matches!(open("other", '*').await, Err(LogbookError::Behind)));

@@ -7,7 +7,11 @@ use kestrel_client::{Client, Error, Freshness::Linearizable, PaymentSearch};
 use kestrel_lab::cluster::{Cluster, Spec};
 use kestrel_types::*;
 
-use crate::{BANK, FUNDS, PAYER, commands::kestrel, launch, pay};
+use crate::{
+    BANK, FUNDS, PAYER,
+    commands::{command, kestrel},
+    launch, pay,
+};
 
 const UETR: &str = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
 
@@ -143,4 +147,42 @@ async fn commands_pay_by_id_and_leave_no_refusal_in_the_feed() {
     let confirm = || kestrel(&cluster, &format!("hold confirm 1 --as 1 --id {}", self::id(1)));
     assert_eq!(confirm(), (0, confirm().1));
     assert_eq!(paid(&cluster.client(BANK).unwrap()).await, 10);
+}
+
+#[tokio::test]
+async fn a_checked_token_given_as_since_stands_for_its_height() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    let height = bank.pay(id(0), pay(1)).await.unwrap().place.height;
+    let since = Height(ReadToken::of(&Header { height, ..Header::default() }).0);
+    let last = bank.pay_in(bank.timeline(), since, id(1), pay(1)).await.unwrap();
+    let found = bank.find_payments(&PaymentSearch::by_id(id(1)).since(since), Linearizable).await;
+    cluster.raise_floor(last.place.height.next()).await.unwrap();
+    let unknown = bank.pay_in(bank.timeline(), since, id(2), pay(1)).await;
+    assert_eq!((found.unwrap().entries.len(), unknown), (1, Err(Error::TooOld)));
+}
+
+/// A suspension keeps the first attempt from being recorded, and the repeat has the options that it printed.
+#[tokio::test]
+async fn a_command_that_is_repeated_as_it_advises_keeps_its_id() {
+    let cluster = launch(1).await;
+    for words in ["transfer", "offer make"] {
+        let words = format!("{words} --from 10 --to 20 --amount 5 --as 1");
+        assert_eq!(kestrel(&cluster, "member suspend 1").0, 0);
+        let with_json = command(&cluster, &words);
+        let output = std::process::Command::new(with_json.get_program())
+            .args(with_json.get_args().filter(|it| *it != "--json"))
+            .envs(with_json.get_envs().filter_map(|(name, value)| Some((name, value?))))
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(5), "{output:?}");
+        assert_eq!(kestrel(&cluster, "member resume 1").0, 0);
+
+        let text = String::from_utf8(output.stdout).unwrap();
+        let options = text.lines().last().unwrap().trim();
+        let (code, repeat) = kestrel(&cluster, &format!("{words} {options}"));
+        assert_eq!(code, 0, "{repeat}");
+        let id = repeat["payment_id"].as_str().expect("the repeat has an id");
+        assert_eq!(kestrel(&cluster, &format!("{words} --id {id}")).1["height"], repeat["height"]);
+    }
 }

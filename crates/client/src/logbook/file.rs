@@ -176,6 +176,13 @@ impl LogbookFile {
         })
     }
 
+    /// The used numbers of names that release 0.1.0 wrote, and that were unused at the conversion.
+    pub(super) fn old_names_with_ids(&self, used: &[SeqRange]) -> Vec<Seq> {
+        let last_old = self.old.as_ref().and_then(|old| old.groups.last()).map_or(0, |it| it.seq.0);
+        let seqs = used.iter().flat_map(|it| it.first.max(1)..=it.last.min(last_old));
+        seqs.map(Seq).filter(|seq| self.payment_id(*seq).is_some()).collect()
+    }
+
     pub(super) fn add_name(&mut self, name: &str, has_id: bool) -> io::Result<Seq> {
         self.append(if has_id { WITH_ID } else { WITHOUT_ID }, name)?;
         Ok(self.seqs[name])

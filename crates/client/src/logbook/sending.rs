@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_api::pb::GetClientResponse;
+use kestrel_api::pb::{GetClientResponse, SeqRange};
 use kestrel_types::{Operation, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -98,9 +98,18 @@ impl Book {
             let old = {
                 let file = self.file.lock();
                 match &file.old {
-                    Some(old) if file.needs_conversion && !reply.retired() => old.clone(),
-                    _ => return Ok(file.agrees_with(&reply.used).then_some(reply)),
+                    // A retirement hides the marks and the pledges that follow a recovery.
+                    _ if file.needs_conversion && reply.retired() => {
+                        return Ok((reply.timeline() == TimelineId::FIRST.0).then_some(reply));
+                    }
+                    old if file.needs_conversion => old.clone(),
+                    _ if file.agrees_with(&reply.used) => return Ok(Some(reply)),
+                    _ => None,
                 }
+            };
+            let Some(old) = old else {
+                self.convert_late_payments(&reply.used).await?;
+                return Ok(self.file.lock().agrees_with(&reply.used).then_some(reply));
             };
             if reply.used.iter().any(|range| range.id_sum() != 0)
                 || !old.has_won(&self.client, self.number, &reply.used).await?
@@ -112,6 +121,33 @@ impl Book {
                 self.file.lock().convert(&old.names_in(&reply.used))?;
             }
         }
+    }
+
+    /// Notes those that release 0.1.0 sent, and the ledger recorded after the conversion.
+    async fn convert_late_payments(&self, used: &[SeqRange]) -> Result<(), LogbookError> {
+        let (seqs, mut late) = (self.file.lock().old_names_with_ids(used), Vec::new());
+        for seq in seqs {
+            match self.status(seq).await {
+                Ok(Some(found)) if self.is_old_payment(seq, &found).await? => {
+                    late.push(SeqRange { first: seq.0, last: seq.0, id_sum: None });
+                }
+                Ok(_) | Err(Error::Retired | Error::TooOld) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if !late.is_empty() {
+            self.file.lock().convert(&late)?;
+        }
+        Ok(())
+    }
+
+    /// Whether release 0.1.0 sent it for this file's name of that number.
+    async fn is_old_payment(&self, seq: Seq, found: &Recorded) -> Result<bool, Error> {
+        if found.operation.payment_id().is_some() {
+            return Ok(false);
+        }
+        let Some(old) = self.file.lock().old.clone() else { return Ok(false) };
+        old.has_bound(&self.client, self.number, seq).await
     }
 
     /// A file that is behind sends nothing. Nor is a refused name sent again, since a recovery may have lost
@@ -156,8 +192,12 @@ impl Book {
         let Payment { seq, operation, .. } = payment;
         let refusal = self.file.lock().refusals.get(seq).copied().filter(|_| is_current);
         match self.status(*seq).await {
-            Ok(Some(found)) if found.operation.payment_id() == operation.payment_id() => {
-                operation.repeats(&found.operation).then_some(found.decision).ok_or(Error::Conflict)
+            Ok(Some(found))
+                if found.operation.payment_id() == operation.payment_id()
+                    || self.is_old_payment(*seq, &found).await? =>
+            {
+                let is_same = operation.inner() == found.operation.inner();
+                is_same.then_some(found.decision).ok_or(Error::Conflict)
             }
             Ok(None) | Err(Error::Retired) => refusal.ok_or_else(|| LogbookError::Behind.into()),
             Err(error) if is_current || error != Error::TooOld => Err(error),

@@ -6,9 +6,10 @@
 //! star counts only while the ledger's marks have that sum. An odd number there *pledges* one group.
 //!
 //! The conversion adds a line with the numbers that are used by then. Those names go on without ids.
+//! A payment that was still on its way gets another such line once the ledger has recorded it.
 
 use kestrel_api::pb::SeqRange;
-use kestrel_types::Seq;
+use kestrel_types::{Seq, TimelineId};
 
 use crate::{Client, Error, Freshness, sender::remark};
 
@@ -91,6 +92,19 @@ impl Version4 {
             && self.mark_sums.contains(&marks.iter().sum()))
     }
 
+    /// Whether a payment with no id under `seq` must be this file's. After a recovery, a binding no
+    /// longer shows that.
+    pub(super) async fn has_bound(
+        &self,
+        client: &Client,
+        number: u64,
+        seq: Seq,
+    ) -> Result<bool, Error> {
+        let nth = 1 + self.groups.partition_point(|group| group.seq < seq);
+        Ok(self.compare_binding(client, number, nth).await? == Some(true)
+            && client.used(number, true).await?.timeline() == TimelineId::FIRST.0)
+    }
+
     /// Whether the ledger's bindings up to the `last` are this file's. `None` if it shows none.
     pub(super) async fn compare_bindings(
         &self,
@@ -100,15 +114,25 @@ impl Version4 {
     ) -> Result<Option<bool>, Error> {
         let mut agrees = None;
         for nth in (1..=last).rev().take(BINDINGS_CHECKED) {
-            let own =
-                self.groups.get(nth - 1).map(|it| remark(format!("logbook names {:.32}", it.link)));
-            match client.status(number, Seq(BINDINGS + nth as u64), Freshness::Linearizable).await {
-                Ok(Some(found)) if Some(&found.operation) == own.as_ref() => agrees = Some(true),
-                Ok(Some(_)) => return Ok(Some(false)),
-                Ok(None) | Err(Error::Retired | Error::TooOld) => {}
-                Err(error) => return Err(error),
+            agrees = self.compare_binding(client, number, nth).await?.or(agrees);
+            if agrees == Some(false) {
+                break;
             }
         }
         Ok(agrees)
+    }
+
+    async fn compare_binding(
+        &self,
+        client: &Client,
+        number: u64,
+        nth: usize,
+    ) -> Result<Option<bool>, Error> {
+        let own =
+            self.groups.get(nth - 1).map(|it| remark(format!("logbook names {:.32}", it.link)));
+        match client.status(number, Seq(BINDINGS + nth as u64), Freshness::Linearizable).await {
+            Err(Error::Retired | Error::TooOld) => Ok(None),
+            found => Ok(found?.map(|found| Some(found.operation) == own)),
+        }
     }
 }

@@ -226,6 +226,19 @@ fn a_withdrawal_takes_only_own_money_and_counts_against_no_cap() {
 }
 
 #[test]
+#[should_panic = "withdraw 11 50"]
+fn an_overdraft_is_not_withdrawn_through_a_second_account() {
+    run("
+        0 cap 1 0               => settled
+        0 overdraft 10 50       => settled
+        1 withdraw 10 100       => settled
+        1 pay 10>11:50          => settled
+        account 11              => 50 held 0 available 50
+        1 withdraw 11 50        => refused:insufficient_funds
+    ");
+}
+
+#[test]
 fn debits_and_credits_are_blocked_separately() {
     run("
         1 block 10 debits   => refused:not_operator

@@ -1,10 +1,14 @@
 //! Finding payments by id or by reference.
 
+use std::collections::BTreeSet;
+
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
-use kestrel_store::history::{PaymentName, PaymentQuery};
-use kestrel_types::{Height, MemberId, MemberKey, Place, TEXT_BYTES_MAX};
+use kestrel_store::history::{Feed, FeedEvent, PaymentName, PaymentQuery};
+use kestrel_types::{Height, MemberId, MemberKey, Place, ReadToken, TEXT_BYTES_MAX};
 
 use super::{Service, access::View, cursor::place_of, feed};
+
+const PAGE_PLACES: usize = 100;
 
 impl Service {
     pub(crate) async fn find_payments(
@@ -24,16 +28,25 @@ impl Service {
         }
         let timeline = self.check_cursor(key, cursor).await?;
         let start_of = |height| Place { height, index: 0 };
-        let named_start =
-            cursor.map(place_of).max(since.map(|it| start_of(Height(it.saturating_add(1)))));
+        let named_start = cursor
+            .map(place_of)
+            .max(since.map(|it| start_of(Height(ReadToken(it).height().0.saturating_add(1)))));
         let from = named_start.unwrap_or_else(|| start_of(self.gateway.history().oldest()));
 
         let (reader, payer) = (key.identity.member, payer.map(MemberId));
-        let page = self.look_up(key, height, move |history| {
-            let name = id.map_or(PaymentName::Reference(&reference), PaymentName::Id);
-            history.find_payments(PaymentQuery { reader, name, payer, from })
-        });
-        let page = page.await?;
+        // Where one read of the history stops depends on others' payments, so the reader is never told.
+        let mut page = Feed { entries: Vec::new(), events: Vec::new(), next: from, more: true };
+        while !cut_if_full(&mut page) && page.more {
+            let (reference, from) = (reference.clone(), page.next);
+            let part = self.look_up(key, height, move |history| {
+                let name = id.map_or(PaymentName::Reference(&reference), PaymentName::Id);
+                history.find_payments(PaymentQuery { reader, name, payer, from })
+            });
+            let part = part.await?;
+            page.entries.extend(part.entries);
+            page.events.extend(part.events);
+            (page.next, page.more) = (part.next, part.more);
+        }
 
         let is_truncated = named_start.is_none() && from.height > Height(1);
         if is_truncated && !page.more && page.entries.is_empty() && page.events.is_empty() {
@@ -52,4 +65,17 @@ impl Service {
             truncated_before: is_truncated.then_some(from.height.0),
         })
     }
+}
+
+/// Ends a full page just after its last place, whether or not anything follows.
+fn cut_if_full(page: &mut Feed) -> bool {
+    let place_of = |it: &FeedEvent| Place { height: it.height, index: it.event.index };
+    let places = page.entries.iter().map(|it| it.place).chain(page.events.iter().map(place_of));
+    let Some(last) = BTreeSet::from_iter(places).into_iter().nth(PAGE_PLACES - 1) else {
+        return false;
+    };
+    page.entries.retain(|it| it.place <= last);
+    page.events.retain(|it| place_of(it) <= last);
+    (page.next, page.more) = (Place { index: last.index + 1, ..last }, true);
+    true
 }
