@@ -135,3 +135,14 @@ def test_a_conversion_that_a_recovery_overtakes_is_judged_again(tmp_path: Path) 
     with pytest.raises(LogbookError, match="old copy"):
         Logbook(ledger, 7, path)
     assert path.read_text() == text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_a_conversion_stops_an_old_process_that_has_a_copy_open(tmp_path: Path) -> None:
+    ledger: Any = Ledger()
+    text, ledger.log = old_file("a")
+    (path := tmp_path / "logbook").write_text(text)
+    with Logbook(ledger, 7, path) as logbook:
+        logbook.submit("x", PAY)
+    *_, binding, _ = old_file("ay")[1]
+    assert isinstance(ledger.execute(binding.request, 0, 0, 0), Conflict)

@@ -1,6 +1,6 @@
 # Tests changed when the logbooks moved to payment ids
 
-Nobody but their author has checked these yet. [The decision](../../decisions/logbooks-on-ids.md) says what was replaced.
+A reviewer who wrote none of them gives [a verdict](#the-verdict) below. [The decision](../../decisions/logbooks-on-ids.md) says what was replaced.
 
 | Old test | New test | Why |
 |---|---|---|
@@ -15,3 +15,22 @@ Nobody but their author has checked these yet. [The decision](../../decisions/lo
 | The outside check allowed a command's claim in the log | It allows none, and the storm's commands repeat with their `--id`. | Stricter. |
 | The outside check took `history_missing` only for a decided number | It also takes it for a request with an id. | A gateway with a gap cannot rule an id out. |
 | The loads of the simulator, the outside check and the history's model | Some of their payments have ids. | An addition, which redraws the simulator's seeds. |
+
+## The verdict
+
+**The replacements were less strict in four places, and each now has a test.** The reviewer read the diffs of the kept tests and the names of the deleted ones,
+and planted ten bugs in the Python logbook. The three test files that need no cluster caught seven, two of them with help from tests that this review had added.
+
+| What was no longer tested | How that showed | Now |
+|---|---|---|
+| A retired file of 0.1.0 gets its answers, and is not told `Retired` behind another copy's pledge (`test_pledges.py`) | Both promises were broken. | Fixed in both clients. Python tests both, and Rust the first. |
+| An opening that a recovery overtakes is judged again (both `overtaken_opening` files) | The stories never open an old file, so they do not reach that code. | `test_a_conversion_that_a_recovery_overtakes_is_judged_again` |
+| A request names the height of its check (`test_past_retention_a_binding_names_the_height_of_the_check`) | With `after_height` set to zero, all 4,500 stories pass. | `test_a_payment_names_the_timeline_and_the_height_of_its_check` |
+| A payment of 0.1.0 is in flight when its file is opened | The changed tests gave the late payment an id. Without one, it shut its own file out. | Fixed and tested in both clients. |
+
+The other two bugs that survived removed the guards of a retired logbook, which now have a direct test.
+
+The two changed promises about payments in flight are sound. The new tests deliver the late payment and check the balance, which the old ones did not.
+The renamed tests on real processes keep their faults and their checks of the money. The outside check's new allowance for `history_missing` covers only a retryable answer.
+
+**Still weaker than before:** no test overtakes the Rust client's conversion with a recovery. The stories draw no refusal and no old file, and run only Python against a model of the ledger.
