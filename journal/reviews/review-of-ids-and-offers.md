@@ -1,6 +1,6 @@
 # Review of payment ids, logbooks, offers and funding
 
-**Status:** five findings are fixed, and two are [stated limits](../../docs/known-issues.md#what-follows-from-the-design).
+**Status:** six findings are fixed, and one is a [stated limit](../../docs/known-issues.md#what-follows-from-the-design).
 
 **Summary:** The rules held. The defects were in the conversion of old logbooks, the search's cursor, `since` and the command line's advice.
 
@@ -13,7 +13,7 @@
 | A retired logbook of 0.1.0 got none of its answers. After a recovery, a copy that had lost was told `Retired` for a paid name. | Such a file is never converted, so it sent ids that its payments lack, and nothing looked for pledges. | Fixed in the first timeline. In a later one the file is refused. | `a_retired_logbook_of_the_last_release_gets_its_answers`, and two in `test_old_logbooks.py` |
 | A payment of 0.1.0 that arrived after the conversion shut its own file out for good. | It has no id, so the checksum differed. | Fixed in the first timeline, where its binding shows whose it is. | `a_payment_of_the_last_release_may_arrive_after_its_logbook_is_converted`, and one in Python |
 | `offer make` could not be repeated as it advised. A repeated transfer could be recorded without its id. | The advice left out the random id. | Fixed. | `a_command_that_is_repeated_as_it_advises_keeps_its_id` |
-| A standby of 0.1.0 that stayed open was told that an unpaid name had settled, and paid another name twice. | The new client sends no binding. | Stated. The upgrade step forbids it. A conversion could use up the next binding, but other copies could then not be converted. | `test_a_conversion_stops_an_old_process_that_has_a_copy_open` |
+| A standby of 0.1.0 that stayed open was told that an unpaid name had settled, and paid another name twice. | The new client sends no binding. | Fixed. Only an upgrade step had forbidden it. A converted file now uses up the next binding's number. That request has an id, so an equal copy can tell it from a binding even past retention. | `test_a_conversion_stops_an_old_process_that_has_a_copy_open` |
 | A member with a cap of zero withdraws its overdraft through a second account. | Neither step counts against a cap. | Stated. A fix needs each member's total balance in the state. | `an_overdraft_is_not_withdrawn_through_a_second_account` |
 
 ## Seen in the code, and not reproduced

@@ -41,7 +41,7 @@ def test_old_names_keep_their_numbers(tmp_path: Path, is_past_retention: bool) -
         assert all(isinstance(it, TooOld) if is_past_retention else it.settled for it in ends[:2])
         assert [
             (it.request.seq, bool(it.request.payment_id)) for it in ledger.log[len(log) - 1 :]
-        ] == [(3, True), (4, True)]
+        ] == [(BINDINGS + 4, True), (3, True), (4, True)]
     # A copy from before the conversion lacks what has been paid since.
     path.write_text(text)
     with pytest.raises(LogbookError, match="old copy"):
@@ -107,19 +107,22 @@ def test_a_retirement_does_not_hide_the_other_old_copys_pledge(tmp_path: Path) -
         book.submit("b", PAY)
 
 
-@pytest.mark.parametrize("names", ["a", "x"], ids=["own", "of a copy"])
-def test_an_old_payment_may_arrive_after_the_conversion(tmp_path: Path, names: str) -> None:
+def test_an_old_payment_may_arrive_after_the_conversion(tmp_path: Path) -> None:
     ledger: Any = Ledger()
-    (path := tmp_path / "logbook").write_text(old_file(names)[0])
+    (path := tmp_path / "logbook").write_text(old_file("a")[0])
     *ledger.log, late = old_file("a")[1]
     Logbook(ledger, 7, path).close()
-    ledger.log.append(late)
-    if names == "x":
-        with pytest.raises(LogbookError, match="old copy"):
-            Logbook(ledger, 7, path)
-        return
+    (copy := tmp_path / "copy").write_text(old_file("x")[0])
+    with pytest.raises(LogbookError, match="old copy"):
+        Logbook(ledger, 7, copy)
+    # The copy that lost is converted before the binding arrives.
+    binding = ledger.log.pop()
+    Logbook(ledger, 7, copy).close()
+    ledger.log += [binding, late]
+    with pytest.raises(LogbookError, match="old copy"):
+        Logbook(ledger, 7, copy)
     with Logbook(ledger, 7, path) as logbook:
-        assert logbook.submit("a", PAY).settled and ledger.log[-1] is late
+        assert logbook.submit("a", PAY) == ledger.status(7, 1, "linearizable").decision
     ledger.expire()
     with Logbook(ledger, 7, path) as logbook:
         assert logbook.submit("b", PAY).settled
@@ -137,7 +140,6 @@ def test_a_conversion_that_a_recovery_overtakes_is_judged_again(tmp_path: Path) 
     assert path.read_text() == text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_a_conversion_stops_an_old_process_that_has_a_copy_open(tmp_path: Path) -> None:
     ledger: Any = Ledger()
     text, ledger.log = old_file("a")
@@ -146,3 +148,17 @@ def test_a_conversion_stops_an_old_process_that_has_a_copy_open(tmp_path: Path) 
         logbook.submit("x", PAY)
     *_, binding, _ = old_file("ay")[1]
     assert isinstance(ledger.execute(binding.request, 0, 0, 0), Conflict)
+
+
+@pytest.mark.parametrize("then", ["nothing", "retention", "retirement"])
+def test_the_fence_shuts_out_no_equal_copy_of_this_release(tmp_path: Path, then: str) -> None:
+    ledger: Any = Ledger()
+    text, ledger.log = old_file("a")
+    (path := tmp_path / "logbook").write_text(text)
+    with Logbook(ledger, 7, path) as logbook:
+        logbook.submit("a", PAY)
+    assert ledger.log[-1].request.seq == BINDINGS + 2
+    ledger.is_retired = then == "retirement"
+    ledger.expired = (then == "retention") * len(ledger.log)
+    path.write_text(text)
+    Logbook(ledger, 7, path).close()

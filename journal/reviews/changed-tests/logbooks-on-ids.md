@@ -34,3 +34,5 @@ The two changed promises about payments in flight are sound. The new tests deliv
 The renamed tests on real processes keep their faults and their checks of the money. The outside check's new allowance for `history_missing` covers only a retryable answer.
 
 **Still weaker than before:** no test overtakes the Rust client's conversion with a recovery. The stories draw no refusal and no old file, and run only Python against a model of the ledger.
+
+The review itself changed one expectation, which nobody else has checked: `test_old_names_keep_their_numbers` now also expects the fence in the log.

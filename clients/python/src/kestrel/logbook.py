@@ -20,6 +20,7 @@ from . import model
 from .client import Client
 from .errors import Conflict, KestrelError, LogbookError, Recovered, Retired, TooOld
 from .logbook_file import CONVERSION, FIND_THEM, REFUSAL, WITH_ID, WITHOUT_ID, LogbookFile
+from .logbook_v4 import missing_fence
 from .model import Decision, Operation, Recorded, whole
 from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
@@ -122,8 +123,16 @@ class Logbook:
 
     def _check(self) -> GetClientResponse | None:
         """The ledger's height and timeline, unless the file is behind it."""
-        reply = self._client._used(self._number)
-        return reply if self._is_current(reply) else None
+        while self._is_current(reply := self._client._used(self._number)):
+            needs_fence = self._file.old and not reply.retired
+            if not needs_fence or not (fence := missing_fence(self._number, reply.used)):
+                return reply
+            timeline, height = reply.timeline, reply.height
+            [end] = self._client._send(self._number, [fence], timeline, height, height)
+            # The next read shows what any of these means.
+            if not isinstance(end, Decision | Conflict | Recovered | Retired | TooOld):
+                raise end
+        return None
 
     def _is_current(self, reply: GetClientResponse) -> bool:
         """Whether each used number has the id of this file's name for it."""

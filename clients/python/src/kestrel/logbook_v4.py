@@ -7,6 +7,9 @@ star counts only while the ledger's marks have that sum. An odd number there ple
 
 The conversion adds a line with the numbers that are used by then. Those names go on without ids.
 A payment that was still on its way gets another such line once the ledger has recorded it.
+
+Before it sends, a converted file uses up the next binding's number with a fence, which stops any
+process of 0.1.0 that has a copy open. The fence has an id, so the checksum shows it for ever.
 """
 
 import bisect
@@ -19,12 +22,27 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import Retired, TooOld
-from .model import Transfer
+from .model import Transfer, payment_id_of, wire_request
 from .v1.ledger_pb2 import SeqRange
+from .v1.operation_pb2 import Request
 
 MARKS, BINDINGS = 1 << 51, 1 << 52
 # Each recovery may have left one binding above another copy's, so several are compared.
 BINDINGS_CHECKED = 8
+FENCE = Transfer(0, 0, 0, "logbook converted")
+
+
+def count_bindings(used: Sequence[SeqRange]) -> int:
+    bindings = (it for it in used if it.first <= BINDINGS + 1 <= it.last)
+    return next((it.last - BINDINGS - bool(it.id_sum) for it in bindings), 0)
+
+
+def missing_fence(number: int, used: Sequence[SeqRange]) -> Request | None:
+    if any(it.first >= BINDINGS and it.id_sum for it in used):
+        return None
+    fence = wire_request(BINDINGS + count_bindings(used) + 1, FENCE)
+    fence.payment_id = payment_id_of(f"fence of logbook {number}")
+    return fence
 
 
 class Group(NamedTuple):
@@ -51,8 +69,9 @@ class Version4:
         return cls(parts[2].decode(), (int(parts[3], 16), int(parts[4], 16)))
 
     def names_in(self, used: Sequence[SeqRange]) -> list[SeqRange]:
-        """The used ranges without the claim (number 0), the marks and this file's bindings."""
-        others = (it for it in used if it.first < MARKS or it.last > BINDINGS + len(self.groups))
+        """The used ranges without the claim (number 0), marks, own bindings and the fence."""
+        last_own = BINDINGS + len(self.groups)
+        others = (it for it in used if it.first < MARKS or it.last - bool(it.id_sum) > last_own)
         return [
             SeqRange(first=max(it.first, 1), last=it.last, id_sum=it.id_sum)
             for it in others
@@ -62,10 +81,10 @@ class Version4:
     def has_won(self, client: Client, number: int, used: Sequence[SeqRange]) -> bool:
         """Whether this file, and no copy with other names, has made the payments under `used`."""
         last_paid = max((it.last for it in self.names_in(used)), default=0)
+        bound = count_bindings(used)
         if not last_paid:
-            return True
+            return self.compare_bindings(client, number, bound) is not False
         paid = self._group_of(last_paid)
-        bound = next((it.last - BINDINGS for it in used if it.first <= BINDINGS + 1 <= it.last), 0)
         extras = [it.first for it in used if MARKS <= it.first < BINDINGS]
         pledges = {MARKS + 2 * int(it.link[:12], 16) + 1 for it in self.groups}
         if max(paid, bound) > len(self.groups) or any(
@@ -107,6 +126,6 @@ class Version4:
                 Transfer(0, 0, 0, f"logbook names {it.link[:32]}")
                 for it in self.groups[nth - 1 : nth]
             )
-            if found and not (agrees := found.operation in list(own)):
+            if found and found.operation != FENCE and not (agrees := found.operation in list(own)):
                 break
         return agrees

@@ -304,17 +304,19 @@ async fn a_retired_logbook_of_the_last_release_gets_its_answers() {
 async fn a_payment_of_the_last_release_may_arrive_after_its_logbook_is_converted() {
     let cluster = launch(1).await;
     let bank = cluster.client(BANK).unwrap();
-    bind_old(&bank).await;
     let open = async |name| {
         fs::write(cluster.dir().join(name), old_file(name, '*')).unwrap();
         Logbook::open(&bank, 7, cluster.dir().join(name)).await.unwrap()
     };
     let (mut winner, mut loser) = (open("old").await, open("other").await);
+    bind_old(&bank).await;
     let late = bank.submit(7, Seq(1), pay(5)).await.unwrap();
 
     assert_eq!(pay_invoice(&mut loser, "other").await, Err(LogbookError::Behind.into()));
     assert_eq!(winner.number("old", pay(5)).unwrap().send().await, Ok(late));
     assert_eq!(pay_invoice(&mut winner, "new").await, Ok(Outcome::Settled));
+    let next_binding = bank.submit(7, Seq((1 << 52) + 2), pay(0)).await;
+    assert_eq!(next_binding, Err(Error::Conflict), "an old process could take a new name");
     assert_eq!(paid(&bank).await, 10);
 }
 

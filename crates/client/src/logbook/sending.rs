@@ -7,7 +7,7 @@ use kestrel_types::{Operation, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{LogbookError, file::LogbookFile};
+use super::{LogbookError, file::LogbookFile, version4::missing_fence};
 use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin};
 
 /// A file, and the client number that it is of.
@@ -39,7 +39,7 @@ impl Queue {
             // All that wait share one sync and one check.
             let mut waiting = Vec::new();
             while payments.recv_many(&mut waiting, usize::MAX).await > 0 {
-                let checked = book.check().await.map_err(Error::from);
+                let checked = book.check_before_sending().await.map_err(Error::from);
                 for payment in waiting.drain(..) {
                     match &checked {
                         Ok(checked) => book.attempt(payment, checked.as_ref()),
@@ -88,6 +88,30 @@ impl Book {
             return Err(LogbookError::Behind);
         }
         Ok(true)
+    }
+
+    /// As [`Self::check`], once no process of release 0.1.0 can take a new name.
+    async fn check_before_sending(&self) -> Result<Option<GetClientResponse>, LogbookError> {
+        while let Some(reply) = self.check().await? {
+            let needs_fence = self.file.lock().old.is_some() && !reply.retired();
+            let Some((seq, fence)) =
+                needs_fence.then(|| missing_fence(self.number, &reply.used)).flatten()
+            else {
+                return Ok(Some(reply));
+            };
+            match self.client.submit_from(self.origin(&reply), seq, fence).await {
+                // The next read shows what any of these means.
+                Ok(_)
+                | Err(Error::Conflict | Error::Recovered | Error::Retired | Error::TooOld) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(None)
+    }
+
+    fn origin(&self, checked: &GetClientResponse) -> Origin {
+        let origin = Origin::named(self.number, TimelineId(checked.timeline()), checked.height);
+        Origin { since: Some(checked.height), ..origin }
     }
 
     /// Syncs the file. Gives the ledger's height and timeline, unless the file is behind it.
@@ -156,9 +180,7 @@ impl Book {
         let (book, seq, is_current) = (Arc::clone(self), payment.seq, checked.is_some());
         let sent =
             checked.filter(|_| !self.file.lock().refusals.contains_key(&seq)).map(|checked| {
-                let origin =
-                    Origin::named(self.number, TimelineId(checked.timeline()), checked.height);
-                let origin = Origin { since: Some(checked.height), ..origin };
+                let origin = self.origin(checked);
                 (
                     self.client.submit_from(origin, seq, payment.operation.clone()),
                     checked.timeline(),

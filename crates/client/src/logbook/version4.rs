@@ -7,9 +7,12 @@
 //!
 //! The conversion adds a line with the numbers that are used by then. Those names go on without ids.
 //! A payment that was still on its way gets another such line once the ledger has recorded it.
+//!
+//! Before it sends, a converted file uses up the next binding's number with a *fence*, which stops any
+//! process of 0.1.0 that has a copy open. The fence has an id, so the checksum shows it for ever.
 
 use kestrel_api::pb::SeqRange;
-use kestrel_types::{Seq, TimelineId};
+use kestrel_types::{Operation, PaymentId, Seq, TimelineId};
 
 use crate::{Client, Error, Freshness, sender::remark};
 
@@ -17,6 +20,25 @@ const MARKS: u64 = 1 << 51;
 const BINDINGS: u64 = 1 << 52;
 /// Each recovery may have left one binding above another copy's, so several are compared.
 const BINDINGS_CHECKED: usize = 8;
+const FENCE: &str = "logbook converted";
+
+/// The last number of a range of bindings, without the fence.
+fn last_binding(range: &SeqRange) -> u64 {
+    range.last - u64::from(range.id_sum() != 0)
+}
+
+fn count_bindings(used: &[SeqRange]) -> usize {
+    let bindings = used.iter().find(|it| (it.first..=it.last).contains(&(BINDINGS + 1)));
+    bindings.map_or(0, |range| (last_binding(range) - BINDINGS) as usize)
+}
+
+pub(super) fn missing_fence(number: u64, used: &[SeqRange]) -> Option<(Seq, Operation)> {
+    let is_fenced = used.iter().any(|it| it.first >= BINDINGS && it.id_sum() != 0);
+    (!is_fenced).then(|| {
+        let id = PaymentId::from_name(&format!("fence of logbook {number}"));
+        (Seq(BINDINGS + count_bindings(used) as u64 + 1), remark(FENCE.into()).with_id(id))
+    })
+}
 
 /// The last line of a group.
 #[derive(Clone)]
@@ -47,11 +69,11 @@ impl Version4 {
         (hash[..8] == *check).then(|| Self { id: id.into(), mark_sums, groups: Vec::new() })
     }
 
-    /// The used ranges without the claim, which is number 0, the marks and this file's bindings.
+    /// The used ranges without the claim, which is number 0, the marks, this file's bindings and the fence.
     pub(super) fn names_in(&self, used: &[SeqRange]) -> Vec<SeqRange> {
-        let others = used
-            .iter()
-            .filter(|it| it.first < MARKS || it.last > BINDINGS + self.groups.len() as u64);
+        let others = used.iter().filter(|it| {
+            it.first < MARKS || last_binding(it) > BINDINGS + self.groups.len() as u64
+        });
         others
             .filter(|it| it.last > 0)
             .map(|it| SeqRange { first: it.first.max(1), ..*it })
@@ -65,12 +87,11 @@ impl Version4 {
         number: u64,
         used: &[SeqRange],
     ) -> Result<bool, Error> {
+        let bound = count_bindings(used);
         let Some(last_paid) = self.names_in(used).iter().map(|it| it.last).max() else {
-            return Ok(true);
+            return Ok(self.compare_bindings(client, number, bound).await? != Some(false));
         };
         let paid = 1 + self.groups.partition_point(|group| group.seq.0 < last_paid);
-        let bindings = used.iter().find(|it| (it.first..=it.last).contains(&(BINDINGS + 1)));
-        let bound = bindings.map_or(0, |range| (range.last - BINDINGS) as usize);
         if paid.max(bound) > self.groups.len() {
             return Ok(false);
         }
@@ -132,6 +153,7 @@ impl Version4 {
             self.groups.get(nth - 1).map(|it| remark(format!("logbook names {:.32}", it.link)));
         match client.status(number, Seq(BINDINGS + nth as u64), Freshness::Linearizable).await {
             Err(Error::Retired | Error::TooOld) => Ok(None),
+            Ok(Some(found)) if *found.operation.inner() == remark(FENCE.into()) => Ok(None),
             found => Ok(found?.map(|found| Some(found.operation) == own)),
         }
     }
