@@ -135,7 +135,7 @@ impl Book {
                 self.convert_late_payments(&reply.used).await?;
                 return Ok(self.file.lock().agrees_with(&reply.used).then_some(reply));
             };
-            if reply.used.iter().any(|range| range.id_sum() != 0)
+            if old.names_in(&reply.used).iter().any(|range| range.id_sum() != 0)
                 || !old.has_won(&self.client, self.number, &reply.used).await?
             {
                 return Ok(None);
