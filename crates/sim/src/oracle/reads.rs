@@ -86,7 +86,10 @@ impl World {
         let (newest, next) = (history.newest(), history.newest().next());
         let processes = self.machines.iter().flat_map(|machine| &machine.process);
         let mut proofs = processes.flat_map(|it| it.node.history.finality(newest));
-        if self.scenario.is_swamped() && proofs.any(|proof| !proof.descendants.is_empty()) {
+        // Below the floor, peers show no proof, and nobody owes one.
+        let may_be_proven_later =
+            newest < self.chain.floor() || proofs.any(|proof| !proof.descendants.is_empty());
+        if self.scenario.is_swamped() && may_be_proven_later {
             staying.push(next..=next);
         }
         for height in (1..=history.newest().0).map(Height) {
