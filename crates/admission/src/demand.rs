@@ -1,7 +1,7 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{Admin, Batch, Height, MemberId, Operation};
+use kestrel_types::{Admin, Batch, Height, MemberId, Operation, ReadToken};
 
 const BATCH_BYTES: usize = 32;
 const SIGNATURE_BYTES: usize = 72;
@@ -88,6 +88,8 @@ pub struct Offer {
     pub(crate) requests: usize,
     /// A query serves a read, so a suspended member may send one.
     pub(crate) is_query: bool,
+    /// It came outside a stream, and so cannot wait for room.
+    pub(crate) is_single: bool,
     pub(crate) submission: Submission,
 }
 
@@ -99,18 +101,20 @@ impl Offer {
             cost: Cost::of(batch),
             requests: batch.requests.len(),
             is_query: batch.annex.query.is_some(),
+            is_single: true,
             submission,
         }
     }
 
-    pub(crate) fn after(self, height: Height) -> Self {
-        Self { submission: self.submission.after(height), ..self }
+    /// For a batch of a stream, which is to be ordered only `after` that height.
+    pub(crate) fn on_stream(self, after: Height) -> Self {
+        Self { is_single: false, submission: self.submission.after(after), ..self }
     }
 
-    /// Sets [`Submission::since`].
+    /// Sets [`Submission::since`]. A checked token stands for its height.
     #[must_use]
     pub fn since(mut self, height: Option<u64>) -> Self {
-        self.submission.since = height.map(Height);
+        self.submission.since = height.map(|it| ReadToken(it).height());
         self
     }
 

@@ -18,9 +18,8 @@ use serde_json::{Value, json};
 use super::session::Session;
 use crate::output::note;
 
-/// The client numbers of later steps lie from here to twice this. That is above the automatic ones
-/// of any past day, which the operator may have retired, and exact in any JSON reader.
-pub(super) const STEP_CLIENTS: u64 = 1 << 52;
+/// The client numbers of later steps lie from here to twice this, as those of orders do.
+const STEP_CLIENTS: u64 = kestrel_types::ORDER_CLIENTS.start;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Numbering")]
@@ -289,7 +288,7 @@ impl Submitted {
             Err(error @ Error::Forked(_)) => (5, (undecided("forked", &error), error.to_string())),
             // The client may have sent it to several replicas, and this is the word of only one.
             Err(error) => {
-                let options = if key.has_number() { "these two options" } else { "this option" };
+                let options = if key.has_number() { "these options" } else { "this option" };
                 let advice = format!("It may still settle. Repeat the command with {options}:");
                 (5, (undecided("unknown", &error), format!("{error}\n{advice}")))
             }
@@ -302,6 +301,10 @@ impl Submitted {
         }
         json["timeline"] = json!(self.timeline.to_string());
         text += &format!("\n  {key}");
+        // A repeat may be the attempt that is recorded, or may meet a clone's payment under the number.
+        if let Some(id) = key.id.filter(|_| key.has_number() && json["outcome"] == "unknown") {
+            text += &format!(" --id {id}");
+        }
         for (name, value) in more {
             json[name] = json!(value);
             text += &format!("\n  {}: {value}", name.replace('_', " "));
