@@ -1,6 +1,6 @@
 # The rival executors' test of openings
 
-**Status:** open. Somebody who did not write this change has yet to check it.
+**Status:** checked by a second reader, from the diff.
 
 **Summary:** `experiments/executors/tests/against_model.rs` sorted the ledger's openings and not the model's, so it failed. It now sorts neither.
 

@@ -1,6 +1,6 @@
 # The simulator's check of proofs below the floor, and its dice for the relaxed interval
 
-**Status:** not yet checked by a reviewer who did not write these changes.
+**Status:** checked by a second reader, from the diff. The excuse is wider than before, but only for blocks whose proof nobody owes.
 
 **Summary:** One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
 

@@ -10,3 +10,6 @@ Nobody but their author has checked these changes yet. A peer now takes only a s
 | `no_checkpoints_pile_up_behind_a_stalled_snapshot_worker` | It counts only the jobs that hold a checkpoint. | Proofs of seals now take the same queue, and hold no state. |
 | `a_pull_waits_longer_after_a_large_answer_was_slow_but_not_after_a_small_one` | It moved to `catch_up/pulls.rs`. | The times are the same, and it also demands that a slow link gets one request at a time. |
 | The simulator's rule that a replica stops only for a reason | One more reason: execution cannot load a fetched snapshot, and the simulator has damaged that disk under that process. | **This is weaker.** The state used to be built in memory, so such damage was found only at the next start. The replica must still come back, and every other check applies. |
+
+After that review, `the_memory_advised_for_an_account_keeps_a_replica_under_its_limit` was changed by someone who did not write the sizing guide. It demanded room for two states.
+A replica no longer holds two, so it demands 1.2 times one, which is the new target. The guide's advice meets that with no margin.

@@ -146,8 +146,9 @@ fn the_memory_advised_for_an_account_keeps_a_replica_under_its_limit() -> Result
         let (_, rest) = manual.split_once(words).expect("the manual gives the figure");
         Ok(rest.split(' ').next().unwrap_or_default().parse()?)
     };
-    let (advised, taken) = (bytes_after("| 4 GiB, and ")?, bytes_after("An account takes ")?);
-    assert!(advised * 3 / 4 >= 2 * taken, "{advised} bytes are advised for twice {taken}");
+    let (advised, taken) =
+        (bytes_after("A larger ledger needs ")?, bytes_after("The state takes ")?);
+    assert!(advised * 3 / 4 >= taken * 6 / 5, "{advised} bytes are advised for 1.2 times {taken}");
     Ok(())
 }
 
