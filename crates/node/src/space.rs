@@ -76,6 +76,12 @@ impl<D: Disk> Space<D> {
         })
     }
 
+    /// What a snapshot may take of a disk that is nearly full. The rest is left to the log and the history.
+    pub(crate) fn spare_bytes(&self) -> u64 {
+        let free = self.disk.free_bytes().unwrap_or(u64::MAX);
+        free - (free / 2).min(self.options.reserve_bytes.0)
+    }
+
     /// Says whether the disk had room for that. A new ballast must fit twice.
     fn grow_to(&mut self, bytes: u64) -> io::Result<bool> {
         let (file, trial_bytes) = match self.held_bytes {

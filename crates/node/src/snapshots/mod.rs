@@ -42,6 +42,8 @@ use crate::{
 
 /// An urgent snapshot is written in slices this many times as large.
 const URGENT_SLICES: usize = 8;
+/// After a snapshot did not fit, no seal is asked for in this time. Each costs every replica a sweep.
+const NO_ROOM_PAUSE: Duration = Duration::from_secs(60);
 
 /// The pace of the [`SnapshotWorker`].
 #[derive(Clone, Copy, Debug)]
@@ -147,7 +149,11 @@ impl<D: Disk> SnapshotWorker<D> {
         if self.saving.is_none() {
             let (disk, parent) = (self.store.disk(), self.store.parent_for(finality.header.height));
             let anchor = Anchor::Certified(finality);
-            self.saving = Some(Saving::begin(disk, store::SAVING, checkpoint, anchor, parent)?);
+            let mut saving = Saving::begin(disk, store::SAVING, checkpoint, anchor, parent)?;
+            if self.room != Room::Ample {
+                saving.bytes_left = self.space.spare_bytes();
+            }
+            self.saving = Some(saving);
         }
         Ok(())
     }
@@ -164,7 +170,7 @@ impl<D: Disk> SnapshotWorker<D> {
     }
 
     /// Saves one slice, and returns how long to rest after it.
-    fn toil(&mut self, out: &mut dyn FnMut(Work)) -> Result<Duration, Fatal> {
+    fn toil(&mut self, now: Duration, out: &mut dyn FnMut(Work)) -> Result<Duration, Fatal> {
         // Its parent may have been found damaged, or been superseded by a fetch.
         let is_orphan =
             |it: &mut Saving<D>| it.parent.as_ref().is_some_and(|it| !self.store.holds(it));
@@ -172,7 +178,17 @@ impl<D: Disk> SnapshotWorker<D> {
         let Some(saving) = &mut self.saving else { return Ok(Duration::ZERO) };
         let is_urgent = saving.is_urgent;
         let slices = if is_urgent { URGENT_SLICES } else { 1 };
-        let (bytes, share) = saving.write_slice(self.options.slice_bytes.saturating_mul(slices))?;
+        let written = saving.write_slice(self.options.slice_bytes.saturating_mul(slices));
+        // A floor and a backup each bring a snapshot, on all replicas at once, and they are how full disks are freed.
+        let is_full = written.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::StorageFull);
+        if is_full && self.room != Room::Ample {
+            tracing::warn!(height = %saving.height(), "gave up a snapshot, because the disk has no room for it");
+            self.saving.take().map(|saving| saving.draft.abandon()).transpose()?;
+            self.store.disk().sync()?;
+            self.seals.postpone(now + NO_ROOM_PAUSE);
+            return Ok(Duration::ZERO);
+        }
+        let (bytes, share) = written?;
         if let Some(saving) = self.saving.take_if(|saving| saving.is_whole()) {
             let height = saving.height();
             self.store.add(height, saving.draft, saving.parent.as_deref())?;
@@ -364,7 +380,7 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
             out(Work::Archive(ArchiveWork::SnapshotLent(lent)));
         }
         if now >= self.rest_until {
-            self.rest_until = now + self.toil(out)?;
+            self.rest_until = now + self.toil(now, out)?;
         }
         self.certify(out)?;
         let wanted = self.seals.needed_by_floor();

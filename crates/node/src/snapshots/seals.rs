@@ -55,6 +55,11 @@ impl Seals {
         self.pace(at_least, (now, interval))
     }
 
+    /// Asks for no seal before this time.
+    pub(super) fn postpone(&mut self, until: Duration) {
+        self.quiet_until = until;
+    }
+
     /// Lets one request through in each interval.
     pub(super) fn pace(
         &mut self,

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_ledger::Ledger;
-use kestrel_node::save_snapshot;
-use kestrel_replica::{ArchiveJob, Command, Event, ExecutionJob, SnapshotJob, Tick};
-use kestrel_store::{Disk, snapshot};
+use kestrel_node::{SpaceOptions, save_snapshot};
+use kestrel_replica::{ArchiveJob, Command, Event, ExecutionJob, Room, SnapshotJob, Tick};
+use kestrel_store::{Disk, SimDisk, snapshot};
 use kestrel_types::*;
 
 use crate::{fetch::Network, rig::*};
@@ -162,4 +162,42 @@ fn no_block_above_the_newest_certified_seal_is_deleted_and_a_higher_floor_asks_f
         (41, Some(57)),
         "it replaces a sealed snapshot that is lost"
     );
+}
+
+/// The runbook for full disks has the operator take a backup and raise the floor, and each asks for a seal.
+#[test]
+fn a_seal_whose_snapshot_does_not_fit_stops_no_replica_and_is_asked_for_again_later() {
+    const BALLAST_BYTES: u64 = 32 << 10;
+    let genesis = || genesis_of(4900);
+    let blocks = blocks(genesis(), &[10, 46, 56]);
+    let wanted_within = |rig: &mut Rig, seconds| {
+        rig.events.clear();
+        for _ in 0..seconds {
+            rig.now += Duration::from_secs(1);
+            let tick = Tick { now: rig.now, peers: Vec::new() };
+            rig.command(Command::Snapshot(SnapshotJob::Tick(tick))).unwrap();
+        }
+        wanted_seal(rig)
+    };
+    for limit in [SimDisk::limit_capacity, SimDisk::limit_quota] {
+        let mut host = Host::new(0);
+        let bytes = (BALLAST_BYTES, BALLAST_BYTES);
+        host.options.space = SpaceOptions { ballast_bytes: bytes, reserve_bytes: bytes };
+        let mut rig = host.try_boot_on(genesis).unwrap();
+        rig.settle_blocks(&blocks[..44]).and_then(|()| rig.write([])).unwrap();
+        drop(rig);
+        limit(&host.disk, host.disk.used_bytes());
+        let mut rig = host.try_boot_on(genesis).unwrap();
+        assert_eq!(rig.status().storage.room, Room::Exhausted);
+
+        rig.settle_blocks(&blocks[44..45]).unwrap();
+        assert_eq!(wanted_within(&mut rig, 1), Some(40));
+        rig.settle_blocks(&blocks[45..55]).unwrap();
+        assert_eq!(wanted_within(&mut rig, 50), None);
+        host.disk.heal();
+        assert_eq!(wanted_within(&mut rig, 20), Some(47));
+        rig.settle_blocks(&blocks[55..]).unwrap();
+        let proof = snapshot::SealProof::read(&host.disk).unwrap().unwrap();
+        assert_eq!(proof.height(), Some(Height(56)));
+    }
 }
