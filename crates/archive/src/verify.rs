@@ -93,7 +93,7 @@ pub struct Verified {
     pub signatures: u64,
     /// How many batches are forged, and recorded nothing.
     pub forgeries: u64,
-    /// Whether a seal, or else the trees of format 1, have proven the state.
+    /// Whether a seal, or else the trees of format 1, have proven the newest snapshot, from which a restore starts.
     pub(crate) is_sealed: bool,
 }
 
@@ -266,7 +266,8 @@ impl Backup {
         let verified = self.walk(start, &bar, keep).context("the backup is not sound")?;
         ensure!(
             verified.is_sealed,
-            "the backup is not sound: it ends before any seal that proves its snapshot at height {start}"
+            "the backup is not sound: it ends before any seal that proves its snapshot at height {}",
+            self.newest_snapshot()
         );
         Ok(verified)
     }
@@ -283,14 +284,14 @@ impl Backup {
         if self.parts.iter().any(|part| !part.holes.is_empty()) {
             self.parts.iter().try_for_each(|part| self.require_kept(&part.manifest.end))?;
         }
-        let is_sealed = ledger.current().is_none();
+        let newest = later.first().map(|it| it.own.height);
         let mut verified = Verified {
             ledger,
             requests: 0,
             certificates: 0,
             signatures: 0,
             forgeries: 0,
-            is_sealed,
+            is_sealed: false,
         };
         let mut done = Vec::<RangeInclusive<Height>>::new();
         for (part, mut chain) in self.parts.iter().zip(chains) {
@@ -329,7 +330,7 @@ impl Backup {
             }
         }
         ensure!(*verified.ledger.final_header() == end.header, "it does not reach its last header");
-        verified.is_sealed |= verified.ledger.current().and_then(sealed_height) >= Some(start);
+        verified.is_sealed = verified.ledger.current().and_then(sealed_height) >= newest;
         Ok(verified)
     }
 
@@ -358,10 +359,10 @@ impl Backup {
                 finality.verify(&*self.verifier).with_context(|| format!("snapshot {height}"))?;
             }
             chains[nth].pin(height, ledger.final_header().hash())?;
-            later.extend(ledger.current().filter(|_| height >= start).map(Ledger::compute_seal));
+            later.extend(ledger.current().filter(|_| height >= start).map(Seals::of));
             chosen = (height == start).then_some(ledger);
         }
-        later.sort_by_key(|seal| Reverse(seal.height));
+        later.sort_by_key(|it| Reverse(it.own.height));
         Ok(Pinned { chains, ledger: chosen.context("it has no such snapshot")?, later })
     }
 
@@ -406,7 +407,20 @@ struct Pinned {
     chains: Vec<Chain>,
     ledger: AnyLedger,
     /// The seals of the snapshots that execution will pass, highest first.
-    later: Vec<Seal>,
+    later: Vec<Seals>,
+}
+
+/// Two states of one header are the same if these are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Seals {
+    own: Seal,
+    pending: Option<Digest>,
+}
+
+impl Seals {
+    fn of(ledger: &Ledger) -> Self {
+        Self { own: ledger.compute_seal(), pending: ledger.pending_seal() }
+    }
 }
 
 /// The height of a ledger's newest complete seal. If it has executed every block since, that proves its state.
@@ -418,16 +432,16 @@ pub(crate) fn sealed_height(ledger: &Ledger) -> Option<Height> {
 fn replay_past(
     mut ledger: AnyLedger,
     blocks: &[FinalBlock],
-    later: &mut Vec<Seal>,
+    later: &mut Vec<Seals>,
 ) -> Result<AnyLedger> {
     let end = blocks.last().map(|block| block.executed.header.height);
-    while let Some(seal) = later.pop_if(|seal| Some(seal.height) <= end) {
-        let count = blocks.partition_point(|block| block.executed.header.height <= seal.height);
+    while let Some(seals) = later.pop_if(|it| Some(it.own.height) <= end) {
+        let height = seals.own.height;
+        let count = blocks.partition_point(|block| block.executed.header.height <= height);
         ledger = ledger.replay(&blocks[..count])?;
         ensure!(
-            ledger.current().map(Ledger::compute_seal) == Some(seal),
-            "its blocks do not lead to its snapshot at height {}, so a snapshot is forged",
-            seal.height
+            ledger.current().map(Seals::of) == Some(seals),
+            "its blocks do not lead to its snapshot at height {height}, so a snapshot is forged"
         );
     }
     ledger.replay(blocks)
@@ -486,12 +500,18 @@ fn take_batch(
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use kestrel_ledger::{Genesis, GenesisMember};
-    use kestrel_types::{Block, BlockId, Executed, KeyId, MemberId, Term, Timestamp};
+    use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Restore};
+    use kestrel_types::*;
 
     use super::*;
 
     pub(crate) fn genesis() -> Ledger {
+        genesis_of(0)
+    }
+
+    fn genesis_of(accounts: u64) -> Ledger {
+        let (owner, currency, balance) = (MemberId::OPERATOR, Currency::EUR, Amount(0));
+        let account = |id| GenesisAccount { id: AccountId(id), owner, currency, balance };
         let keys = vec![(KeyId(0), Digest([1; 32]))];
         let genesis = Genesis {
             cluster: ClusterId::default(),
@@ -499,7 +519,7 @@ pub(crate) mod tests {
             time: Timestamp(0),
             limits: Default::default(),
             members: vec![GenesisMember { id: MemberId::OPERATOR, name: "Operator".into(), keys }],
-            accounts: Vec::new(),
+            accounts: (1..=accounts).map(account).collect(),
             policy: Default::default(),
             credentials: Vec::new(),
         };
@@ -521,5 +541,33 @@ pub(crate) mod tests {
         });
         sound.unwrap();
         assert!(wrong.unwrap_err().to_string().contains("gives another result"));
+    }
+
+    /// No header covers that digest yet, and a restore from such a snapshot would fail.
+    #[test]
+    fn a_snapshot_with_a_false_digest_of_a_pending_seal_is_refused() {
+        let query = Query::Seal { at_least: Height(1) };
+        let bytes = codec::encode(&Batch::querying(MemberId::OPERATOR, TimelineId::FIRST, query));
+        let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(0), number: 0 };
+        let bytes = Block::pack(Timestamp(1), &[0; 32], &[Parcel { ticket, bytes: bytes.into() }]);
+        let ids = [1, 2].map(|height| BlockId { term: Term(1), height: Height(height) });
+        let mut ledger = genesis_of(5000);
+        let executed =
+            ledger.execute(&ids.map(|id| Block { id, bytes: bytes.clone() })).into_iter();
+        let blocks =
+            Vec::from_iter(executed.map(|executed| FinalBlock { executed, certificate: None }));
+        ledger.finalize(Height(2));
+        let checkpoint = ledger.checkpoint();
+        for flip in [0, 1] {
+            let mut manifest = codec::encode(checkpoint.manifest());
+            *manifest.last_mut().unwrap() ^= flip;
+            let manifest = codec::decode(&manifest).unwrap();
+            let mut copy = Restore::new(ledger.tip(), manifest, Default::default()).unwrap();
+            copy.add_many(0..checkpoint.manifest().chunks(), |it| Some(checkpoint.chunk(it)))
+                .unwrap();
+            let mut later = vec![Seals::of(&copy.finish().unwrap())];
+            let replayed = replay_past(genesis_of(5000).into(), &blocks, &mut later);
+            assert_eq!(replayed.is_ok(), flip == 0);
+        }
     }
 }

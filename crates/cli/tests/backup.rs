@@ -756,6 +756,8 @@ async fn a_backup_that_is_forged_under_the_same_sums_is_neither_sound_nor_restor
         Spec::with_accounts(1, &accounts).set("storage.snapshot_interval_blocks=25"),
     )
     .await?;
+    // This leaves a seal that proves the genesis, and no later snapshot.
+    back_up(&cluster, &["--recent"]).await?;
     let bank = cluster.client(BANK)?;
     for seq in 1..=PAYMENTS {
         assert_eq!(bank.submit(1, Seq(seq), payment(seq)).await?.outcome, Outcome::Settled);
@@ -782,10 +784,17 @@ async fn a_backup_that_is_forged_under_the_same_sums_is_neither_sound_nor_restor
     disk.replace(&snapshot::name(genesis), &sound)?;
     kestrel(&cluster, &["audit"], &backup).await?;
 
-    forge(newest)?;
+    // A forger would also cut off the blocks that hold the seal. That alone makes a backup useless.
     let (_, end) = kestrel_node::load_snapshot(&disk, &snapshot::name(newest), Default::default())?;
-    // A forger would also cut off the blocks that hold the seal.
-    for manifest in [manifest.clone(), Manifest { end: end.unwrap(), ..manifest.clone() }] {
+    let cut = Manifest { end: end.unwrap(), ..manifest.clone() };
+    cut.write(&disk)?;
+    for words in [&restore[..], &["audit", "--from-snapshot"], &["audit"]] {
+        let error = kestrel(&cluster, words, &backup).await.unwrap_err().to_string();
+        assert!(error.contains("it ends before any seal"), "{words:?}: {error}");
+    }
+
+    forge(newest)?;
+    for manifest in [manifest.clone(), cut] {
         manifest.write(&disk)?;
         for words in [&["audit"][..], &["audit", "--from-snapshot"], &restore] {
             assert_refused(words).await;

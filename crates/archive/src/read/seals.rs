@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use super::Reader;
 use crate::{
+    progress,
     storage::{Snapshot, finality_of},
     verify::sealed_height,
 };
@@ -47,7 +48,9 @@ impl Reader {
         let snapshots = Vec::from_iter([sealed].into_iter().chain(later));
         if snapshots.len() > 1 {
             let span = self.span(snapshots, sealed.next()..=self.end.header.height)?;
-            span.verify(sealed, |_| Ok(()))?;
+            let bar = progress("verifying", self.end.header.height.above(sealed));
+            let ledger = span.walk(sealed, &bar, |_| Ok(()))?.ledger;
+            self.require_sealed(ledger.into_current()?.0, sealed)?;
         }
         Ok(())
     }

@@ -1,8 +1,11 @@
 //! When seals begin and end, and that they hold whatever happens meanwhile.
 
+use std::collections::BTreeSet;
+
 use kestrel_ledger::{Ledger, Options};
 use kestrel_model::{Model, block};
 use kestrel_types::*;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{SMALL, balances::genesis, chunks, extend, query, restore, start};
 
@@ -89,6 +92,36 @@ fn a_seal_ends_without_finality_and_whatever_is_undone_during_its_sweep() {
         }
         assert_eq!(model.globals.seal.map(|seal| seal.height), Some(Height(1)));
     }
+}
+
+/// The plain ledger is given only the blocks that become final, and loads its state afresh now and then.
+#[test]
+fn sweeps_that_race_rollbacks_give_the_seals_of_a_ledger_that_undoes_nothing() {
+    let [mut ledger, mut plain] =
+        [3, 1].map(|threads| Ledger::genesis(genesis(3, ACCOUNTS), Options { threads }).unwrap());
+    let (mut random, mut speculative) = (StdRng::seed_from_u64(0), Vec::new());
+    let mut seals = BTreeSet::new();
+    for _ in 0..1000 {
+        for _ in 0..random.random_range(1..4) {
+            let at_least = Some(ledger.tip().height.0);
+            let block = next(&ledger, random.random_range(0..6), 100, at_least);
+            speculative.extend(ledger.execute(&[block]));
+        }
+        let count = random.random_range(0..=speculative.len());
+        let height = Height(ledger.final_header().height.0 + count as u64);
+        if random.random() {
+            speculative.truncate(count);
+            ledger.rollback(height);
+            continue;
+        }
+        ledger.finalize(height);
+        seals.extend(speculative.drain(..count).map(|it| settle(&mut plain, &it.block).0));
+        assert_eq!(ledger.final_header(), plain.final_header());
+        if random.random_bool(0.1) {
+            plain = restore(&ledger.checkpoint(), 1);
+        }
+    }
+    assert!(seals.len() > 100);
 }
 
 #[test]
