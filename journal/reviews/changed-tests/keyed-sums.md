@@ -1,6 +1,6 @@
 # Tests that changed with the keyed sums
 
-**Status:** open. Somebody who did not write these changes has yet to check them.
+**Status:** checked, in [the review of seals](../review-of-seals.md).
 
 **Summary:** The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
 
@@ -15,3 +15,14 @@
 | The scenarios that use `large()` in `members.rs` | `Costs::LEDGER` fell from 2.2 ms to 0.5 ms for a block of 1,000. No limit changed. | **They are easier to pass,** since the machine is faster. The overload seeds and the scenarios on slow machines keep `Costs::MEASURED`, which is unchanged. |
 | The simulator's seeds | Their ledgers seal every 500 ms, and the meter's prior is higher. That redraws them. | No limit, fault or workload changed. |
 | The model's traffic | Half of the blocks end with queries. | The requests are drawn as before. |
+
+## The reviewer's verdict
+
+The deletions, the tests of privacy, `balances.rs`, `proofs.rs` and the test of a new cluster are as strict. Two changes are weaker than the table says.
+
+- **`streaming.rs` and `checkpoints.rs`** compared a fresh proof of account 1 at every step. About one block in eighteen now asks for it, so most steps compare an old proof, or none.
+  The promise still holds: both tests compare headers, and a header commits to every proof of its block.
+- **`Costs::LEDGER`** also became linear in a block's size, and the hashing is shared from 6,000 transfers instead of 1,500. So a block of 100 became about ten times as cheap, and not four.
+  Those scenarios now test a faster machine. The reviewer did not measure whether the real one is that fast.
+
+The reviewer did not check the row on the simulator's seeds.

@@ -1,6 +1,8 @@
 # Tests changed for sealed snapshots
 
-Nobody but their author has checked these changes yet. A peer now takes only a snapshot whose seal is certified, and loads it from its own disk.
+**Status:** checked, in [the review of seals](../review-of-seals.md).
+
+A peer now takes only a snapshot whose seal is certified, and loads it from its own disk.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
@@ -10,3 +12,11 @@ Nobody but their author has checked these changes yet. A peer now takes only a s
 | `no_checkpoints_pile_up_behind_a_stalled_snapshot_worker` | It counts only the jobs that hold a checkpoint. | Proofs of seals now take the same queue, and hold no state. |
 | `a_pull_waits_longer_after_a_large_answer_was_slow_but_not_after_a_small_one` | It moved to `catch_up/pulls.rs`. | The times are the same, and it also demands that a slow link gets one request at a time. |
 | The simulator's rule that a replica stops only for a reason | One more reason: execution cannot load a fetched snapshot, and the simulator has damaged that disk under that process. | **This is weaker.** The state used to be built in memory, so such damage was found only at the next start. The replica must still come back, and every other check applies. |
+
+## The reviewer's verdict
+
+The changes to `layers`, `tails` and the test of pulls are as strict. Two others are not.
+
+- **The rig's chain has only sealed snapshots,** while most of a large ledger's are not sealed. So nothing tested any longer that those do not pile up.
+  `only_one_sealed_checkpoint_waits_behind_one_that_is_not_sealed` now does. The bound has risen from one checkpoint to two.
+- **The simulator's new reason to stop** is weaker, and is accepted. It covers only `InvalidData` on the execution thread, after damage under that very process.

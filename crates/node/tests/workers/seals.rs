@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_ledger::Ledger;
-use kestrel_node::{SpaceOptions, save_snapshot};
+use kestrel_node::{
+    ArchiveWork, ExecutionWork, SnapshotWork, SpaceOptions, Work, Worker, save_snapshot,
+};
 use kestrel_replica::{ArchiveJob, Command, Event, ExecutionJob, Room, SnapshotJob, Tick};
 use kestrel_store::{Disk, SimDisk, snapshot};
 use kestrel_types::*;
@@ -199,5 +201,23 @@ fn a_seal_whose_snapshot_does_not_fit_stops_no_replica_and_is_asked_for_again_la
         rig.settle_blocks(&blocks[55..]).unwrap();
         let proof = snapshot::SealProof::read(&host.disk).unwrap().unwrap();
         assert_eq!(proof.height(), Some(Height(56)));
+    }
+}
+
+#[test]
+fn only_one_sealed_checkpoint_waits_behind_one_that_is_not_sealed() {
+    for (sealed, expected) in [(&[][..], &[10][..]), (&[25, 35, 50], &[10, 25])] {
+        let (mut rig, mut saves) = (Host::new(0).boot(), Vec::new());
+        let out = &mut |work| {
+            if let Work::Archive(ArchiveWork::SyncThen(_, SnapshotWork::Save(save))) = work {
+                saves.push(save);
+            }
+        };
+        for block in blocks(genesis(), sealed) {
+            let execute = ExecutionJob::Execute(block.executed.block.clone());
+            let jobs = [execute, ExecutionJob::Finalize([block].into())].map(ExecutionWork::Job);
+            rig.node.execution.run(Duration::ZERO, jobs.into(), out).unwrap();
+        }
+        assert_eq!(Vec::from_iter(saves.iter().map(|it| it.1.header.height.0)), expected);
     }
 }
