@@ -20,8 +20,9 @@ from . import model
 from .client import Client
 from .errors import Conflict, KestrelError, LogbookError, Recovered, Retired, TooOld
 from .logbook_file import CONVERSION, FIND_THEM, REFUSAL, WITH_ID, WITHOUT_ID, LogbookFile
-from .model import Decision, Operation, whole
-from .v1.ledger_pb2 import GetClientResponse
+from .logbook_v4 import missing_fence
+from .model import Decision, Operation, Recorded, whole
+from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
 
 BATCH_REQUESTS_MAX = 1024
@@ -122,8 +123,16 @@ class Logbook:
 
     def _check(self) -> GetClientResponse | None:
         """The ledger's height and timeline, unless the file is behind it."""
-        reply = self._client._used(self._number)
-        return reply if self._is_current(reply) else None
+        while self._is_current(reply := self._client._used(self._number)):
+            needs_fence = self._file.old and not reply.retired
+            if not needs_fence or not (fence := missing_fence(self._number, reply.used)):
+                return reply
+            timeline, height = reply.timeline, reply.height
+            [end] = self._client._send(self._number, [fence], timeline, height, height)
+            # The next read shows what any of these means.
+            if not isinstance(end, Decision | Conflict | Recovered | Retired | TooOld):
+                raise end
+        return None
 
     def _is_current(self, reply: GetClientResponse) -> bool:
         """Whether each used number has the id of this file's name for it."""
@@ -131,7 +140,10 @@ class Logbook:
         used = file.old.names_in(reply.used) if file.old else reply.used
         with self._lock:
             file.require_open()
-            if file.old and file.needs_conversion and not reply.retired:
+            if file.old and file.needs_conversion:
+                if reply.retired:
+                    # A retirement hides the marks and the pledges that follow a recovery.
+                    return not reply.timeline
                 if not file.old.has_won(self._client, self._number, reply.used):
                     return False
                 # A lookup names no timeline, so it may be from after a recovery.
@@ -142,7 +154,28 @@ class Logbook:
                 file.append(
                     [(CONVERSION, b" ".join(b"%d %d" % (it.first, it.last) for it in used))]
                 )
-            return all(file.id_sum(it.first, it.last) == it.id_sum for it in used)
+            differing = [it for it in used if file.id_sum(it.first, it.last) != it.id_sum]
+            self._convert_late_payments(differing)
+            return all(file.id_sum(it.first, it.last) == it.id_sum for it in differing)
+
+    def _convert_late_payments(self, used: Sequence[SeqRange]) -> None:
+        """Notes those that release 0.1.0 sent, and the ledger recorded after the conversion."""
+        file, late = self._file, list[bytes]()
+        last_old = file.old.groups[-1].seq if file.old and file.old.groups else 0
+        seqs = (seq for it in used for seq in range(it.first, min(it.last, last_old) + 1))
+        for seq in (it for it in seqs if file.ids[it]):
+            with contextlib.suppress(Retired, TooOld):
+                found = self._client.status(self._number, seq, "linearizable")
+                if found and self._is_old_payment(found):
+                    late.append(b"%d %d" % (seq, seq))
+        if late:
+            file.append([(CONVERSION, b" ".join(late))])
+
+    def _is_old_payment(self, found: Recorded) -> bool:
+        """Whether release 0.1.0 sent it for this file's name of that number."""
+        if found.payment_id or not self._file.old:
+            return False
+        return self._file.old.has_bound(self._client, self._number, found.seq)
 
     def _behind(self) -> LogbookError:
         return LogbookError(
@@ -215,7 +248,8 @@ class Logbook:
             found = None
         except TooOld as error:
             return error if is_current else self._behind()
-        if found and found.payment_id == (request.payment_id or None):
+        id = request.payment_id or None
+        if found and (found.payment_id == id or self._is_old_payment(found)):
             is_same = found.operation == model.operation(request)
             return (
                 found.decision

@@ -6,8 +6,13 @@ recovery it used an even number above MARKS, a mark, and kept the sum of its mar
 star counts only while the ledger's marks have that sum. An odd number there pledges one group.
 
 The conversion adds a line with the numbers that are used by then. Those names go on without ids.
+A payment that was still on its way gets another such line once the ledger has recorded it.
+
+Before it sends, a converted file uses up the next binding's number with a fence, which stops any
+process of 0.1.0 that has a copy open. The fence has an id, so the checksum shows it for ever.
 """
 
+import bisect
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -17,12 +22,27 @@ from blake3 import blake3
 
 from .client import Client
 from .errors import Retired, TooOld
-from .model import Transfer
+from .model import Transfer, payment_id_of, wire_request
 from .v1.ledger_pb2 import SeqRange
+from .v1.operation_pb2 import Request
 
 MARKS, BINDINGS = 1 << 51, 1 << 52
 # Each recovery may have left one binding above another copy's, so several are compared.
 BINDINGS_CHECKED = 8
+FENCE = Transfer(0, 0, 0, "logbook converted")
+
+
+def count_bindings(used: Sequence[SeqRange]) -> int:
+    bindings = (it for it in used if it.first <= BINDINGS + 1 <= it.last)
+    return next((it.last - BINDINGS - bool(it.id_sum) for it in bindings), 0)
+
+
+def missing_fence(number: int, used: Sequence[SeqRange]) -> Request | None:
+    if any(it.first >= BINDINGS and it.id_sum for it in used):
+        return None
+    fence = wire_request(BINDINGS + count_bindings(used) + 1, FENCE)
+    fence.payment_id = payment_id_of(f"fence of logbook {number}")
+    return fence
 
 
 class Group(NamedTuple):
@@ -49,8 +69,9 @@ class Version4:
         return cls(parts[2].decode(), (int(parts[3], 16), int(parts[4], 16)))
 
     def names_in(self, used: Sequence[SeqRange]) -> list[SeqRange]:
-        """The used ranges without the claim (number 0), the marks and this file's bindings."""
-        others = (it for it in used if it.first < MARKS or it.last > BINDINGS + len(self.groups))
+        """The used ranges without the claim (number 0), marks, own bindings and the fence."""
+        last_own = BINDINGS + len(self.groups)
+        others = (it for it in used if it.first < MARKS or it.last - bool(it.id_sum) > last_own)
         return [
             SeqRange(first=max(it.first, 1), last=it.last, id_sum=it.id_sum)
             for it in others
@@ -60,10 +81,10 @@ class Version4:
     def has_won(self, client: Client, number: int, used: Sequence[SeqRange]) -> bool:
         """Whether this file, and no copy with other names, has made the payments under `used`."""
         last_paid = max((it.last for it in self.names_in(used)), default=0)
+        bound = count_bindings(used)
         if not last_paid:
-            return True
-        paid = 1 + sum(it.seq < last_paid for it in self.groups)
-        bound = next((it.last - BINDINGS for it in used if it.first <= BINDINGS + 1 <= it.last), 0)
+            return self.compare_bindings(client, number, bound) is not False
+        paid = self._group_of(last_paid)
         extras = [it.first for it in used if MARKS <= it.first < BINDINGS]
         pledges = {MARKS + 2 * int(it.link[:12], 16) + 1 for it in self.groups}
         if max(paid, bound) > len(self.groups) or any(
@@ -78,10 +99,25 @@ class Version4:
             and sum(it for it in extras if it % 2 == 0) in self.mark_sums
         )
 
-    def compare_bindings(self, client: Client, number: int, last: int) -> bool | None:
+    def has_bound(self, client: Client, number: int, seq: int) -> bool:
+        """Whether a payment with no id under `seq` must be this file's.
+
+        After a recovery, a binding no longer shows that.
+        """
+        return (
+            self.compare_bindings(client, number, self._group_of(seq), count=1) is True
+            and not client._used(number).timeline
+        )
+
+    def _group_of(self, seq: int) -> int:
+        return 1 + bisect.bisect_left(self.groups, seq, key=lambda it: it.seq)
+
+    def compare_bindings(
+        self, client: Client, number: int, last: int, count: int = BINDINGS_CHECKED
+    ) -> bool | None:
         """Whether the ledger's bindings up to the `last` are this file's. `None` if unknown."""
         agrees = None
-        for nth in range(last, max(last - BINDINGS_CHECKED, 0), -1):
+        for nth in range(last, max(last - count, 0), -1):
             try:
                 found = client.status(number, BINDINGS + nth, "linearizable")
             except (Retired, TooOld):
@@ -90,6 +126,6 @@ class Version4:
                 Transfer(0, 0, 0, f"logbook names {it.link[:32]}")
                 for it in self.groups[nth - 1 : nth]
             )
-            if found and not (agrees := found.operation in list(own)):
+            if found and found.operation != FENCE and not (agrees := found.operation in list(own)):
                 break
         return agrees

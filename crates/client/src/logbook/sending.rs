@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use kestrel_api::pb::GetClientResponse;
+use kestrel_api::pb::{GetClientResponse, SeqRange};
 use kestrel_types::{Operation, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{LogbookError, file::LogbookFile};
+use super::{LogbookError, file::LogbookFile, version4::missing_fence};
 use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin};
 
 /// A file, and the client number that it is of.
@@ -39,7 +39,7 @@ impl Queue {
             // All that wait share one sync and one check.
             let mut waiting = Vec::new();
             while payments.recv_many(&mut waiting, usize::MAX).await > 0 {
-                let checked = book.check().await.map_err(Error::from);
+                let checked = book.check_before_sending().await.map_err(Error::from);
                 for payment in waiting.drain(..) {
                     match &checked {
                         Ok(checked) => book.attempt(payment, checked.as_ref()),
@@ -90,6 +90,30 @@ impl Book {
         Ok(true)
     }
 
+    /// As [`Self::check`], once no process of release 0.1.0 can take a new name.
+    async fn check_before_sending(&self) -> Result<Option<GetClientResponse>, LogbookError> {
+        while let Some(reply) = self.check().await? {
+            let needs_fence = self.file.lock().old.is_some() && !reply.retired();
+            let Some((seq, fence)) =
+                needs_fence.then(|| missing_fence(self.number, &reply.used)).flatten()
+            else {
+                return Ok(Some(reply));
+            };
+            match self.client.submit_from(self.origin(&reply), seq, fence).await {
+                // The next read shows what any of these means.
+                Ok(_)
+                | Err(Error::Conflict | Error::Recovered | Error::Retired | Error::TooOld) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(None)
+    }
+
+    fn origin(&self, checked: &GetClientResponse) -> Origin {
+        let origin = Origin::named(self.number, TimelineId(checked.timeline()), checked.height);
+        Origin { since: Some(checked.height), ..origin }
+    }
+
     /// Syncs the file. Gives the ledger's height and timeline, unless the file is behind it.
     async fn check(&self) -> Result<Option<GetClientResponse>, LogbookError> {
         self.file.lock().sync()?;
@@ -98,11 +122,20 @@ impl Book {
             let old = {
                 let file = self.file.lock();
                 match &file.old {
-                    Some(old) if file.needs_conversion && !reply.retired() => old.clone(),
-                    _ => return Ok(file.agrees_with(&reply.used).then_some(reply)),
+                    // A retirement hides the marks and the pledges that follow a recovery.
+                    _ if file.needs_conversion && reply.retired() => {
+                        return Ok((reply.timeline() == TimelineId::FIRST.0).then_some(reply));
+                    }
+                    old if file.needs_conversion => old.clone(),
+                    _ if file.agrees_with(&reply.used) => return Ok(Some(reply)),
+                    _ => None,
                 }
             };
-            if reply.used.iter().any(|range| range.id_sum() != 0)
+            let Some(old) = old else {
+                self.convert_late_payments(&reply.used).await?;
+                return Ok(self.file.lock().agrees_with(&reply.used).then_some(reply));
+            };
+            if old.names_in(&reply.used).iter().any(|range| range.id_sum() != 0)
                 || !old.has_won(&self.client, self.number, &reply.used).await?
             {
                 return Ok(None);
@@ -114,15 +147,40 @@ impl Book {
         }
     }
 
+    /// Notes those that release 0.1.0 sent, and the ledger recorded after the conversion.
+    async fn convert_late_payments(&self, used: &[SeqRange]) -> Result<(), LogbookError> {
+        let (seqs, mut late) = (self.file.lock().old_names_with_ids(used), Vec::new());
+        for seq in seqs {
+            match self.status(seq).await {
+                Ok(Some(found)) if self.is_old_payment(seq, &found).await? => {
+                    late.push(SeqRange { first: seq.0, last: seq.0, id_sum: None });
+                }
+                Ok(_) | Err(Error::Retired | Error::TooOld) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        if !late.is_empty() {
+            self.file.lock().convert(&late)?;
+        }
+        Ok(())
+    }
+
+    /// Whether release 0.1.0 sent it for this file's name of that number.
+    async fn is_old_payment(&self, seq: Seq, found: &Recorded) -> Result<bool, Error> {
+        if found.operation.payment_id().is_some() {
+            return Ok(false);
+        }
+        let Some(old) = self.file.lock().old.clone() else { return Ok(false) };
+        old.has_bound(&self.client, self.number, seq).await
+    }
+
     /// A file that is behind sends nothing. Nor is a refused name sent again, since a recovery may have lost
     /// the refusal, and the name would be paid beside its replacement.
     fn attempt(self: &Arc<Self>, payment: Payment, checked: Option<&GetClientResponse>) {
         let (book, seq, is_current) = (Arc::clone(self), payment.seq, checked.is_some());
         let sent =
             checked.filter(|_| !self.file.lock().refusals.contains_key(&seq)).map(|checked| {
-                let origin =
-                    Origin::named(self.number, TimelineId(checked.timeline()), checked.height);
-                let origin = Origin { since: Some(checked.height), ..origin };
+                let origin = self.origin(checked);
                 (
                     self.client.submit_from(origin, seq, payment.operation.clone()),
                     checked.timeline(),
@@ -156,8 +214,12 @@ impl Book {
         let Payment { seq, operation, .. } = payment;
         let refusal = self.file.lock().refusals.get(seq).copied().filter(|_| is_current);
         match self.status(*seq).await {
-            Ok(Some(found)) if found.operation.payment_id() == operation.payment_id() => {
-                operation.repeats(&found.operation).then_some(found.decision).ok_or(Error::Conflict)
+            Ok(Some(found))
+                if found.operation.payment_id() == operation.payment_id()
+                    || self.is_old_payment(*seq, &found).await? =>
+            {
+                let is_same = operation.inner() == found.operation.inner();
+                is_same.then_some(found.decision).ok_or(Error::Conflict)
             }
             Ok(None) | Err(Error::Retired) => refusal.ok_or_else(|| LogbookError::Behind.into()),
             Err(error) if is_current || error != Error::TooOld => Err(error),
