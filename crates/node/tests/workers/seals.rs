@@ -221,3 +221,23 @@ fn only_one_sealed_checkpoint_waits_behind_one_that_is_not_sealed() {
         assert_eq!(Vec::from_iter(saves.iter().map(|it| it.1.header.height.0)), expected);
     }
 }
+
+/// It takes no blocks while the others serve members, so no seal would ever come.
+#[test]
+fn a_full_disk_is_freed_without_a_new_seal() {
+    let (mut host, bytes) = (Host::new(0), (16 << 10, 16 << 10));
+    host.options.history.segment_blocks_max = 2;
+    host.options.space = SpaceOptions { ballast_bytes: bytes, reserve_bytes: bytes };
+    let mut rig = host.trusted();
+    rig.settle_blocks(&blocks(genesis(), &[10])[..44]).and_then(|()| rig.write([])).unwrap();
+    drop(rig);
+    host.disk.limit_capacity(host.disk.used_bytes());
+    let mut rig = host.boot();
+    rig.command(Command::Archive(ArchiveJob::RaiseFloor(Height(44)))).unwrap();
+    for _ in 0..50 {
+        rig.now += Duration::from_millis(100);
+        let tick = Tick { now: rig.now, peers: Vec::new() };
+        rig.command(Command::Archive(ArchiveJob::Tick(tick))).unwrap();
+    }
+    assert_eq!(rig.node.history.stored(1..=44).flatten().next().unwrap().header.height, Height(41));
+}
