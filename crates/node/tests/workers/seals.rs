@@ -3,9 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_ledger::Ledger;
-use kestrel_node::save_snapshot;
-use kestrel_replica::{ArchiveJob, Command, Event, ExecutionJob, SnapshotJob, Tick};
-use kestrel_store::{Disk, snapshot};
+use kestrel_node::{
+    ArchiveWork, ExecutionWork, SnapshotWork, SpaceOptions, Work, Worker, save_snapshot,
+};
+use kestrel_replica::{ArchiveJob, Command, Event, ExecutionJob, Room, SnapshotJob, Tick};
+use kestrel_store::{Disk, SimDisk, snapshot};
 use kestrel_types::*;
 
 use crate::{fetch::Network, rig::*};
@@ -162,4 +164,80 @@ fn no_block_above_the_newest_certified_seal_is_deleted_and_a_higher_floor_asks_f
         (41, Some(57)),
         "it replaces a sealed snapshot that is lost"
     );
+}
+
+/// The runbook for full disks has the operator take a backup and raise the floor, and each asks for a seal.
+#[test]
+fn a_seal_whose_snapshot_does_not_fit_stops_no_replica_and_is_asked_for_again_later() {
+    const BALLAST_BYTES: u64 = 32 << 10;
+    let genesis = || genesis_of(4900);
+    let blocks = blocks(genesis(), &[10, 46, 56]);
+    let wanted_within = |rig: &mut Rig, seconds| {
+        rig.events.clear();
+        for _ in 0..seconds {
+            rig.now += Duration::from_secs(1);
+            let tick = Tick { now: rig.now, peers: Vec::new() };
+            rig.command(Command::Snapshot(SnapshotJob::Tick(tick))).unwrap();
+        }
+        wanted_seal(rig)
+    };
+    for limit in [SimDisk::limit_capacity, SimDisk::limit_quota] {
+        let mut host = Host::new(0);
+        let bytes = (BALLAST_BYTES, BALLAST_BYTES);
+        host.options.space = SpaceOptions { ballast_bytes: bytes, reserve_bytes: bytes };
+        let mut rig = host.try_boot_on(genesis).unwrap();
+        rig.settle_blocks(&blocks[..44]).and_then(|()| rig.write([])).unwrap();
+        drop(rig);
+        limit(&host.disk, host.disk.used_bytes());
+        let mut rig = host.try_boot_on(genesis).unwrap();
+        assert_eq!(rig.status().storage.room, Room::Exhausted);
+
+        rig.settle_blocks(&blocks[44..45]).unwrap();
+        assert_eq!(wanted_within(&mut rig, 1), Some(40));
+        rig.settle_blocks(&blocks[45..55]).unwrap();
+        assert_eq!(wanted_within(&mut rig, 50), None);
+        host.disk.heal();
+        assert_eq!(wanted_within(&mut rig, 20), Some(47));
+        rig.settle_blocks(&blocks[55..]).unwrap();
+        let proof = snapshot::SealProof::read(&host.disk).unwrap().unwrap();
+        assert_eq!(proof.height(), Some(Height(56)));
+    }
+}
+
+#[test]
+fn only_one_sealed_checkpoint_waits_behind_one_that_is_not_sealed() {
+    for (sealed, expected) in [(&[][..], &[10][..]), (&[25, 35, 50], &[10, 25])] {
+        let (mut rig, mut saves) = (Host::new(0).boot(), Vec::new());
+        let out = &mut |work| {
+            if let Work::Archive(ArchiveWork::SyncThen(_, SnapshotWork::Save(save))) = work {
+                saves.push(save);
+            }
+        };
+        for block in blocks(genesis(), sealed) {
+            let execute = ExecutionJob::Execute(block.executed.block.clone());
+            let jobs = [execute, ExecutionJob::Finalize([block].into())].map(ExecutionWork::Job);
+            rig.node.execution.run(Duration::ZERO, jobs.into(), out).unwrap();
+        }
+        assert_eq!(Vec::from_iter(saves.iter().map(|it| it.1.header.height.0)), expected);
+    }
+}
+
+/// It takes no blocks while the others serve members, so no seal would ever come.
+#[test]
+fn a_full_disk_is_freed_without_a_new_seal() {
+    let (mut host, bytes) = (Host::new(0), (16 << 10, 16 << 10));
+    host.options.history.segment_blocks_max = 2;
+    host.options.space = SpaceOptions { ballast_bytes: bytes, reserve_bytes: bytes };
+    let mut rig = host.trusted();
+    rig.settle_blocks(&blocks(genesis(), &[10])[..44]).and_then(|()| rig.write([])).unwrap();
+    drop(rig);
+    host.disk.limit_capacity(host.disk.used_bytes());
+    let mut rig = host.boot();
+    rig.command(Command::Archive(ArchiveJob::RaiseFloor(Height(44)))).unwrap();
+    for _ in 0..50 {
+        rig.now += Duration::from_millis(100);
+        let tick = Tick { now: rig.now, peers: Vec::new() };
+        rig.command(Command::Archive(ArchiveJob::Tick(tick))).unwrap();
+    }
+    assert_eq!(rig.node.history.stored(1..=44).flatten().next().unwrap().header.height, Height(41));
 }
