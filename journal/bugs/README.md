@@ -13,7 +13,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 |---|---|
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
-| [H15: a site waits a round trip when every copy of a fragment is lost](consensus/H15-every-copy-is-lost.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -111,11 +110,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | fixed |
 | [H13: Links never cross a narrow black hole again once all of them have been down](consensus/H13-black-hole-outlasts-a-restart.md) | fixed |
 | [H14: Two stale rejections stopped a leader's appends to a follower for good](consensus/H14-probe-below-what-matched.md) | fixed |
-| [H15: a site waits a round trip when every copy of a fragment is lost](consensus/H15-every-copy-is-lost.md) | open |
+| [H15: a site waits a round trip when every copy of a fragment is lost](consensus/H15-every-copy-is-lost.md) | fixed |
 | [Q2: A dead replica and long round trips were taken for a full link](consensus/Q2-dead-replica-taken-for-a-full-link.md) | fixed |
 | [Q3: One faulty gateway unseated one leader after another](consensus/Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
+| [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 
 ## Recovery

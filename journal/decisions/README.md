@@ -19,12 +19,17 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The schedule of CI](ci.md) | The steps of `.ci/run` run side by side. Those with limits in real time get cores of their own, and the simulator runs beneath them on every core, under `SCHED_IDLE`. |
 | [What a request costs the client](client-batching.md) | A request goes straight into the batch that it travels in, with no task or timer of its own. |
 | [What a client may conclude](client-errors.md) | A name that a retired logbook lacks is unknown, and never unpaid. A read connects to more replicas until one can answer. |
+| [A monotonic clock that jumps ahead](clock-jumps.md) | A replica that sees a gap of over a second in its own clock stamps and reports no time until a majority's clocks show the same gap. If they do not, it forgets what it has counted. |
+| [Coming back with a large ledger](coming-back.md) | A fetch goes to the disk and replaces the state only afterwards, a start reads its log a run at a time, and a catch-up pulls from several peers within a budget. A snapshot from elsewhere counts only with a certified seal. |
 | [A required core, and how a client abandons batches](contract.md) | Five rules are required and the rest are options. Cancelling a stream abandons its batches, and nothing is looked up for them. |
 | [A pure core and four workers](core-and-workers.md) | A pure state machine and four workers with first-in, first-out queues, so that the simulator runs production's code. |
 | [Cutting a revoked key's requests out of a recovery](cutting-a-log.md) | The operator names revoked keys to `kestrel recover`, and keeps or cuts their uncertified requests. A cut replaces the log's end with one empty block of the new timeline's first term. |
+| [A cheaper way through the replica](data-path.md) | Blocks of 4 ms, small blocks run to completion, coalesced votes and a beat for members' sockets take a follower from 1.31 cores to 0.74 at peak, for about 2 ms of p99. The targets of 0.6 cores and 123 ms were missed. |
 | [The delay proxy](delay-proxy.md) | A TCP proxy that sleeps in `ppoll`, since Tokio's timer would cost 3 ms of a 10 ms margin. |
 | [Between a member and its gateway](edge.md) | One thread serves members, and the gateway tells them when to batch. |
 | [Holds in elapsed time, and a date that follows a majority](elapsed-time.md) | Holds age by a lower bound on elapsed time that uses no wall clock. The date follows clocks on which a majority agrees, and jumps by over a day only once the operator confirms it. |
+| [Events that no request caused](events.md) | Execution lists a block's events. Each ending has a leaf, and a feed shows events in a list of their own. |
+| [Execution and its roofline](execution-roofline.md) | With the trees gone, execution waits mostly for memory. It hashes openings unsorted, prefetches in bursts and decodes the commonest requests directly. |
 | [Serving 900 feeds and 20,000 reads a second](feeds.md) | Readers pull pages by cursor, on one coarse tick. |
 | [Fuzzing past the checksums](fuzzing.md) | Mutated recordings of a real cluster, with checksums mended so that they get past the door. |
 | [Reading a genesis file](genesis-files.md) | `init` reads what spreadsheets save, refuses whatever is ambiguous, and prints each currency's total. |
@@ -33,10 +38,12 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Snapshots that cost by what changed](incremental-snapshots.md) | Changed rows are a layer on the last snapshot but one, and each snapshot rewrites the oldest chunks in proportion. |
 | [The independent check](independent-check.md) | Written from the documents alone, in Python, against the shipped binary. |
 | [Keeping signed blocks when a snapshot replaces the log](kept-tails.md) | The log above the final height is stored before a fetch, and enters the history once the chain of headers proves it. |
+| [A state digest without trees](keyed-sums.md) | Every header holds a keyed XOR of all rows, a background sweep seals the state, and a later header certifies the seal. A balance is proven only when a query in the log asks for it. |
 | [Folders and names](layout.md) | The server and the history are folders that import only downwards, and code uses the field's own words. Names that users see stay. |
 | [Why we kept a leader](leaderless.md) | A leader, with votes sent to all. Having none would gain 9 ms at one site, and stall on the loss of any replica. |
 | [Links between replicas, and the operator's way in](links.md) | Each replica sends only on connections that it dialed, and drops what it cannot send. |
 | [Our own log, plainly appended to](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
+| [Logbooks on payment ids](logbooks-on-ids.md) | Each name is sent with a number and an id, and the ledger keeps a checksum of the ids for each range of numbers. That replaces claims, bindings, marks, pledges and stars. |
 | [A long history: skip indexes, and backups as increments](long-history.md) | A tree of skip indexes over the segments, named by height. A backup is an increment by starting where the last one ended. |
 | [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |
 | [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
@@ -45,20 +52,26 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Checking the protocol exhaustively](model-check.md) | A small model in stateright, in which each bug must be found within the bounds that the protocol passes. |
 | [What one member can do to the others](neighbours.md) | A block releases 256 expired holds of each member, whose requests wait for the rest. A member has 16 reads at a time in front of the blocks. |
 | [Headers carry no accumulator](no-accumulator.md) | The chain of headers up to the next certificate, and no accumulator. |
+| [Observers](observers.md) | An observer is a catch-up that never ends. It asks for everything that it gets, and learns how recent it is from surveys that a current peer confirms. So it needs no new way to move blocks, and no voter waits for it. |
+| [Offers that the payee accepts](offers.md) | The offer's row is all that makes an answer count. A repeated answer is resolved from the history. |
 | [One floor, as ledger state](one-floor.md) | Replicas delete history only below one first retained height, which `set_floor` raises through the log. A nearly full majority refuses members, a ballast file lets a full disk start, and `/readyz` waits for copies of the history. |
-| [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest. |
+| [Parity in place of copies](parity.md) | While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages. |
+| [Payment ids](payment-ids.md) | The ledger remembers a minute of ids in a queue, and a gateway searches Bloom filters and an index for the older ones. Execution checks that the two cover every height. |
 | [What a refusal may tell](private-refusals.md) | To learn that another's account can be paid, pay it. |
 | [A replica that moves away and comes back](recovery.md) | Peers remember the log position of each replica's last recovery, and a restart asks three of them. |
 | [Answering a repeat without reading its block](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Replaying the log at boot](replay.md) | One state digest for a whole run of blocks, held against its certificate. Catching up still computes each. |
 | [How a replica notices that its memory has gone back](restored-memory.md) | A gateway recognises a batch by its bytes. Peers greet a replica with what they remember of its heartbeats and its clock, and a process that has forgotten either restarts by itself as untrusted. |
 | [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
+| [The roster, and the plan for changing the voters](roster.md) | One `Roster` names the replicas, the ledger commits to it, and every certificate names its epoch. The voters cannot be changed yet. They will be changed by closing an epoch, which a model has checked, and this page lists what remains to build. |
 | [What the operator sees of an attack](seeing-abuse.md) | Latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest. |
+| [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution, in ZIP-215 batches on curve25519-dalek. |
 | [The simulator](simulator.md) | Our own event queue, with the truth taken from the signers, and planted bugs to show its strength. |
-| [The state digest, and how the final state is read beneath speculation](state-digest.md) | Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records. |
+| [Spreading batches past the leader's link](spreading.md) | A busy gateway sends the followers copies of what it forwards, named by their hash, and appends leave those bytes out. Other followers carry what its link cannot. Logs hold whole blocks. |
 | [Streaming blocks through the executor](streaming-executor.md) | One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window. |
 | [Failing over in two hops](succession.md) | Pre-votes and votes are sent unasked. Votes that can be taken back were faster, and lost. |
 | [TCP between replicas](tcp.md) | A new leader's links are cold, and CUBIC cannot bear loss. So windows are opened in advance, and BBR is renewed before it pauses. |
+| [Ten thousand members on one replica](ten-thousand-members.md) | Members evicted each other because files were reserved for strangers, and a crowd behind one address evicted its own handshakes. Both are fixed, and members get a pool of threads only while they need it. |
 | [Telling timelines apart](timelines.md) | Each timeline has its own range of terms and lists its branch points, so every block and certificate shows whether it belongs. |
 | [What a replica may conclude when digests differ](verdicts.md) | The build may be what is wrong: a verdict is a certificate in the log, which each start checks again, and a disputed header withholds votes. |
 | [What a proof says, and what it gives away](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
@@ -79,9 +92,11 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [One flow controller](flow-control.md) | Reported capacity times a gain that follows delay; a fair queue; credit. It was partly replaced by [the streaming executor](streaming-executor.md), whose controller has a plain window, and by [the admission layer](admission.md). |
 | [Freeing a full disk](full-disk.md) | Retention runs before a start writes anything, and records its floor by a rename. It was partly replaced by [one-floor](one-floor.md). |
 | [The history: segments with unsorted hash postings](history.md) | Segments with unsorted hash postings, at a fiftieth of the CPU of a B-tree or an LSM tree. Gaps are filled downwards. It was partly replaced by [skip indexes](long-history.md), for which the postings are sorted, and by [copying from several peers](copying-history.md). |
+| [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest. It was partly replaced by [parity](parity.md). |
 | [One meaning, two transports](public-api.md) | One service under both gRPC and HTTP, with JSON and OpenAPI derived from the contract. It was partly replaced by [budgets](budgets.md), which took the place of its limits on connections and calls. |
 | [Snapshots: when, how fast, and from whom](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. It was partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often. |
-| [Who waits for whom inside a replica](threads.md) | A plain thread for the protocol, apart from its sockets, with locked queues in place of channels. It was partly replaced by [senders that write to their own sockets](../measurements/tail.md). |
+| [The state digest, and how the final state is read beneath speculation](state-digest.md) | Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records. It was partly replaced by [keyed sums](keyed-sums.md). |
+| [Who waits for whom inside a replica](threads.md) | A plain thread for the protocol, apart from its sockets, with locked queues in place of channels. It was partly replaced by [senders that write to their own sockets](../measurements/tail.md), and by [running small blocks to completion](data-path.md). |
 | [Versions of the rules](versions.md) | Named in each header, attested by the leader, activated through the log, and pinned by golden files. It was partly replaced by [migration](migration.md). |
 
 ## Replaced

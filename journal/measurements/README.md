@@ -4,6 +4,7 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 
 <!-- `check/docs --write` generates the rest of this page. -->
 
+- [A million a second, and half the CPU at peak](a-million-a-second.md). Against `bf15cd4`, commit `24aea219` halved a replica's CPU time at peak, and cut the p99 of a step to a million a second from about 12 s to 168 ms. It met four of the fifteen targets that were timed, and two latencies are worse than on `67a57eef`.
 - [The attacks](attacks.md). 28 attackers in processes of their own, and what each did before and after the defences.
 - [The baseline](baseline.md). The first commit that did the whole job, against which later work is measured.
 - [The cost of ending the known losses](cost-of-ending-the-known-losses.md). Against `bf15cd4`, commit `67a57eef` used about 7% more CPU at peak, and its median stall after a silent leader was 18 ms longer. No other median was worse. Three runs of each cannot establish differences this small.

@@ -10,16 +10,23 @@ Each change has a page of its own, with the old test, the new test, the reason a
 
 - [Changed tests: the review of T6's test](T6-members-reads.md).
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
+- [Tests changed for the relaxed interval and for coalesced votes](batching.md).
+- [Tests that demanded four copies](copies-become-parity.md).
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
+- [Tests that changed with the keyed sums](keyed-sums.md). The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
+- [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
+- [Tests that changed with offers, events and funding](offers.md). One refusal is gone by design, and four new ones are exempt from two lists of what traffic must show.
 - [Tests changed for the one floor](one-floor.md).
 - [Changed tests: other tests](other-early-tests.md).
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
+- [Tests changed for sealed snapshots](sealed-snapshots.md).
+- [Tests that changed with signed batches](signed-batches.md). One expected failure became two passing tests, and the tests that use bearer keys now say so.
 - [Changed tests: the simulator](simulator.md).
 - [Changed tests: since 05ba69b](since-05ba69b.md).
 - [Changed tests: since 26d5e15](since-26d5e15.md).
