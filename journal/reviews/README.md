@@ -10,11 +10,15 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
+- [A review of observers and the data path](observers-and-the-data-path.md). Three defects were fixed: no observer could start in a restored cluster, one went on trusting a removed source, and one message could take about a hundred megabytes.
 - [A review of the tree for balance proofs, and of the fixes at the edge](review-of-balance-proofs.md).
+- [Review of payment ids, logbooks, offers and funding](review-of-ids-and-offers.md). The rules held. The defects were in the conversion of old logbooks, the search's cursor, `since` and the command line's advice.
 - [A review of the links' windows and four other fixes](review-of-link-windows.md).
 - [A review of restored memory, elapsed time and the date](review-of-memory-and-time.md).
 - [A review of the first repairs](review-of-repairs.md).
 - [A review of retention by age](review-of-retention-by-age.md).
+- [A review of seals, balance proofs and coming back](review-of-seals.md).
+- [A review of signatures, roles and orders](review-of-signing.md). A refused order could still give a newcomer another member's money, and one stolen key could bar the order that revokes it. Both are fixed. No way to forge or repeat a signed request was found.
 - [A review of the fixes to retention, backups and starts](review-of-store-fixes.md).
 - [A review of the archive and the floor](review-of-the-archive.md).
 - [A review of the repairs at the edge](review-of-the-edge.md).
@@ -22,6 +26,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A review of the logbook's fence, and of the clients' repairs](review-of-the-fence.md).
 - [A review of the last repairs](review-of-the-last-repairs.md).
 - [A review of the logbook's marks](review-of-the-marks.md).
+- [The second check of the promises of release 0.2.0](second-check-of-release-0-2.md). No promise was broken in four runs under faults, with ids, offers, observers, spreading and signatures. The judge could crash on a false record, and lacked tests of its new rules.
 - [A second review of the fixes to retention, backups and starts](second-review-of-store-fixes.md).
 - [A seventh review of recovery](seventh-recovery-review.md). The old cluster's history could replace a restored cluster's own, and a power cut could strand blocks. A start now checks every file first, and continues its log from the history.
 - [A sixth review of recovery](sixth-recovery-review.md). Files of a later timeline that was given up still spread, and the runbook for a restore has gaps.

@@ -12,7 +12,9 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests changed for the relaxed interval and for coalesced votes](batching.md).
 - [Tests that demanded four copies](copies-become-parity.md).
+- [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
+- [The rival executors' test of openings](executors-openings.md). `experiments/executors/tests/against_model.rs` sorted the ledger's openings and not the model's, so it failed. It now sorts neither.
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
@@ -21,6 +23,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with offers, events and funding](offers.md). One refusal is gone by design, and four new ones are exempt from two lists of what traffic must show.
 - [Tests changed for the one floor](one-floor.md).
 - [Changed tests: other tests](other-early-tests.md).
+- [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
@@ -32,6 +35,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: since 26d5e15](since-26d5e15.md).
 - [Changed tests: since 34ee6a8](since-34ee6a8.md).
 - [Changed tests: since 47b0503](since-47b0503.md).
+- [Changed tests: since 66949ec](since-66949ec.md). No limit was loosened without a record, but one recorded change had left a scenario unable to fail.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
