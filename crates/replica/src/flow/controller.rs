@@ -15,7 +15,7 @@
 //! holds up everybody in it and behind it. So the quantum is [whole](Limits::quantum) while blocks carry
 //! what has just arrived, and falls to half as they fill with the backlog of members who flood.
 
-use std::{cmp::Reverse, collections::VecDeque, fmt, ops::RangeInclusive, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, fmt, mem, ops::RangeInclusive, time::Duration};
 
 use kestrel_types::{Height, ReplicaId};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ const DUTY_DIVISOR: u32 = 2;
 /// A block may always hold this many transfers. A smaller one is mostly overhead, which would
 /// lower the measured capacity, and so make the next one smaller still.
 const BLOCK_TRANSFERS_MIN: u64 = 256;
+/// A block, or a quantum, is large if it exceeds this part of the whole quantum.
+const LARGE_PART: f64 = 0.875;
 
 /// What a replica reports of itself in each heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +163,9 @@ pub(crate) struct FlowController {
     batch_due: Duration,
     paced_until: Duration,
     last_cut: Cut,
+    /// Whether the last block was large, and the next may be too.
+    was_large: bool,
+    full_due: Duration,
 }
 
 /// What the pace after a block is worked out from.
@@ -196,6 +201,8 @@ impl FlowController {
             batch_due: Duration::ZERO,
             paced_until: Duration::ZERO,
             last_cut: Cut::default(),
+            was_large: false,
+            full_due: Duration::ZERO,
         }
     }
 
@@ -247,6 +254,12 @@ impl FlowController {
         self.batch_due
     }
 
+    /// When the next block should be cut if the last was full. That is at once, except in a run of large
+    /// blocks. Those would queue in the executor, where no member can pass a flood that is just beginning.
+    pub(crate) fn full_due(&self) -> Duration {
+        self.full_due
+    }
+
     /// No block may be cut before this.
     pub(crate) fn paced_until(&self) -> Duration {
         self.paced_until
@@ -266,6 +279,10 @@ impl FlowController {
         let (rate, _) = self.followers_rate();
         let work = time_for(transfers, rate.min(own_rate));
         self.batch_due = now + (work * DUTY_DIVISOR).min(self.quantum).max(interval);
+        let is_large =
+            transfers > BLOCK_TRANSFERS_MIN && work.min(self.quantum) > quantum.mul_f64(LARGE_PART);
+        let is_run = mem::replace(&mut self.was_large, is_large) && is_large;
+        self.full_due = if is_run { now + work.min(self.quantum) } else { Duration::ZERO };
         let sending = link_rate.map_or(Duration::ZERO, |rate| time_for(held.bytes as u64, rate));
         self.last_cut = Cut { at: now, transfers, sending };
         self.paced_until = self.pace();

@@ -67,6 +67,16 @@ fn the_leaders_executor_holds_two_full_blocks_or_one_that_is_too_large() {
 }
 
 #[test]
+fn only_a_run_of_large_blocks_is_held_to_the_pace_of_the_leaders_executor() {
+    let mut controller = controller(LIMITS, |_| {});
+    let sizes = [(5000, 0), (5000, 0), (10_000, 0), (9000, 9), (30_000, 10), (5000, 0)];
+    for (height, (size, due_ms)) in (1..).zip(sizes) {
+        cut(&mut controller, Duration::ZERO, height, size);
+        assert_eq!(controller.full_due(), due_ms * MS);
+    }
+}
+
+#[test]
 fn blocks_shrink_to_half_as_they_fill_with_a_backlog() {
     let mut controller = controller(LIMITS, |_| {});
     for (height, passed_over, next) in [(1, 1000, 5000), (2, 500, 7500), (3, 0, 10_000)] {
