@@ -99,3 +99,12 @@ We did not raise the default. The scenarios that hold light members to 150 ms, a
 Until the cause is fixed, a cluster that must take a million a second should set `tuning.block_work_max_us = 30000`.
 
 Not yet done: the minute-long overloads, ten runs of the step, a run alternating with the old design, and taking out each rule in turn to see a test fail.
+
+## A flood that begins slowly
+
+With blocks every 4 ms, seed 13 of `the_others_do_not_notice_how_many_members_flood` gave a p99 of 151.3 ms, where 150 are allowed. We first suspected spreading, but nothing was spread.
+Ten floods reached the leader one site after another, so for 30 ms each full block nearly emptied the queue. Little was passed over, and the quantum stayed whole. A full block is followed at once,
+so four blocks of 15 ms were cut 10 ms apart, and queued in the executor, where nobody takes turns.
+
+From the second large block in a row, the next now waits for as long as that one takes to execute. That seed then gave 145 ms, which is also the worst of seeds 0 to 20 with ten flooders. With one flooder on two cores
+the worst went from 216 to 234 ms, where 250 are allowed. Halving the quantum after any full block was not built, since one member's flood would then make everybody's blocks dearer.
