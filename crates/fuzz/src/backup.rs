@@ -17,12 +17,16 @@ static BACKUP: LazyLock<[SimDisk; 1]> = LazyLock::new(|| [take().expect("the dis
 
 fn take() -> anyhow::Result<SimDisk> {
     let [data, boot_marker] = RECORDING.disks.each_ref().map(SimDisk::copy);
-    let (backup, snapshots) = (SimDisk::new(), snapshot::heights(&data)?);
+    let (backup, mut snapshots) = (SimDisk::new(), snapshot::heights(&data)?);
+    let node = Host::boot(0, 2, data.copy(), boot_marker)?.node;
+    // A sound backup reaches a seal of its newest snapshot.
+    let sealed = node.execution.final_state().globals().seal.map(|seal| seal.height);
+    snapshots.retain(|height| Some(*height) <= sealed);
     for name in snapshots.iter().map(|height| snapshot::name(*height)) {
         let (ledger, finality) = &mut load_snapshot(&data, &name, Default::default())?;
         save_snapshot(&backup, &name, &ledger.checkpoint(), finality.clone())?;
     }
-    let history = Host::boot(0, 2, data, boot_marker)?.node.history;
+    let history = node.history;
     let blocks: Result<Vec<_>, _> = history.stored(1..=history.newest().0).collect();
     BlockWriter::create(&backup)?.append(&blocks?)?;
     let end = history.finality(history.newest())?;

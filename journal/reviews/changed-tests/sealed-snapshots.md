@@ -23,3 +23,6 @@ The changes to `layers`, `tails` and the test of pulls are as strict. Two others
 
 After that review, `the_memory_advised_for_an_account_keeps_a_replica_under_its_limit` was changed by someone who did not write the sizing guide. It demanded room for two states.
 A replica no longer holds two, so it demands 1.2 times one, which is the new target. The guide's advice meets that with no margin.
+
+The fuzzer's backup ended before any seal of its newest snapshot, which `audit` now refuses. It leaves that snapshot out, so it has one file fewer to damage.
+The recording should ask for a last seal instead. Nobody else has checked this change.
