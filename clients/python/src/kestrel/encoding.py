@@ -116,6 +116,8 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return b"\x15" + u64(it.account)
         case "set_blocked":
             return bytes([64]) + u64(it.account) + bytes([it.debits, it.credits])
+        case "set_offer_limit":
+            return bytes([65]) + u64(it.member, it.offers_max)
         case "issue" if it.reference:
             return bytes([63]) + u64(it.account, it.amount) + _text(it.reference)
         case "issue":
