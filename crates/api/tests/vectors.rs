@@ -32,8 +32,7 @@ fn each_vector_verifies_or_fails_as_it_says() {
 
 /// The name of what `proof` proves.
 fn verify(proof: &Value) -> Result<&'static str, Box<dyn Error>> {
-    let keys =
-        ClusterKeys { cluster: CLUSTER, roster: Roster::founding(public_keys()), timeline: None };
+    let keys = ClusterKeys::new(CLUSTER, Roster::founding(public_keys()));
     if proof.get("account").is_some() {
         BalanceProof::try_from(json::decode::<pb::BalanceProof>(proof)?)?.verify(&keys)?;
         Ok("balance")

@@ -142,7 +142,7 @@ impl Client {
         all_endpoints: Vec<Endpoint>,
         asked: Asked,
     ) -> Self {
-        let is_observer = |endpoint: &Endpoint| !keys.roster.voters().contains(endpoint.id);
+        let is_observer = |endpoint: &Endpoint| !keys.roster().voters().contains(endpoint.id);
         let has_observers = asked == Asked::Voters
             && shared.options.prefer_observers
             && all_endpoints.iter().any(is_observer);

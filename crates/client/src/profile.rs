@@ -191,7 +191,7 @@ impl Profile {
     /// What receipts and proofs are checked against.
     pub fn keys(&self) -> ClusterKeys {
         let roster = Roster::founding(self.replicas.iter().map(|replica| replica.public_key));
-        ClusterKeys { cluster: self.cluster, roster, timeline: self.timeline.clone() }
+        ClusterKeys::new(self.cluster, roster).in_timeline(self.timeline.clone())
     }
 }
 

@@ -80,11 +80,10 @@ mod tests {
         let bytes = |it: &Value| hex::FromHex::from_hex(it.as_str().unwrap()).unwrap();
         let keys = file["public_keys"].as_array().unwrap().iter();
         let keys = keys.map(|key| VerifyingKey::from_bytes(&bytes(key)).unwrap());
-        let keys = ClusterKeys {
-            cluster: ClusterId(Digest(bytes(&file["cluster"]))),
-            roster: kestrel_types::Roster::founding(keys),
-            timeline: None,
-        };
+        let keys = ClusterKeys::new(
+            ClusterId(Digest(bytes(&file["cluster"]))),
+            kestrel_types::Roster::founding(keys),
+        );
         let valid = file["vectors"].as_array().unwrap().iter().filter(|it| it["valid"] == true);
         let mut proofs = valid.map(|vector| &vector["proof"]);
 

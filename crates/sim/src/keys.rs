@@ -15,7 +15,7 @@ impl Keys {
     pub(crate) fn ed25519(cluster: ClusterId, replicas: usize) -> Self {
         let secrets: Vec<_> = (0..replicas).map(|id| SigningKey::from([id as u8; 32])).collect();
         let roster = Roster::founding(secrets.iter().map(SigningKey::verifying_key));
-        Self::Ed25519(ClusterKeys { cluster, roster, timeline: None }, secrets)
+        Self::Ed25519(ClusterKeys::new(cluster, roster), secrets)
     }
 
     pub(crate) fn sign(&self, claim: &Claim, signer: ReplicaId) -> Signature {

@@ -6,7 +6,8 @@ pub use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, Claim, ClusterId, Digest, Epoch, Header, ReplicaId, ReplicaSet, Roster, Timeline,
+    BlockId, Claim, ClusterId, Digest, Epoch, Header, Height, ReplicaId, ReplicaSet, Timeline,
+    Timestamp,
 };
 
 /// One replica's word that a block and its header are on its disk, given in the block's own term.
@@ -56,6 +57,12 @@ pub enum Unproven {
     /// The header was signed by another set of replicas than the one whose keys are known.
     #[error("the header belongs to a membership epoch whose keys are not known here")]
     UnknownEpoch,
+    /// The keys were not the cluster's at that height or time.
+    #[error("it was signed with the keys of a membership epoch in which it does not lie")]
+    EpochEnded,
+    /// A handover's header does not close its epoch with that roster.
+    #[error("the header does not hand over to that roster")]
+    NotHandedOver,
     /// The header is another cluster's, and this cluster's keys have not signed it.
     #[error(
         "it is of cluster {0:.12}, and the profile is another's. If the ledger was restored since, \
@@ -70,17 +77,23 @@ pub enum Unproven {
     OtherTimeline,
 }
 
-/// Checks votes. [`ClusterKeys`] is the real one; the simulator has a cheaper one.
+/// Checks votes. [`ClusterKeys`](crate::ClusterKeys) is the real one; the simulator has a cheaper one.
 pub trait Verifier: Send + Sync {
-    /// The replicas whose votes count.
+    /// The voters of the newest known epoch.
     fn voters(&self) -> ReplicaSet;
 
-    /// The epoch in which they vote.
+    /// The newest known epoch.
     fn epoch(&self) -> Epoch {
         Epoch::FIRST
     }
 
-    /// Whether `signer` made `signature` on `claim`.
+    /// The voters and the bounds of an epoch, if it is known.
+    fn span(&self, epoch: Epoch) -> Option<EpochSpan> {
+        let only = EpochSpan { voters: self.voters(), first: Height(0), closing: None };
+        (epoch == self.epoch()).then_some(only)
+    }
+
+    /// Whether `signer` made `signature` on `claim`, as a voter of the claim's epoch.
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool;
 
     /// Whether it is known that `cluster` is not its own. That marks a header from before a restore.
@@ -94,43 +107,34 @@ pub trait Verifier: Send + Sync {
     }
 }
 
-/// All that is needed to check a cluster's word without trusting any one replica.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ClusterKeys {
-    /// The cluster.
-    pub cluster: ClusterId,
-    /// The replicas, with their public keys.
-    pub roster: Roster,
-    /// The timeline that the last recovery began. Receipts and proofs of any other are refused.
-    pub timeline: Option<Timeline>,
+/// Who votes in an epoch, and for which blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EpochSpan {
+    /// The voters.
+    pub voters: ReplicaSet,
+    /// The height of its first block.
+    pub first: Height,
+    /// The height and the time of its last block, if it is known to have ended.
+    pub closing: Option<(Height, Timestamp)>,
 }
 
-impl Verifier for ClusterKeys {
-    fn voters(&self) -> ReplicaSet {
-        self.roster.voters()
+impl EpochSpan {
+    fn has_height(&self, height: Height) -> bool {
+        height >= self.first && self.closing.is_none_or(|(last, _)| height <= last)
     }
 
-    fn epoch(&self) -> Epoch {
-        self.roster.epoch
-    }
-
-    fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool {
-        let key = self.roster.voting_key(signer).filter(|_| claim.epoch == self.roster.epoch);
-        key.is_some_and(|key| key.verify_strict(&claim.message(self.cluster), signature).is_ok())
-    }
-
-    fn is_foreign(&self, cluster: ClusterId) -> bool {
-        cluster != self.cluster
-    }
-
-    fn timeline(&self) -> Option<&Timeline> {
-        self.timeline.as_ref()
+    fn has(&self, header: &Header) -> bool {
+        self.has_height(header.height) && self.closing.is_none_or(|(_, end)| header.time <= end)
     }
 }
 
 impl Certificate {
-    /// Checks that a majority of distinct replicas signed, and that no signature is false.
+    /// Checks that a majority of the voters at its height signed, and that no signature is false.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), Unproven> {
+        let span = verifier.span(self.claim.epoch).ok_or(Unproven::UnknownEpoch)?;
+        if !span.has_height(self.claim.block.height) {
+            return Err(Unproven::EpochEnded);
+        }
         let mut signers = BTreeSet::new();
         for (signer, signature) in &self.signatures {
             if !signers.insert(signer) {
@@ -140,7 +144,7 @@ impl Certificate {
                 return Err(Unproven::BadSignature(*signer));
             }
         }
-        if signers.len() < verifier.voters().quorum() {
+        if signers.len() < span.voters.quorum() {
             return Err(Unproven::TooFewSigners);
         }
         Ok(())
@@ -162,22 +166,25 @@ impl Finality {
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), Unproven> {
         let mut last = &self.header;
         for header in &self.descendants {
-            if header.parent != last.hash() {
+            if header.parent != last.hash() || last.height.0.checked_add(1) != Some(header.height.0)
+            {
                 return Err(Unproven::BrokenChain);
             }
             last = header;
         }
-        if Claim::of(last) != self.certificate.claim {
+        let claim = &self.certificate.claim;
+        let chain = || [&self.header].into_iter().chain(&self.descendants);
+        // A restored cluster signs the headers that it inherits, whatever their epochs were.
+        let is_of_epoch = |it: &Header| it.epoch == claim.epoch || verifier.is_foreign(it.cluster);
+        if !claim.certifies(last) || !chain().all(is_of_epoch) {
             return Err(Unproven::BrokenChain);
         }
-        // Keys speak for their own epoch alone, so retired ones cannot vouch for a later header.
-        let mut chain = [&self.header].into_iter().chain(&self.descendants);
-        if chain.any(|header| header.epoch != verifier.epoch()) {
-            return Err(Unproven::UnknownEpoch);
-        }
-        // A restored cluster signs the headers that it inherits, so a foreign one may well hold.
         let foreign = verifier.is_foreign(last.cluster).then_some(last.cluster.0);
-        self.certificate.verify(verifier).map_err(|why| foreign.map_or(why, Unproven::OtherCluster))
+        let explain = |why| foreign.map_or(why, Unproven::OtherCluster);
+        self.certificate.verify(verifier).map_err(explain)?;
+        // Keys speak for their own epoch alone, so retired ones cannot vouch for a later header.
+        let span = verifier.span(claim.epoch).ok_or(Unproven::UnknownEpoch)?;
+        chain().all(|header| span.has(header)).then_some(()).ok_or(Unproven::EpochEnded)
     }
 }
 

@@ -29,6 +29,19 @@ impl Claim {
         Self { epoch: header.epoch, block: header.id(), header: header.hash() }
     }
 
+    /// A *closing vote*: that of a voter which inherited the block that closes its epoch, and gives it in
+    /// its present `term`. No later block is executed whose certificate could make that one final.
+    pub fn closing(header: &Header, term: Term) -> Self {
+        Self { block: BlockId { term, height: header.height }, ..Self::of(header) }
+    }
+
+    /// Whether this is a vote for `header`, in the block's own term or as a closing vote.
+    pub fn certifies(&self, header: &Header) -> bool {
+        self.block.height == header.height
+            && self.block.term >= header.term
+            && self.header == header.hash()
+    }
+
     /// What is signed: `"kestrel vote v1"`, the cluster, the term and the height as 8
     /// little-endian bytes each, and the header's hash. Any epoch but the first follows in 8 more.
     pub fn message(&self, cluster: ClusterId) -> Vec<u8> {
@@ -103,7 +116,7 @@ fn next<'de, T: Deserialize<'de>, A: de::SeqAccess<'de>>(parts: &mut A) -> Resul
 mod tests {
     use super::*;
     use crate::{
-        Certificate, ClusterKeys, Finality, Height, ReplicaId, ReplicaRole, Roster, Unproven, codec,
+        Certificate, ClusterKeys, Height, ReplicaId, ReplicaRole, Roster, Unproven, codec,
     };
 
     #[test]
@@ -122,7 +135,7 @@ mod tests {
         let secrets = [0, 1].map(|id| SigningKey::from([id; 32]));
         let mut roster = Roster::founding(secrets.iter().map(SigningKey::verifying_key));
         roster.replicas[ReplicaId(1)].role = ReplicaRole::Observer;
-        let keys = ClusterKeys { cluster: ClusterId::default(), roster, timeline: None };
+        let keys = ClusterKeys::new(ClusterId::default(), roster);
         let certify = |header: &Header, id: u8| {
             let claim = Claim::of(header);
             let signature = claim.sign(keys.cluster, &secrets[usize::from(id)]);
@@ -131,11 +144,6 @@ mod tests {
         let (first, later) = (Header::default(), Header { epoch: Epoch(1), ..Header::default() });
         assert_eq!(certify(&first, 0).verify(&keys), Ok(()));
         assert_eq!(certify(&first, 1).verify(&keys), Err(Unproven::BadSignature(ReplicaId(1))));
-        assert_eq!(certify(&later, 0).verify(&keys), Err(Unproven::BadSignature(ReplicaId(0))));
-
-        let child = Header { parent: later.hash(), ..first };
-        let certificate = certify(&child, 0);
-        let finality = Finality { header: later, descendants: vec![child], certificate };
-        assert_eq!(finality.verify(&keys), Err(Unproven::UnknownEpoch));
+        assert_eq!(certify(&later, 0).verify(&keys), Err(Unproven::UnknownEpoch));
     }
 }

@@ -48,6 +48,11 @@ impl Globals {
     /// The cluster's secret enters only through `tables`. Whoever is shown that digest and the
     /// globals can therefore check the globals against a header, and learns nothing of any row.
     pub fn rest(&self, tables: Digest) -> Digest {
+        self.roster.bind(self.remainder(tables))
+    }
+
+    /// The same before the roster is bound to it.
+    pub(crate) fn remainder(&self, tables: Digest) -> Digest {
         Digest(REST.hash([GLOBALS.hash(&codec::encode(self)), tables.0].as_flattened()))
     }
 }

@@ -4,7 +4,9 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, ReplicaId, ReplicaMap, ReplicaSet, VerifyingKey};
+use crate::{Digest, Epoch, ReplicaId, ReplicaMap, ReplicaSet, VerifyingKey, merkle::Domain};
+
+const EPOCH: Domain = Domain::named("kestrel epoch v1");
 
 /// The longest address in a roster: any name in the DNS, with a port.
 pub const ADDRESS_BYTES_MAX: usize = 260;
@@ -57,6 +59,17 @@ pub struct RosterId {
     pub epoch: Epoch,
     /// Its [hash](Roster::hash), or zero until the operator first sets one.
     pub hash: Digest,
+}
+
+impl RosterId {
+    /// The `rest` of a state digest, given the digest of everything else. After the first epoch the roster
+    /// is hashed in last, so that a [handover](crate::Handover) is checked without decoding the globals.
+    pub fn bind(&self, remainder: Digest) -> Digest {
+        if self.epoch == Epoch::FIRST {
+            return remainder;
+        }
+        Digest(EPOCH.hash([self.hash.0, remainder.0].as_flattened()))
+    }
 }
 
 /// What a replica is for.

@@ -32,7 +32,7 @@ impl Session {
 
     /// Whether `replica` has made this proof for this session.
     pub fn is_proven(&self, keys: &ClusterKeys, replica: ReplicaId, proof: &SessionProof) -> bool {
-        keys.roster
+        keys.roster()
             .key(replica)
             .is_some_and(|key| self.is_proven_by(key, (keys.cluster, replica), proof))
     }

@@ -233,8 +233,7 @@ mod tests {
     fn a_bad_copy_of_a_block_is_no_wrong_result() {
         let signers = [1, 2, 3].map(|seed| SigningKey::from_bytes(&[seed; 32]));
         let (cluster, keys) = (ClusterId::default(), signers.iter().map(SigningKey::verifying_key));
-        let keys =
-            ClusterKeys { cluster, roster: kestrel_types::Roster::founding(keys), timeline: None };
+        let keys = ClusterKeys::new(cluster, kestrel_types::Roster::founding(keys));
         let id = BlockId { term: Term(1), height: Height(1) };
         let block = |salt| Block { id, bytes: Block::pack(Timestamp(1), &[salt; 32], &[]) };
         let executed = genesis().execute(&[block(0)]).remove(0);

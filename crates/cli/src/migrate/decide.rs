@@ -31,7 +31,7 @@ pub(super) struct Decision {
 }
 
 pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision> {
-    let replicas = keys.roster.voters().len();
+    let replicas = keys.roster().voters().len();
     for (nth, Survey { cluster, replica, .. }) in surveys.iter().enumerate() {
         let is_member = *cluster == keys.cluster && replica.index() < replicas;
         ensure!(is_member, "a survey is of replica {replica} of cluster {:.12}", cluster.0);
@@ -160,11 +160,7 @@ mod tests {
         let keys = vec![SigningKey::from_bytes(&[0; 32]).verifying_key(); 5];
         decide(
             surveys,
-            &ClusterKeys {
-                cluster: ClusterId::default(),
-                roster: kestrel_types::Roster::founding(keys),
-                timeline: None,
-            },
+            &ClusterKeys::new(ClusterId::default(), kestrel_types::Roster::founding(keys)),
         )
     }
 

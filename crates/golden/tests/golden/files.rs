@@ -36,11 +36,7 @@ fn signing_key(replica: u8) -> SigningKey {
 }
 
 pub(crate) fn keys() -> ClusterKeys {
-    ClusterKeys {
-        cluster: CLUSTER,
-        roster: Roster::founding((0..3).map(|id| signing_key(id).verifying_key())),
-        timeline: None,
-    }
+    ClusterKeys::new(CLUSTER, Roster::founding((0..3).map(|id| signing_key(id).verifying_key())))
 }
 
 pub(crate) fn certify(header: Header) -> Finality {

@@ -18,7 +18,7 @@ fn signers() -> impl Iterator<Item = (ReplicaId, SigningKey)> {
 
 pub(crate) fn cluster_keys(header: &Header) -> ClusterKeys {
     let roster = Roster::founding(signers().map(|(_, key)| key.verifying_key()));
-    ClusterKeys { cluster: header.cluster, roster, timeline: None }
+    ClusterKeys::new(header.cluster, roster)
 }
 
 pub(crate) fn certify(header: Header) -> Finality {

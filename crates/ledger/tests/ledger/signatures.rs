@@ -176,11 +176,7 @@ fn a_receipt_shows_its_signer_and_no_part_of_that_can_be_changed() {
     let executed = ledger(1).execute(&[block(Height(1), NOW, &batches)]).remove(0);
 
     let (voter, claim) = (SigningKey::from([8; 32]), Claim::of(&executed.header));
-    let keys = ClusterKeys {
-        cluster: CLUSTER,
-        roster: Roster::founding([voter.verifying_key()]),
-        timeline: None,
-    };
+    let keys = ClusterKeys::new(CLUSTER, Roster::founding([voter.verifying_key()]));
     let certificate =
         Certificate { claim, signatures: vec![(ReplicaId(0), claim.sign(CLUSTER, &voter))] };
     let finality = Finality { header: executed.header, descendants: Vec::new(), certificate };

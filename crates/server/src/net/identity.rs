@@ -19,7 +19,7 @@ impl Identity {
     /// The token of a link between this replica and `peer`, of which `to` is dialed. Its secret is the
     /// Diffie-Hellman secret of their two signing keys, converted to X25519 as libsodium does.
     pub(crate) fn token(&self, peer: ReplicaId, to: ReplicaId) -> HelloToken {
-        self.token_with(self.keys.roster.key(peer).expect("it is in the settings"), to)
+        self.token_with(self.keys.roster().key(peer).expect("it is in the settings"), to)
     }
 
     /// Likewise, for the peer that has this key.

@@ -85,7 +85,7 @@ impl Peers {
         }
         let roster = Roster::clone(&self.observers.roster.borrow());
         let is_listed = roster.observers().contains(id);
-        is_listed.then_some(ClusterKeys { cluster: self.cluster, roster, timeline: None })
+        is_listed.then_some(ClusterKeys::new(self.cluster, roster))
     }
 
     /// Serves a link that an observer has dialed, for as long as the roster lists the key that it has proved.
@@ -132,7 +132,7 @@ impl Peers {
     ///
     /// A roster that does not list this observer may be from before its source was added, and so tells nothing.
     pub(super) async fn until_removed(&self, id: ReplicaId, is_removed: bool) {
-        let lists = |roster: &Roster, id| roster.key(id) == self.identity.keys.roster.key(id);
+        let lists = |roster: &Roster, id| roster.key(id) == self.identity.keys.roster().key(id);
         let shuts_out = |roster: &Roster| {
             !self.voters.contains(id) && lists(roster, self.id) && !lists(roster, id)
         };

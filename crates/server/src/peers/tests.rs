@@ -61,7 +61,7 @@ impl Rig {
         let addresses = Vec::from_iter(self.listeners.iter().map(address));
         let key = |id| SigningKey::from_bytes(&[id; 32]);
         let keys = (0..3).map(|id| key(id).verifying_key());
-        let keys = ClusterKeys { cluster: CLUSTER, roster: Roster::founding(keys), timeline: None };
+        let keys = ClusterKeys::new(CLUSTER, Roster::founding(keys));
         Arc::new(Peers::new(
             Arc::new(Identity { id: ReplicaId(id), key: key(signer), keys }),
             &(0..).map(ReplicaId).zip(addresses).collect(),

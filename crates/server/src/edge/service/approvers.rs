@@ -37,7 +37,7 @@ impl Service {
         warrant: Option<&pb::Warrant>,
     ) -> Result<VerifyingKey, Problem> {
         let keys = self.gateway.keys();
-        let own = keys.roster.key(self.gateway.current_status().id);
+        let own = keys.roster().key(self.gateway.current_status().id);
         let own =
             own.ok_or_else(|| Problem::new(ProblemCode::Internal, "this replica has no key"))?;
         commanding_key(self.lockout().home(), (keys.cluster, *own), warrant)

@@ -322,7 +322,7 @@ impl Config {
         for (id, entry) in self.observer.iter().flat_map(|it| it.entries(self.id)) {
             roster.replicas.insert(id, entry);
         }
-        ClusterKeys { cluster: self.cluster, roster, timeline: None }
+        ClusterKeys::new(self.cluster, roster)
     }
 
     /// One is cheapest: it is often still awake when the next message comes.
@@ -382,7 +382,7 @@ impl Config {
         let text = read_secret("signing_key", &self.signing_key)?;
         let key = hex::FromHex::from_hex(text.trim()).map(|seed| SigningKey::from_bytes(&seed));
         let is_ours =
-            |key: &SigningKey| Some(&key.verifying_key()) == self.keys().roster.key(self.id);
+            |key: &SigningKey| Some(&key.verifying_key()) == self.keys().roster().key(self.id);
         key.ok().filter(is_ours).ok_or_else(|| {
             let problem = format!("it is not the key that public_keys lists for {}", self.id);
             let remedy = format!("use the one that `kestrel init` wrote in replica-{}", self.id);
