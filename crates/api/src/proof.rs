@@ -55,7 +55,11 @@ impl From<&Finality> for pb::Finality {
             replica: replica.0.into(),
             signature: signature.to_bytes().into(),
         };
+        let last = finality.descendants.last().unwrap_or(&finality.header);
+        let Claim { epoch, block, .. } = finality.certificate.claim;
         Self {
+            term: (block.term != last.term).then_some(block.term.0),
+            epoch: (epoch != last.epoch).then_some(epoch.0),
             header: Some((&finality.header).into()),
             descendants: finality.descendants.iter().map(Into::into).collect(),
             votes: finality.certificate.signatures.iter().map(vote).collect(),
@@ -75,8 +79,10 @@ impl TryFrom<pb::Finality> for Finality {
         let header = finality.header.ok_or(Invalid("a proof needs a header"))?.try_into()?;
         let descendants: Vec<Header> =
             finality.descendants.into_iter().map(Header::try_from).collect::<Result<_, _>>()?;
+        let last = descendants.last().unwrap_or(&header);
+        let (epoch, term) = (finality.epoch.map_or(last.epoch, Epoch), finality.term.map(Term));
         let certificate = Certificate {
-            claim: Claim::of(descendants.last().unwrap_or(&header)),
+            claim: Claim { epoch, ..Claim::closing(last, term.unwrap_or(last.term)) },
             signatures: finality.votes.into_iter().map(vote).collect::<Result<_, _>>()?,
         };
         Ok(Self { header, descendants, certificate })

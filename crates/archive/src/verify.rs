@@ -20,6 +20,7 @@ use std::{cmp::Reverse, collections::BTreeMap, io, ops::RangeInclusive, path::Pa
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use kestrel_api::handover;
 use kestrel_format1::AnyLedger;
 use kestrel_ledger::Ledger;
 use kestrel_store::{
@@ -98,11 +99,21 @@ pub struct Verified {
 }
 
 impl Backup {
+    /// The file in a backup from which the keys of the later epochs follow, once the voters have changed.
+    pub const HANDOVERS_FILE: &str = "handovers";
+
     /// The backups in these directories, in any order, of the cluster with these keys.
-    pub fn open(dirs: &[impl AsRef<Path>], keys: ClusterKeys) -> Result<Self> {
-        let mut parts = Vec::new();
+    pub fn open(dirs: &[impl AsRef<Path>], mut keys: ClusterKeys) -> Result<Self> {
+        // A backup that a recovery has given up can still be read, with the handovers that it holds.
+        let (timeline, mut parts) = (keys.timeline.take(), Vec::new());
         for dir in dirs.iter().map(AsRef::as_ref) {
             ensure!(dir.is_dir(), "there is no backup in {}", dir.display());
+            handover::load(&dir.join(Self::HANDOVERS_FILE), &mut keys).with_context(|| {
+                format!("the handovers in {} do not follow from the profile", dir.display())
+            })?;
+        }
+        keys.timeline = timeline;
+        for dir in dirs.iter().map(AsRef::as_ref) {
             let part = Part::open(RealDisk::new(dir)?, keys.cluster, &keys);
             parts.push(part.with_context(|| format!("in {}", dir.display()))?);
         }

@@ -6,18 +6,30 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_server::{Config, ObserverReport, Report};
-use kestrel_types::ClusterId;
+use kestrel_server::{Config, ObserverReport, Report, Reports};
+use kestrel_types::{ClusterId, Epoch, ReplicaId};
 use serde::Deserialize;
 
 /// What `/status` says of the whole cluster.
-#[derive(Deserialize)]
 pub(crate) struct Overview {
     pub(crate) cluster: String,
-    /// By id; `None` for a replica that the one asked cannot reach.
-    pub(crate) reports: Vec<Option<Report>>,
-    #[serde(default)]
+    pub(crate) epoch: Epoch,
+    pub(crate) reports: Reports,
     pub(crate) observers: Vec<ObserverReport>,
+}
+
+/// The same, as it is written.
+#[derive(Deserialize)]
+struct OverviewText {
+    cluster: String,
+    #[serde(default)]
+    epoch: Epoch,
+    /// Absent from release 0.1.0, whose ids count from zero.
+    voters: Option<Vec<ReplicaId>>,
+    /// One for each voter; `None` for a replica that the one asked cannot reach.
+    reports: Vec<Option<Report>>,
+    #[serde(default)]
+    observers: Vec<ObserverReport>,
 }
 
 /// Where a replica is asked for its [`Overview`].
@@ -43,8 +55,11 @@ impl Port {
             let request = agent(Duration::from_secs(2)).get(format!("http://{address}/status"));
             anyhow::Ok(serde_json::from_reader(request.call()?.into_body().into_reader())?)
         };
-        let overview: Overview =
+        let OverviewText { cluster, epoch, voters, reports, observers } =
             ask().with_context(|| format!("no replica answers at {address}"))?;
+        let voters = voters.unwrap_or_else(|| (0..u8::MAX).map(ReplicaId).collect());
+        let reports = Vec::from_iter(voters.into_iter().zip(reports)).try_into()?;
+        let overview = Overview { cluster, epoch, reports, observers };
         let is_ours = cluster.is_none_or(|ours| ours.0.to_string() == overview.cluster);
         ensure!(
             is_ours,

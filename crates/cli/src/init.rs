@@ -253,6 +253,8 @@ pub(crate) fn found(
         replicas: replicas.collect(),
         observers: Default::default(),
         timeline: None,
+        handovers: Vec::new(),
+        handovers_file: None,
     };
 
     let first = layout.replica(ReplicaId(0));

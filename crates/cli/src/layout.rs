@@ -16,7 +16,7 @@ use std::{
 };
 
 use kestrel_store::RealDisk;
-use kestrel_types::{MemberId, REPLICAS_MAX, ReplicaId};
+use kestrel_types::{MemberId, REPLICA_IDS, ReplicaId};
 
 /// Where `kestrel dev` keeps its cluster, and where other commands look if they are told nothing.
 pub(crate) const DEV_DIR: &str = "kestrel-dev";
@@ -73,9 +73,23 @@ impl Layout {
         self.replica(id).join("replica.toml")
     }
 
+    /// Those of the [settings](Self::configs) that are of the profile's voters, or all if it cannot be read.
+    pub(crate) fn voters_configs(&self) -> Vec<PathBuf> {
+        let Ok(profile) = kestrel_client::Profile::load(self.profile()) else {
+            return self.configs().collect();
+        };
+        profile
+            .voters()
+            .ids()
+            .iter()
+            .map(|id| self.config(id))
+            .filter(|path| path.exists())
+            .collect()
+    }
+
     /// The settings of the replicas that are here.
     pub(crate) fn configs(&self) -> impl Iterator<Item = PathBuf> {
-        (0..REPLICAS_MAX as u8).map(|id| self.config(ReplicaId(id))).filter(|path| path.exists())
+        (0..REPLICA_IDS as u8).map(|id| self.config(ReplicaId(id))).filter(|path| path.exists())
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
 use kestrel_server::{
-    Config, Diagnosis, Health, ObserverReport, Report, Versions, name_replicas,
+    Config, Diagnosis, Health, ObserverReport, Report, Reports, Versions, name_replicas,
     usage::{Party, Rate, Summary},
 };
 use serde_json::json;
@@ -47,11 +47,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
-    let (Overview { cluster, reports, observers }, mut diagnosis) = examine(&args.ports()?)?;
+    let (Overview { cluster, epoch, reports, observers }, mut diagnosis) = examine(&args.ports()?)?;
     let archiver = args.archiver.as_ref().map(|it| crate::archive::diagnose(it, &mut diagnosis));
-    let Diagnosis { health, summary, advice, replaceable, lost_blocks } = diagnosis;
-    let newest =
-        reports.iter().flatten().filter(|it| it.policy.is_some()).max_by_key(|it| it.final_height);
+    let Diagnosis { health, summary, advice, replaceable, erasable, lost_blocks } = diagnosis;
+    let newest = reports
+        .values()
+        .flatten()
+        .filter(|it| it.policy.is_some())
+        .max_by_key(|it| it.final_height);
     let policy = newest.and_then(|it| it.policy);
     let status = json!({
         "cluster": cluster,
@@ -61,7 +64,10 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "replaceable": replaceable,
         "lost_blocks": lost_blocks,
         "policy": policy,
-        "replicas": reports,
+        "epoch": epoch,
+        "erasable": erasable,
+        "voters": Vec::from_iter(reports.ids().iter()),
+        "replicas": Vec::from_iter(reports.values()),
         "observers": observers,
         "archiver": archiver,
     });
@@ -76,7 +82,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     paragraphs.extend(policy.map(crate::member::describe_policy));
     paragraphs.push(match replaceable.len() {
         0 => "Replace no disk now: too few replicas hold the whole history.".into(),
-        all if all == reports.len() => "Any one disk may be replaced.".into(),
+        all if all == reports.ids().len() => "Any one disk may be replaced.".into(),
         _ => format!("One disk may be replaced, of {}.", name_replicas(&replaceable)),
     });
     paragraphs.extend(ranking("Heaviest", &reports, |usage| &usage.heaviest));
@@ -93,7 +99,7 @@ impl Args {
         }
         let configs = match &self.config {
             Some(config) => vec![config.clone()],
-            None => Layout(self.dir.clone()).configs().collect(),
+            None => Layout(self.dir.clone()).voters_configs(),
         };
         configs.iter().map(|path| Ok(Port::of(&Config::load(path, &[])?))).collect()
     }
@@ -105,7 +111,7 @@ fn examine(ports: &[Port]) -> Result<(Overview, Diagnosis)> {
     loop {
         let has_lasted = start.elapsed() >= STALL_MIN;
         let overview = survey(ports)?;
-        let diagnosis = Diagnosis::of(&overview.reports).with_observers(&overview.observers);
+        let diagnosis = Diagnosis::of(&overview.reports, &overview.observers);
         if diagnosis.health != Health::Stalled || has_lasted {
             return Ok((overview, diagnosis));
         }
@@ -120,8 +126,12 @@ pub(crate) fn survey(ports: &[Port]) -> Result<Overview> {
         Vec::from_iter(ask).into_iter().map(|asked| asked.join().expect("no panic")).collect()
     });
     let merged = answers.into_iter().reduce(|known, answer| match (known, answer) {
+        (Ok(known), Ok(answer)) if known.epoch != answer.epoch => {
+            Ok(std::cmp::max_by_key(known, answer, |it| it.epoch))
+        }
         (Ok(mut known), Ok(answer)) => {
-            for (known, report) in known.reports.iter_mut().zip(answer.reports) {
+            for (known, report) in known.reports.values_mut().zip(answer.reports.values().cloned())
+            {
                 *known = known.take().into_iter().chain(report).max_by_key(|report| report.at);
             }
             known.observers.extend(answer.observers);
@@ -136,27 +146,29 @@ pub(crate) fn survey(ports: &[Port]) -> Result<Overview> {
         .unwrap_or_else(|| Err(anyhow!("found no replica to ask: give --config, --admin or --dir")))
 }
 
-fn table(reports: &[Option<Report>], observers: &[ObserverReport]) -> String {
+fn table(reports: &Reports, observers: &[ObserverReport]) -> String {
     // After a recovery, terms are long.
-    let terms = reports.iter().flatten().map(|report| report.term.to_string().len());
+    let terms = reports.values().flatten().map(|report| report.term.to_string().len());
     let width = terms.fold(6, Ord::max) + 1;
     let heading = format!(
         "replica  role       {:>width$}     ordered    executed       final  state digest  release   runs rules",
         "term"
     );
-    let observers = observers.iter().map(|it| (it.id.index(), &it.report));
-    let rows = reports.iter().enumerate().chain(observers).map(|(id, report)| match report {
-        Some(report) => format!("{id:>7}  {}", row(report, id >= reports.len(), width)),
+    let role = |it: &ObserverReport| if it.is_released { "released" } else { "observer" };
+    let observers = observers.iter().map(|it| (it.id.0, &it.report, Some(role(it))));
+    let voters = reports.iter().map(|(id, report)| (id.0, report, None));
+    let rows = voters.chain(observers).map(|(id, report, observing)| match report {
+        Some(report) => format!("{id:>7}  {}", row(report, observing, width)),
         None => format!("{id:>7}  unreachable"),
     });
     format!("{heading}\n{}", Vec::from_iter(rows).join("\n"))
 }
 
 /// The first few parties for each resource or reason, with their rates summed over the replicas.
-fn ranking(title: &str, reports: &[Option<Report>], of: fn(&Summary) -> &[Rate]) -> Option<String> {
+fn ranking(title: &str, reports: &Reports, of: fn(&Summary) -> &[Rate]) -> Option<String> {
     const NAMED_MAX: usize = 3;
     let mut sums = BTreeMap::<&str, BTreeMap<Party, f64>>::new();
-    for rate in reports.iter().flatten().flat_map(|report| of(&report.usage)) {
+    for rate in reports.values().flatten().flat_map(|report| of(&report.usage)) {
         *sums.entry(&rate.what).or_default().entry(rate.party).or_default() += rate.per_second;
     }
     let line = |(what, parties): (&str, BTreeMap<Party, f64>)| {
@@ -170,9 +182,9 @@ fn ranking(title: &str, reports: &[Option<Report>], of: fn(&Summary) -> &[Rate])
     (!lines.is_empty()).then(|| format!("{title}, per second:{lines}"))
 }
 
-fn row(report: &Report, is_observer: bool, term_width: usize) -> String {
+fn row(report: &Report, observing: Option<&str>, term_width: usize) -> String {
     let role = match report.standing {
-        Standing::Active if is_observer => "observer",
+        Standing::Active if let Some(role) = observing => role,
         Standing::Active if report.leader == Some(report.id) => "leader",
         Standing::Active => "follower",
         Standing::Recovering => "suspect",
@@ -188,10 +200,10 @@ fn row(report: &Report, is_observer: bool, term_width: usize) -> String {
 }
 
 /// The rules in force, and whether newer ones are waiting for the operator.
-fn rules(reports: &[Option<Report>]) -> String {
-    let reached = reports.iter().flatten();
+fn rules(reports: &Reports) -> String {
+    let reached = reports.values().flatten();
     let in_force = reached.map(|report| report.versions.rules).max().unwrap_or_default();
-    let sets = reports.iter().map(|report| report.as_ref().map(|it| it.versions.supported_rules));
+    let sets = reports.values().map(|report| report.as_ref().map(|it| it.versions.supported_rules));
     let common = sets.reduce(|a, b| Some(a?.intersection(b?))).flatten();
     let sentence = format!("Rules version {in_force} is in force.");
     match common.map(|set| set.highest()).filter(|common| *common > in_force) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use kestrel_server::name_replicas;
-use kestrel_types::{ReplicaId, quorum};
+use kestrel_types::{ReplicaId, ReplicaSet, quorum};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
@@ -51,9 +51,10 @@ impl Unreachable {
 }
 
 /// Waits until a majority serves, and every other replica serves too or is unreachable. `probe` gives
-/// the progress of each replica, in the order of their ids.
+/// the progress of each of the `voters`, in the order of their ids.
 pub(crate) async fn wait_for_stragglers(
     deadline: Instant,
+    voters: ReplicaSet,
     probe: impl AsyncFn() -> Vec<Progress>,
 ) -> Result<Unreachable> {
     let mut announce_at = Some(Instant::now() + SILENCE_MAX);
@@ -61,8 +62,8 @@ pub(crate) async fn wait_for_stragglers(
     loop {
         let [unreachable, straggling, serving] =
             [Progress::Unreachable, Progress::Straggling, Progress::Serving].map(|wanted| {
-                let ids = (0..replicas.len() as u8).map(ReplicaId);
-                Vec::from_iter(ids.filter(|id| replicas[id.index()] == wanted))
+                let all = voters.iter().zip(&replicas);
+                Vec::from_iter(all.filter(|(_, it)| **it == wanted).map(|(id, _)| id))
             });
         if straggling.is_empty() && serving.len() >= quorum(replicas.len()) {
             return Ok(Unreachable(unreachable));

@@ -176,7 +176,7 @@ impl Client {
     /// Makes the call on one replica. `None` means that another may do better.
     pub(crate) async fn attempt<M: Clone, R, F>(
         &self,
-        (place, channel): (ReplicaId, Channel),
+        (id, channel): (ReplicaId, Channel),
         (message, method): (&M, &impl Fn(Channel, Request<M>) -> F),
         round: &mut Round,
         obstacle: &mut Obstacle,
@@ -184,14 +184,14 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        let (id, shared) = (self.0.endpoints[place.index()].id, &self.0.shared);
+        let shared = &self.0.shared;
         // What a replica said tells more than an attempt that the deadline cuts short.
         if !matches!(obstacle, Obstacle::TurnedAway(..)) {
             *obstacle = Obstacle::Unanswered(id);
         }
         let timeline = shared.token.timeline();
         let attempt = method(channel, self.0.bearer.sign(message.clone()));
-        let status = match self.watch_over(place, attempt).await {
+        let status = match self.watch_over(id, attempt).await {
             Some(Ok(response)) => {
                 shared.token.raise_checked(timeline, token_of(&response).unwrap_or_default());
                 return Ok(Some(response.into_inner()));

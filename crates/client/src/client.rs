@@ -5,19 +5,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_types::{
-    ClusterId, ClusterKeys, Height, Identity, MemberKey, REPLICAS_MAX, ReadToken, ReplicaId,
-    TimelineId,
-};
+use kestrel_types::{ClusterId, Height, Identity, MemberKey, ReadToken, ReplicaId, TimelineId};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
     Error, Obstacle, Options, Profile, Troubles,
-    driver::{Driver, Routes},
+    directory::Directory,
+    driver::{Asked, Driver, Routes},
     link::Bearer,
     protocol::{Protocol, Shared},
     signer::Signer,
-    tls::Endpoint,
+    tls::Dialer,
     waiters::Waiters,
 };
 
@@ -37,23 +35,12 @@ pub(crate) struct Inner {
     pub(crate) routes: watch::Receiver<Routes>,
     pub(crate) bearer: Bearer,
     pub(crate) waiters: Waiters,
-    pub(crate) keys: ClusterKeys,
+    pub(crate) directory: Arc<Directory>,
+    cluster: ClusterId,
     identity: Identity,
-    /// The replicas that it asks itself.
-    pub(crate) endpoints: Vec<Endpoint>,
-    /// Those of the whole profile.
-    all_endpoints: Vec<Endpoint>,
     /// A client of the observers alone, which reads try first.
     pub(crate) observers: Option<Client>,
     pub(crate) started: Instant,
-}
-
-/// Which of the profile's replicas a client asks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Asked {
-    Voters,
-    Observers,
-    Only(ReplicaId),
 }
 
 /// What a client has met so far.
@@ -76,7 +63,7 @@ impl Client {
     ///
     /// Outside a Tokio runtime.
     pub fn new(profile: &Profile, key: MemberKey, options: Options) -> Result<Self, Error> {
-        Ok(Self::connect(profile, &key, Endpoint::all(profile, Some(&key), None)?, options))
+        Self::connect(profile, &key, None, options)
     }
 
     /// Likewise, for a cluster that requires members' client certificates. `certificate` is the PEM
@@ -87,110 +74,66 @@ impl Client {
         certificate: &str,
         options: Options,
     ) -> Result<Self, Error> {
-        Ok(Self::connect(
-            profile,
-            &key,
-            Endpoint::all(profile, Some(&key), Some(certificate))?,
-            options,
-        ))
+        Self::connect(profile, &key, Some(certificate), options)
     }
 
     fn connect(
         profile: &Profile,
         key: &MemberKey,
-        endpoints: Vec<Endpoint>,
+        certificate: Option<&str>,
         options: Options,
-    ) -> Self {
+    ) -> Result<Self, Error> {
+        let directory = Directory::new(profile, Dialer::new(profile, Some(key), certificate)?)?;
         let mut shared = Shared::new(options.bounded(), Arc::default());
         shared.signer = Signer::new(key, profile.cluster, options.signature_lifetime);
         let timeline = profile.timeline.clone().unwrap_or_default();
         for term in timeline.branch_points.iter().map(|it| it.term).chain([timeline.first_term]) {
             shared.token.enter(TimelineId::of(profile.cluster, term));
         }
-        Self::start(
-            shared,
-            Bearer::new(key),
-            profile.keys(),
-            key.identity,
-            endpoints,
-            Asked::Voters,
-        )
+        Ok(Self::start(shared, Bearer::new(key), key.identity, directory, Asked::Voters))
     }
 
     /// A client that asks only `replica`, over a connection of its own, to compare replicas. It
     /// shares this one's read token.
     pub fn pinned(&self, replica: ReplicaId) -> Self {
-        let Inner { shared, bearer, keys, identity, all_endpoints: endpoints, .. } = &*self.0;
+        let Inner { shared, bearer, identity, directory, .. } = &*self.0;
         let mut own = Shared::new(shared.options, shared.token.clone());
         own.signer = shared.signer.clone();
         own.coverage = shared.coverage.clone();
-        Self::start(
-            own,
-            bearer.clone(),
-            keys.clone(),
-            *identity,
-            endpoints.clone(),
-            Asked::Only(replica),
-        )
+        Self::start(own, bearer.clone(), *identity, directory.clone(), Asked::Only(replica))
     }
 
     fn start(
         shared: Shared,
         bearer: Bearer,
-        keys: ClusterKeys,
         identity: Identity,
-        all_endpoints: Vec<Endpoint>,
+        directory: Arc<Directory>,
         asked: Asked,
     ) -> Self {
-        let is_observer = |endpoint: &Endpoint| !keys.roster().voters().contains(endpoint.id);
+        let known = directory.known();
         let has_observers = asked == Asked::Voters
             && shared.options.prefer_observers
-            && all_endpoints.iter().any(is_observer);
+            && !known.profile.observers.ids().is_empty();
         let observers = has_observers.then(|| {
             let mut own = Shared::new(shared.options, shared.token.clone());
             own.coverage = shared.coverage.clone();
-            Self::start(
-                own,
-                bearer.clone(),
-                keys.clone(),
-                identity,
-                all_endpoints.clone(),
-                Asked::Observers,
-            )
+            Self::start(own, bearer.clone(), identity, directory.clone(), Asked::Observers)
         });
-        let mut endpoints = all_endpoints.clone();
-        endpoints.retain(|endpoint| match asked {
-            Asked::Voters => !is_observer(endpoint),
-            Asked::Observers => is_observer(endpoint),
-            // A voter keeps its place, by which the others speak of it.
-            Asked::Only(id) => {
-                endpoint.id == id || !is_observer(endpoint) && id.index() < REPLICAS_MAX
-            }
-        });
-        // A route compares only so many, so each client takes its own sample of them.
-        while endpoints.len() > REPLICAS_MAX {
-            endpoints.remove(rand::random_range(..endpoints.len()));
-        }
         let shared = Arc::new(shared);
-        let is_allowed =
-            |endpoint: &Endpoint| !matches!(asked, Asked::Only(id) if id != endpoint.id);
-        let allowed = Vec::from_iter(endpoints.iter().map(is_allowed));
-        let protocol = Protocol::new(Instant::now(), shared.clone(), &allowed, rand::random());
+        let protocol = Protocol::new(Instant::now(), shared.clone(), &[], rand::random());
         let (nudges, nudged) = mpsc::channel(1);
         let (publisher, routes) = watch::channel(Routes::default());
-        tokio::spawn(
-            Driver::new(protocol, bearer.clone(), endpoints.clone(), publisher).run(nudged),
-        );
+        let driver = Driver::new(protocol, bearer.clone(), (directory.clone(), asked), publisher);
+        tokio::spawn(driver.run(nudged));
         Self(Arc::new(Inner {
             shared,
             nudges,
             routes,
             bearer,
             waiters: Waiters::new(),
-            keys,
+            directory,
+            cluster: known.keys.cluster,
             identity,
-            endpoints,
-            all_endpoints,
             observers,
             started: Instant::now(),
         }))
@@ -214,7 +157,7 @@ impl Client {
 
     /// The cluster that it speaks to.
     pub fn cluster(&self) -> ClusterId {
-        self.0.keys.cluster
+        self.0.cluster
     }
 
     /// The member and key that the client acts with.
@@ -248,14 +191,7 @@ impl Client {
     /// What the client has met so far.
     pub fn stats(&self) -> Stats {
         Stats {
-            replica: self
-                .0
-                .routes
-                .borrow()
-                .view
-                .usable
-                .first()
-                .map(|place| self.0.endpoints[place.index()].id),
+            replica: self.0.routes.borrow().view.usable.first().copied(),
             overloads: self.0.shared.overloads.load(Ordering::Relaxed),
             failovers: self.0.shared.failovers(),
             send_interval_max: Duration::from_micros(

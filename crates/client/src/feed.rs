@@ -250,6 +250,8 @@ mod tests {
             replicas: vec![],
             observers: Default::default(),
             timeline: None,
+            handovers: Vec::new(),
+            handovers_file: None,
         };
         let key = format!("kestrel_1_1_{:064}", 0).parse().unwrap();
         let options = Options { deadline: Duration::ZERO, ..Options::default() };

@@ -5,7 +5,23 @@ use kestrel_api::pb::{self, operator_client::OperatorClient};
 use kestrel_types::ReplicaId;
 use tonic::{Status, transport::Channel};
 
-use crate::{Profile, tls::Endpoint};
+use crate::{Error, Profile, directory::Directory, tls::Dialer};
+
+/// The profile with all the handovers that any replica in reach knows of, whether the cluster serves or not.
+pub async fn refresh_profile(
+    profile: &Profile,
+    certificate: Option<&str>,
+) -> Result<Profile, Error> {
+    let directory = Directory::new(profile, Dialer::new(profile, None, certificate)?)?;
+    loop {
+        let known = directory.known();
+        let ask = |it: &crate::tls::Endpoint| directory.clone().ask(it.clone().connect_unproven());
+        tokio::task::JoinSet::from_iter(known.endpoints.values().map(ask)).join_all().await;
+        if directory.known().keys == known.keys {
+            return Ok(known.profile.clone());
+        }
+    }
+}
 
 /// Makes one `Operator.Bootstrap` call to one replica. `kestrel bootstrap` knows when that is safe.
 pub async fn bootstrap_replica(
@@ -42,10 +58,13 @@ async fn connect(
     certificate: Option<&str>,
     replica: ReplicaId,
 ) -> Result<OperatorClient<Channel>, Status> {
-    let endpoints = Endpoint::all(profile, None, certificate)
-        .map_err(|it| Status::invalid_argument(it.to_string()))?;
-    let endpoint = endpoints.into_iter().find(|it| it.id == replica);
-    let endpoint = endpoint.ok_or_else(|| Status::invalid_argument("there is no such replica"))?;
+    let replicas = profile.all_replicas();
+    let found = replicas
+        .get(replica)
+        .ok_or_else(|| Status::invalid_argument("there is no such replica"))?;
+    let endpoint =
+        Dialer::new(profile, None, certificate).and_then(|it| it.endpoint(replica, found));
+    let endpoint = endpoint.map_err(|it| Status::invalid_argument(it.to_string()))?;
     let channel = endpoint.connect().await.map_err(|error| Status::from_error(error.into()))?;
     Ok(OperatorClient::new(channel))
 }

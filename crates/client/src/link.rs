@@ -17,9 +17,10 @@ use tokio_stream::{Stream, wrappers::ReceiverStream};
 use tonic::{Status, Streaming, metadata::AsciiMetadataValue, transport::Channel};
 
 use crate::{
+    directory::Directory,
     error::Trouble,
     protocol::{BATCHES_MAX, Event},
-    tls::Endpoint,
+    tls::{Endpoint, WrongKey},
 };
 
 pub(crate) fn ledger(channel: Channel) -> LedgerClient<Channel> {
@@ -54,6 +55,11 @@ fn root_cause(mut error: &(dyn std::error::Error + 'static)) -> Arc<str> {
         Some(io::ErrorKind::UnexpectedEof) => "the connection was closed".into(),
         _ => error.to_string().into(),
     }
+}
+
+fn has_wrong_key(error: &(dyn std::error::Error + 'static)) -> bool {
+    let causes = std::iter::successors(Some(error), |it| it.source());
+    causes.filter_map(|it| it.downcast_ref::<io::Error>()?.get_ref()).any(|it| it.is::<WrongKey>())
 }
 
 /// The reason for a failed call, in a few words.
@@ -94,12 +100,24 @@ fn submit(channel: &Channel, bearer: &Bearer) -> (Requests, Pending<Responses>) 
 pub(crate) struct Link(State);
 
 impl Link {
-    pub(crate) fn dial(endpoint: Endpoint, bearer: Bearer) -> Self {
+    /// A replica that has another key, or takes no stream, may know that the voters have changed. So it is asked.
+    pub(crate) fn dial(endpoint: Endpoint, bearer: Bearer, directory: Arc<Directory>) -> Self {
         Self(State::Opening(Box::pin(async move {
-            let connected = endpoint.connect().await;
-            let channel = connected.map_err(|error| Trouble::Unreachable(root_cause(&error)))?;
+            let channel = match endpoint.clone().connect().await {
+                Ok(channel) => channel,
+                Err(error) => {
+                    if has_wrong_key(&error) {
+                        tokio::spawn(directory.ask(endpoint.connect_unproven()));
+                    }
+                    return Err(Trouble::Unreachable(root_cause(&error)));
+                }
+            };
             let (requests, responses) = submit(&channel, &bearer);
-            Ok((channel, requests, responses.await?))
+            let responses = responses.await;
+            if matches!(responses, Err(Trouble::NotServing)) {
+                tokio::spawn(directory.ask(std::future::ready(Some(channel.clone()))));
+            }
+            Ok((channel, requests, responses?))
         })))
     }
 

@@ -7,8 +7,9 @@
 //! ca_certificate = """
 //! -----BEGIN CERTIFICATE-----
 //! ..."""
+//! handovers = ["<hex>"]             # only after the voters have changed
 //!
-//! [[replica]]                       # one for each, in the order of their ids
+//! [[replica]]                       # one for each founding voter, by id
 //! address = "10.0.0.1:7400"
 //! public_key = "<64 hex digits>"
 //!
@@ -27,9 +28,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use kestrel_api::handover;
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, REPLICAS_MAX, ReplicaId, ReplicaMap, Roster, Timeline,
-    VerifyingKey,
+    ClusterId, ClusterKeys, Digest, Handover, REPLICAS_MAX, ReplicaId, ReplicaMap, Roster,
+    Timeline, Unproven, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,12 +45,17 @@ pub struct Profile {
     /// The PEM certificate of the authority that signs the replicas' TLS certificates. It may be
     /// followed by others while one is being replaced.
     pub ca_certificate: String,
-    /// The voters, by id.
+    /// The founding voters, by id. [`voters`](Self::voters) gives the present ones.
     pub replicas: Vec<ReplicaProfile>,
     /// The replicas that only serve reads.
     pub observers: ReplicaMap<ReplicaProfile>,
     /// What the last recovery kept, if there has been one.
     pub timeline: Option<Timeline>,
+    /// The proof of each change of the voters, the oldest first.
+    pub handovers: Vec<Handover>,
+    /// Where a client keeps the handovers that it learns, so that its next run finds the cluster after
+    /// the profile's own replicas are gone.
+    pub handovers_file: Option<PathBuf>,
 }
 
 /// One replica as members know it.
@@ -78,6 +85,8 @@ struct ProfileText {
     #[serde(with = "hex")]
     cluster: [u8; 32],
     ca_certificate: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    handovers: Vec<String>,
     replica: Vec<ReplicaText>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     observer: Vec<ObserverText>,
@@ -111,9 +120,26 @@ impl ReplicaProfile {
 }
 
 impl Profile {
-    /// The voters, and then the observers.
-    pub fn all_replicas(&self) -> ReplicaMap<&ReplicaProfile> {
-        (0..).map(ReplicaId).zip(&self.replicas).chain(self.observers.iter()).collect()
+    /// The voters of the newest epoch that it knows. An address that the profile gives for one of them as
+    /// an observer goes before the roster's.
+    pub fn voters(&self) -> ReplicaMap<ReplicaProfile> {
+        let keys = self.keys();
+        let voter = |id: ReplicaId| {
+            let (public_key, entry) = (*keys.roster().key(id)?, &keys.roster().replicas[id]);
+            let own = self.observers.get(id).filter(|it| it.public_key == public_key);
+            let listed = Some(&entry.client_address).filter(|it| !it.is_empty());
+            let founding = self.replicas.get(id.index()).map(|it| &it.address);
+            let address = own.map(|it| &it.address).or(listed).or(founding)?.clone();
+            Some((id, ReplicaProfile { address, public_key }))
+        };
+        keys.roster().voters().iter().filter_map(voter).collect()
+    }
+
+    /// The [voters](Self::voters) and the observers.
+    pub fn all_replicas(&self) -> ReplicaMap<ReplicaProfile> {
+        let mut all = self.observers.clone();
+        self.voters().iter().for_each(|(id, voter)| all.insert(id, voter.clone()));
+        all
     }
 
     /// The name for a client to expect if it checks only a replica's TLS certificate. It does not
@@ -123,11 +149,16 @@ impl Profile {
         format!("replica-{replica}.kestrel")
     }
 
-    /// Reads a profile from a file.
+    /// Reads a profile from a file, and any later handovers from `FILE.handovers`.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ProfileError> {
         let path = path.as_ref();
         let text = fs::read_to_string(path);
-        Self::from_toml(&text.map_err(|error| ProfileError::Unreadable(path.into(), error))?)
+        let profile =
+            Self::from_toml(&text.map_err(|error| ProfileError::Unreadable(path.into(), error))?)?;
+        let (file, mut keys) = (path.with_added_extension("handovers"), profile.keys());
+        // It is only a cache, and may be of another cluster whose profile had this name.
+        drop(handover::load(&file, &mut keys));
+        Ok(Self { handovers: keys.handovers().to_vec(), handovers_file: Some(file), ..profile })
     }
 
     /// Parses a profile.
@@ -157,13 +188,25 @@ impl Profile {
             .ok_or_else(|| {
                 invalid("it must list its observers by rising id, from 7 to 31".into())
             })?;
-        Ok(Self {
+        let profile = Self {
             cluster: ClusterId(Digest(text.cluster)),
             ca_certificate: text.ca_certificate,
             replicas: replicas.collect::<Result<_, _>>()?,
             observers,
             timeline: text.timeline,
-        })
+            handovers: Vec::new(),
+            handovers_file: None,
+        };
+        let mut keys = profile.keys();
+        for (epoch, line) in text.handovers.iter().enumerate() {
+            let bad =
+                |why: String| invalid(format!("the handover that closes epoch {epoch}: {why}"));
+            match keys.extend(handover::from_hex(line).map_err(|why| bad(why.to_string()))?) {
+                Err(Unproven::OtherTimeline) => break,
+                extended => _ = extended.map_err(|why| bad(why.to_string()))?,
+            }
+        }
+        Ok(Self { handovers: keys.handovers().to_vec(), ..profile })
     }
 
     /// The text of the file.
@@ -180,6 +223,7 @@ impl Profile {
         let text = ProfileText {
             observer: observers.collect(),
             version: VERSION,
+            handovers: self.keys().handovers().iter().map(handover::to_hex).collect(),
             cluster: self.cluster.0.0,
             ca_certificate: self.ca_certificate.clone(),
             replica: replicas.collect(),
@@ -191,7 +235,9 @@ impl Profile {
     /// What receipts and proofs are checked against.
     pub fn keys(&self) -> ClusterKeys {
         let roster = Roster::founding(self.replicas.iter().map(|replica| replica.public_key));
-        ClusterKeys::new(self.cluster, roster).in_timeline(self.timeline.clone())
+        let mut keys = ClusterKeys::new(self.cluster, roster).in_timeline(self.timeline.clone());
+        _ = self.handovers.iter().try_for_each(|it| keys.extend(it.clone()).map(drop));
+        keys
     }
 }
 
@@ -214,6 +260,8 @@ mod tests {
             .into_iter()
             .collect(),
             timeline: Timeline::default().branch(Default::default(), Default::default(), 7),
+            handovers: Vec::new(),
+            handovers_file: None,
         }
     }
 

@@ -1,9 +1,11 @@
 //! Receipts and proofs of a balance. Each is checked against the profile's keys before it is
 //! returned, so it needs no trust in the replica that gave it.
 
+use std::sync::Arc;
+
 use kestrel_api::{Invalid, pb};
 use kestrel_types::{
-    AccountId, BalanceProof, ClusterKeys, Fact, Height, Place, ReadToken, Receipt,
+    AccountId, BalanceProof, ClusterKeys, Fact, Finality, Height, Place, ReadToken, Receipt,
 };
 
 use crate::{Client, Error, Freshness, call::ledger};
@@ -15,7 +17,8 @@ impl Client {
         let request = pb::GetReceiptRequest { height: place.height.0, index: place.index };
         let receipt =
             self.call(request, |to, it| async { ledger(to).get_receipt(it).await }).await?;
-        let (fact, receipt) = check_receipt(receipt, place, &self.0.keys)?;
+        let keys = self.keys_for(receipt.finality.clone()).await?;
+        let (fact, receipt) = check_receipt(receipt, place, &keys)?;
         self.observe(place.height.0);
         Ok((fact, receipt))
     }
@@ -32,9 +35,15 @@ impl Client {
             .read(freshness, request, |to, it| async { ledger(to).get_balance_proof(it).await })
             .await?;
         let height_min = read.token.map(|token| ReadToken(token).height());
-        let proof = check_balance_proof(proof, account, height_min, &self.0.keys)?;
+        let keys = self.keys_for(proof.finality.clone()).await?;
+        let proof = check_balance_proof(proof, account, height_min, &keys)?;
         self.finish_read(read, proof.finality.header.height.0);
         Ok(proof)
+    }
+
+    async fn keys_for(&self, finality: Option<pb::Finality>) -> Result<Arc<ClusterKeys>, Error> {
+        let finality = Finality::try_from(finality.unwrap_or_default())?;
+        self.keys_through(finality.certificate.claim.epoch).await
     }
 }
 

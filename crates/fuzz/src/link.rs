@@ -13,9 +13,8 @@ pub(crate) fn read(bytes: &[u8]) {
     assert!(transcript == Transcript::read(bytes, bytes.len() + 1));
     let Some(Transcript { from, envelopes, reports }) = transcript else { return };
     assert!(envelopes.iter().all(|envelope| envelope.route.from.replica == from));
-    let mut reports: Vec<_> = reports.into_iter().map(Some).collect();
-    reports.resize(3, None);
-    Diagnosis::of(&reports);
+    let (voters, mut reports) = (kestrel_types::ReplicaSet::first(3), reports.into_iter());
+    Diagnosis::of(&voters.map(|_| reports.next()), &[]);
 }
 
 pub(crate) fn links() -> Vec<Vec<u8>> {

@@ -29,14 +29,14 @@ async function poll() {
   setTimeout(poll, INTERVAL_MS);
 }
 
-function show({ cluster, replica, diagnosis, reports, observers = [], agreement }) {
+function show({ cluster, replica, diagnosis, epoch, voters: ids, reports, observers = [], agreement }) {
   document.querySelector("main").hidden = false;
-  byId("cluster").textContent = `cluster ${cluster.slice(0, 12)}, seen from replica ${replica}`;
+  byId("cluster").textContent = `cluster ${cluster.slice(0, 12)}, epoch ${epoch}, seen from replica ${replica}`;
   showHealth(diagnosis.health, diagnosis.summary);
   byId("advice").replaceChildren(...diagnosis.advice.map((text) => element("li", "", text)));
   const reached = reports.filter(Boolean);
   const scale = Math.max(8, ...reached.map((report) => report.ordered - report.final_height));
-  const voters = reports.map((report, id) => ({ id, report, votes: true }));
+  const voters = reports.map((report, nth) => ({ id: ids[nth], report, votes: true }));
   const rows = [...voters, ...observers].map((one, nth) => row(one, agreement[nth], scale));
   byId("replicas").replaceChildren(...rows);
   showLoad(reached);
@@ -50,10 +50,11 @@ function showHealth(health, summary) {
   byId("summary").textContent = summary;
 }
 
-function row({ id, report, votes }, agrees, scale) {
+function row({ id, report, votes, is_released: isReleased }, agrees, scale) {
   const cell = (className, ...children) => element("td", className, ...children);
   const voting = report?.leader === id ? "leader" : "follower";
-  const active = votes ? voting : "observer";
+  const observing = isReleased ? "released" : "observer";
+  const active = votes ? voting : observing;
   const role = report?.standing === "active" ? active : (report?.standing ?? "unreachable");
   const pill = element("span", `pill ${role}`, role.replace("_", " "));
   const head = [cell("", String(id)), cell("", pill)];

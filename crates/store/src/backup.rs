@@ -4,6 +4,7 @@
 //! snapshot-H    one or two snapshot files, as a replica keeps them
 //! blocks        frame(StoredBlock), ...    by height, with none left out but those in `holes`
 //! holes         frame("KSTL-HOL", version, Hole, ...)    only if it has any
+//! handovers     a line of hex for each change of the voters    only if there was any
 //! manifest      frame("KSTL-BAK", version, Manifest)
 //! ```
 //!

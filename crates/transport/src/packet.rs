@@ -108,8 +108,10 @@ pub(crate) struct Code {
 pub(crate) struct Report {
     /// If datagrams for it have lately been lost, how long those outages last.
     pub(crate) outage_ms: Option<u8>,
-    /// To each replica whose datagrams it is receiving.
-    pub(crate) round_trips_ms: Vec<Option<u16>>,
+    /// The replicas whose datagrams it is receiving.
+    pub(crate) heard: kestrel_types::ReplicaSet,
+    /// To each of those.
+    pub(crate) round_trips_ms: Vec<u16>,
 }
 
 /// The messages that have arrived whole. A receiver never discards what it has acknowledged.
@@ -165,8 +167,9 @@ mod tests {
         assert!(shard.bytes.len() <= SHARD_BYTES_MAX);
         assert!(codec::encode(&shard).len() <= shard.size());
 
+        let heard = (25..32).map(ReplicaId).collect();
         let report =
-            Report { outage_ms: Some(u8::MAX), round_trips_ms: vec![Some(count); REPLICAS_MAX] };
+            Report { outage_ms: Some(u8::MAX), heard, round_trips_ms: vec![count; REPLICAS_MAX] };
         let ack =
             Some(Ack { link: [0; 8], next: number, ranges: vec![index..count; ACK_RANGES_MAX] });
         let packet = Packet { number, report, ack, shards: Vec::new(), relayed: Vec::new() };

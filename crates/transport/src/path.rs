@@ -93,7 +93,8 @@ impl Path {
     /// The round trip from the peer to `other`, if datagrams are passing from there to the peer and
     /// from the peer to here.
     pub(crate) fn onward_ms(&self, now: Duration, other: ReplicaId) -> Option<u16> {
-        *self.report(now)?.round_trips_ms.get(other.index())?
+        let report = self.report(now)?;
+        report.round_trips_ms.get(report.heard.place(other)?).copied()
     }
 
     pub(crate) fn round_trip_ms(&self) -> u16 {

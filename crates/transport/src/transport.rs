@@ -75,6 +75,13 @@ impl Transport {
         Self { id, peers, uplink, system_calls, losses: Losses::default(), outputs: Vec::new() }
     }
 
+    /// Makes room for a peer, unless it has some.
+    pub fn add_peer(&mut self, id: ReplicaId) {
+        if self.peers.get(id).is_none() {
+            self.peers.insert(id, Peer::default());
+        }
+    }
+
     /// A stream to a peer has opened, or closed. What the one before had not delivered is lost.
     pub fn set_outbound(&mut self, to: ReplicaId, class: Class, key: Option<LinkKey>) {
         self.peers[to].senders[class as usize] = key.map(Sender::new);
@@ -323,9 +330,13 @@ impl Transport {
 
     fn report(&self, now: Duration) -> Report {
         let heard = |peer| self.path(peer).filter(|path| path.report(now).is_some());
-        let round_trips_ms =
-            self.peers.ids().span().map(|peer| heard(peer).map(Path::round_trip_ms)).collect();
-        Report { outage_ms: self.losses.outage_ms(), round_trips_ms }
+        let paths = self.ids().filter_map(|peer| Some((peer, heard(peer)?.round_trip_ms())));
+        let (ids, round_trips_ms): (Vec<_>, _) = paths.take(kestrel_types::REPLICAS_MAX).unzip();
+        Report {
+            outage_ms: self.losses.outage_ms(),
+            heard: ids.into_iter().collect(),
+            round_trips_ms,
+        }
     }
 
     fn path(&self, peer: ReplicaId) -> Option<&Path> {

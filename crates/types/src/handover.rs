@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Certificate, Claim, ClusterId, Digest, Epoch, EpochSpan, Finality, GlobalsProof, Header,
     Height, ReplicaId, ReplicaSet, Roster, RosterId, Signature, Timeline, Unproven, Verifier,
-    state_digest,
+    VerifyingKey, state_digest,
 };
 
 /// The old voters' proof that their epoch has ended, and of who votes in the next. It shows no row,
@@ -119,6 +119,17 @@ impl ClusterKeys {
         }
         self.handovers.push(handover);
         Ok(true)
+    }
+
+    /// Forgets all but the first `count` handovers.
+    pub fn truncate(&mut self, count: usize) {
+        self.handovers.truncate(count);
+    }
+
+    /// Whether this replica was a voter of any known epoch, with this key.
+    pub fn has_voted(&self, id: ReplicaId, key: &VerifyingKey) -> bool {
+        let later = self.handovers.iter().map(|it| &it.roster);
+        [&self.founding].into_iter().chain(later).any(|it| it.voting_key(id) == Some(key))
     }
 
     fn closing(&self, epoch: Epoch) -> Option<&Handover> {

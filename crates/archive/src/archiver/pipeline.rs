@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use kestrel_client::Error;
 use kestrel_store::history::StoredBlock;
-use kestrel_types::{Header, Height};
+use kestrel_types::{Header, Height, Verifier};
 
 use super::{
     RETRY_PAUSE, Session,
@@ -103,7 +103,13 @@ fn check(
     fetched: &Receiver<Vec<StoredBlock>>,
     next: &Sender<Run>,
 ) -> Result<()> {
+    let mut archived = session.archive.extend(session.source.keys.clone())?.epoch();
     for blocks in fetched {
+        let keys = session.source.keys_for(blocks.last().and_then(|it| it.certificate.as_ref()))?;
+        for handover in keys.handovers_after(archived) {
+            session.persist(|| session.archive.write_handover(handover))?;
+        }
+        archived = archived.max(keys.epoch());
         if next.send(session.source.check(blocks)?).is_err() {
             break;
         }

@@ -1,5 +1,7 @@
 //! What the archiver asks of the cluster. The client chooses the replica, and moves on if that fails.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::{Client, Error, Profile};
 use kestrel_ledger::Ledger;
@@ -8,7 +10,8 @@ use kestrel_store::{
     snapshot::{Anchor, Summary},
 };
 use kestrel_types::{
-    Claim, ClusterKeys, FinalBlock, Finality, Header, Height, ReplicaId, RulesSet, Verifier, codec,
+    Certificate, ClusterKeys, Epoch, FinalBlock, Finality, Header, Height, ReplicaId, RulesSet,
+    Verifier, codec,
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -36,13 +39,16 @@ impl Run {
 pub(super) struct Source<'a> {
     connect: &'a Connect,
     client: Mutex<Client>,
+    /// Those of the first epoch. The client knows the later ones.
     pub(super) keys: ClusterKeys,
 }
 
 impl<'a> Source<'a> {
     pub(super) fn connect(connect: &'a Connect) -> Result<Self> {
         let (client, profile) = RUNTIME.block_on(async { connect() })?;
-        Ok(Self { connect, client: Mutex::new(client), keys: profile.keys() })
+        let mut keys = profile.keys();
+        keys.truncate(0);
+        Ok(Self { connect, client: Mutex::new(client), keys })
     }
 
     pub(super) fn reconnect(&self) -> Result<()> {
@@ -56,11 +62,21 @@ impl<'a> Source<'a> {
         self.client.lock().clone()
     }
 
+    /// Keys that reach the epoch of this certificate.
+    pub(super) fn keys_for(&self, certificate: Option<&Certificate>) -> Result<Arc<ClusterKeys>> {
+        let epoch = certificate.map_or(Epoch::FIRST, |it| it.claim.epoch);
+        Ok(RUNTIME.block_on(self.client().keys_through(epoch))?)
+    }
+
+    fn verify(&self, finality: &Finality) -> Result<()> {
+        Ok(finality.verify(&*self.keys_for(Some(&finality.certificate))?)?)
+    }
+
     /// A header at or above every block that was final before this call.
     pub(super) fn head(&self) -> Result<Finality> {
         let (_, finality) = RUNTIME.block_on(self.client().header(None))?;
         let finality = finality.context("the cluster has certified no block yet")?;
-        finality.verify(&self.keys).context("the cluster's newest header is not certified")?;
+        self.verify(&finality).context("the cluster's newest header is not certified")?;
         Ok(finality)
     }
 
@@ -98,7 +114,7 @@ impl<'a> Source<'a> {
     /// Fetches a snapshot, and checks its sums.
     pub(super) fn snapshot(&self, summary: Summary) -> Result<(Ledger, Anchor)> {
         let (client, height) = (self.client(), summary.anchor.header().height);
-        summary.anchor.finality().map(|it| it.verify(&self.keys)).transpose()?;
+        summary.anchor.finality().map(|it| self.verify(it)).transpose()?;
         let chunk = |index| RUNTIME.block_on(client.export_snapshot(height, Some(index)));
         let chunks = (0..summary.chunks).map(|index| Ok(vec![chunk(index)?.into()]));
         Ok((assemble(&summary, chunks)?, summary.anchor))
@@ -137,7 +153,7 @@ impl<'a> Source<'a> {
             *last = last.take().or(certificate.clone());
             Ok(blocks)
         };
-        best_copy(stored, copy_at, &self.keys)
+        best_copy(stored, copy_at, &*self.keys_for(certificate.as_ref())?)
     }
 }
 
@@ -171,11 +187,14 @@ fn best_copy(
 /// Checks the chain of headers and every certificate, and decodes the blocks that fit their headers.
 fn prove(stored: Vec<StoredBlock>, keys: &ClusterKeys) -> Result<Run> {
     let check = |(at, block): (usize, &StoredBlock)| {
-        let (height, claim) = (block.header.height, Claim::of(&block.header));
-        let is_parent = stored.get(at + 1).is_none_or(|next| next.header.parent == claim.header);
+        let (height, hash) = (block.header.height, block.header.hash());
+        let is_parent = stored.get(at + 1).is_none_or(|next| next.header.parent == hash);
         ensure!(is_parent, "the chain of headers breaks at height {height}");
         if let Some(certificate) = &block.certificate {
-            ensure!(certificate.claim == claim, "block {height} has another block's certificate");
+            ensure!(
+                certificate.claim.certifies(&block.header),
+                "block {height} has another block's certificate"
+            );
             certificate.verify(keys).with_context(|| format!("block {height}"))?;
         }
         Ok(())
@@ -237,7 +256,7 @@ mod tests {
         let id = BlockId { term: Term(1), height: Height(1) };
         let block = |salt| Block { id, bytes: Block::pack(Timestamp(1), &[salt; 32], &[]) };
         let executed = genesis().execute(&[block(0)]).remove(0);
-        let claim = Claim::of(&executed.header);
+        let claim = kestrel_types::Claim::of(&executed.header);
         let copy = |salt, signatures| {
             let signers = (0..signatures).map(ReplicaId).zip(&signers);
             let signatures = signers.map(|(id, key)| (id, claim.sign(cluster, key))).collect();

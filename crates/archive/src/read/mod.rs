@@ -99,6 +99,8 @@ impl Reader {
         }
         ensure!(last >= first, empty);
         let end = finality_of(&archive.blocks_at(last)?)?;
+        // Only now, since the archiver writes a handover before the blocks that need it.
+        let keys = archive.extend(keys)?;
         end.verify(&keys).context("the archive's last header is not certified")?;
         Ok(Self { archive, keys, snapshots, first, end })
     }

@@ -4,6 +4,7 @@
 //! cluster/ID.HASH                                  whose archive it is
 //! start/HEIGHT.HASH                                its first block
 //! timelines/N.HASH                                 the timeline that its Nth recovery began
+//! handovers/EPOCH.HASH                             the proof of the voters that followed that epoch
 //! blocks/A/B/FIRST-LAST-TERM-TIME-AFTER.HASH       a pack: consecutive blocks that end at a certificate
 //! snapshots/HEIGHT-TERM-TIME.HASH                  a snapshot's summary, and the names of its parts
 //! state/HEIGHT/N.HASH                              one part of a snapshot
@@ -25,8 +26,8 @@ mod snapshots;
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use kestrel_types::{ClusterId, Timeline};
+use anyhow::{Context, Result, ensure};
+use kestrel_types::{ClusterId, ClusterKeys, Handover, Timeline};
 
 pub use self::{
     alarms::{Alarm, AlarmKind},
@@ -41,6 +42,7 @@ pub(crate) use self::{
 };
 
 const CLUSTER: &str = "cluster";
+const HANDOVERS: &str = "handovers";
 const START: &str = "start";
 const TIMELINES: &str = "timelines";
 
@@ -121,10 +123,29 @@ impl Archive {
         Ok(())
     }
 
+    /// Keeps the proof of a change of the voters. It must come before any block that the new ones signed.
+    pub(crate) fn write_handover(&self, handover: &Handover) -> Result<()> {
+        self.copies.put(&format!("{HANDOVERS}/{:06}", handover.header.epoch.0), handover).map(drop)
+    }
+
+    /// The profile's keys, with those of the later epochs of the archive's timeline.
+    pub(crate) fn extend(&self, mut keys: ClusterKeys) -> Result<ClusterKeys> {
+        let timeline = keys.timeline.take();
+        for name in self.list(HANDOVERS)?.objects.into_keys() {
+            let handover: Handover = self.copies.get(&name)?;
+            if self.timeline.admits_final(&handover.finality()) {
+                keys.extend(handover)
+                    .with_context(|| format!("{name} does not follow from the profile"))?;
+            }
+        }
+        keys.timeline = timeline;
+        Ok(keys)
+    }
+
     /// The names of the small objects that say how to read the others.
     pub(crate) fn records(&self) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        for directory in [CLUSTER, START, TIMELINES, alarms::ALARMS, alarms::RESOLVED] {
+        for directory in [CLUSTER, START, HANDOVERS, TIMELINES, alarms::ALARMS, alarms::RESOLVED] {
             names.extend(self.list(directory)?.objects.into_keys());
         }
         Ok(names)

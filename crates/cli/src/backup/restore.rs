@@ -24,9 +24,9 @@ use kestrel_server::{
 use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, ClusterKeys, Effect,
-    FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey, Operation,
-    Outcome, Parcel, Power, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term, Ticket,
-    TimelineId, Timestamp, Warrant, codec, quorum,
+    Epoch, FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey,
+    Operation, Outcome, Parcel, Power, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term,
+    Ticket, TimelineId, Timestamp, Warrant, codec, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -71,7 +71,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (layout, mut sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     ensure_empty(&layout.0)?;
     let old = args.cluster.load()?;
-    if requires_certificates(&args.cluster.layout(), old.replicas.len()) {
+    if requires_certificates(&args.cluster.layout()) {
         sites.iter_mut().for_each(|site| site.requires_member_certificates = true);
     }
     let Source { backup, is_given_up, may_lower_floor } = open(args, old.keys())?;
@@ -200,8 +200,8 @@ struct Source {
 ///
 /// It reads that one key alone. The rest may make sense only to another release, on the replica's own
 /// machine, or with its `--set`.
-fn requires_certificates(old: &Layout, replicas: usize) -> bool {
-    (0..replicas as u8).map(|id| old.config(ReplicaId(id))).any(|path| {
+fn requires_certificates(old: &Layout) -> bool {
+    old.configs().any(|path| {
         let table = match fs::read_to_string(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return false,
             text => text.ok().and_then(|text| text.parse::<toml::Table>().ok()),
@@ -319,8 +319,9 @@ fn replace_operator_keys(
     Ok((FinalBlock { executed, certificate: None }, [new, archiver]))
 }
 
-/// Replaces the old cluster's signatures with those of a majority of the new one.
+/// Replaces the old cluster's signatures with those of a majority of the new one's first epoch.
 fn endorse(certificate: &mut Certificate, cluster: ClusterId, keys: &[SigningKey]) {
+    certificate.claim.epoch = Epoch::FIRST;
     let signers = (0..).map(ReplicaId).zip(&keys[..quorum(keys.len())]);
     certificate.signatures =
         signers.map(|(id, key)| (id, certificate.claim.sign(cluster, key))).collect();

@@ -12,7 +12,7 @@ use kestrel_store::{
     history::StoredBlock,
     snapshot::{self, Draft, Summary},
 };
-use kestrel_types::{Height, MemberId, ReplicaId, RulesSet, RulesVersion, Verifier, codec};
+use kestrel_types::{Height, MemberId, ReplicaSet, RulesSet, RulesVersion, Verifier, codec};
 use serde_json::json;
 
 use super::name_missing;
@@ -55,11 +55,13 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let (_, end) = client.header(None).await?;
     let end = end.context("the cluster has certified no block yet")?;
     end.header.require_rules(RulesSet::KNOWN)?;
+    let keys = client.keys_through(end.certificate.claim.epoch).await?;
+    kestrel_api::handover::save(&args.out.join(Backup::HANDOVERS_FILE), keys.handovers())?;
 
     // Every backup reaches back to its own snapshot, so that it can be restored alone.
     let held = if args.recent { newest } else { earlier.map_or(Height(0), |end| end.height) };
     let from = held.min(newest).next();
-    let replicas = args.accept_missing.then_some(keys()?.voters().len());
+    let replicas = args.accept_missing.then_some(keys.voters());
     let Copied { first, holes, is_whole } =
         copy_blocks(client, &disk, from, end.header.height, replicas).await?;
     ensure!(
@@ -85,7 +87,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         snapshots.insert(0, founded);
     }
     let (height, manifest) = (end.header.height, Manifest { snapshots, first, end });
-    let mut backup = Backup::unfinished(disk.clone(), manifest.clone(), keys()?)?;
+    let mut backup = Backup::unfinished(disk.clone(), manifest.clone(), (*keys).clone())?;
     earlier.map(|end| backup.follow(end)).transpose()?;
     backup.verify(backup.newest_snapshot(), |_| Ok(()))?;
     if !json {
@@ -158,14 +160,14 @@ struct Copied {
     is_whole: bool,
 }
 
-/// Copies as many of these blocks as the cluster keeps. Given the number of `replicas`, it goes on
+/// Copies as many of these blocks as the cluster keeps. Given the `replicas`, it goes on
 /// without those that none of them sends.
 async fn copy_blocks(
     client: &Client,
     disk: &RealDisk,
     from: Height,
     through: Height,
-    replicas: Option<usize>,
+    replicas: Option<ReplicaSet>,
 ) -> Result<Copied> {
     // The blocks since the last certificate are not written yet, since a hole may follow them.
     let (mut writer, mut next, mut unproven) = (BlockWriter::create(disk)?, from, Vec::new());
@@ -217,11 +219,11 @@ fn proven(blocks: &[StoredBlock]) -> usize {
 }
 
 /// Gives these blocks the certificates that any replica holds. One that lagged keeps only a few.
-async fn add_certificates(client: &Client, replicas: usize, blocks: &mut [StoredBlock]) {
+async fn add_certificates(client: &Client, replicas: ReplicaSet, blocks: &mut [StoredBlock]) {
     let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
     let (first, last) = (first.header.height, last.header.height);
     let ask = async |id| {
-        let (client, mut from, mut found) = (client.pinned(ReplicaId(id)), first, Vec::new());
+        let (client, mut from, mut found) = (client.pinned(id), first, Vec::new());
         while from <= last
             && let Ok(page) = client.export_history_at_hand(from, last).await
             && let Ok(page) = decode(&page)
@@ -232,8 +234,7 @@ async fn add_certificates(client: &Client, replicas: usize, blocks: &mut [Stored
         }
         found
     };
-    for (header, certificate) in join_all((0..replicas as u8).map(ask)).await.into_iter().flatten()
-    {
+    for (header, certificate) in join_all(replicas.iter().map(ask)).await.into_iter().flatten() {
         if let Some(block) = blocks.iter_mut().find(|it| it.header == header) {
             block.certificate = Some(certificate);
         }
@@ -243,14 +244,12 @@ async fn add_certificates(client: &Client, replicas: usize, blocks: &mut [Stored
 /// Each replica may lack other blocks, so all are asked for the first that they hold.
 async fn lowest_at_hand(
     client: &Client,
-    replicas: usize,
+    replicas: ReplicaSet,
     from: Height,
     through: Height,
 ) -> Result<Vec<StoredBlock>> {
-    let ask = async |id| {
-        decode(&client.pinned(ReplicaId(id)).export_history_at_hand(from, through).await?)
-    };
-    let mut pages = join_all((0..replicas as u8).map(ask)).await;
+    let ask = async |id| decode(&client.pinned(id).export_history_at_hand(from, through).await?);
+    let mut pages = join_all(replicas.iter().map(ask)).await;
     let start =
         |page: &Vec<StoredBlock>| page.first().map_or(through.next(), |it| it.header.height);
     pages.sort_by_key(|page| page.as_ref().map_or(Height(u64::MAX), start));

@@ -125,14 +125,14 @@ async fn wait_until_serving(configs: &[Config]) -> Result<ReplicaId> {
         };
         let leader_of =
             |report: &Option<Report>| report.as_ref().filter(|report| report.serving)?.leader;
-        let leader = leader_of(&overview.reports[0]);
+        let leader = overview.reports.values().next().and_then(leader_of);
         if let Some(leader) =
-            leader.filter(|_| overview.reports.iter().all(|one| leader_of(one) == leader))
+            leader.filter(|_| overview.reports.values().all(|one| leader_of(one) == leader))
         {
             return Ok(leader);
         }
         if Instant::now() >= explain_at {
-            let Diagnosis { summary, advice, .. } = Diagnosis::of(&overview.reports);
+            let Diagnosis { summary, advice, .. } = Diagnosis::of(&overview.reports, &[]);
             eprintln!("Still waiting. {summary}\n{}", advice.join("\n"));
             explain_at += TIMEOUT;
         }

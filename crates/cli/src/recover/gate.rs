@@ -45,7 +45,7 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     if let Some(proposed) = args.warrant.propose(|| subject(&layout, args.key.as_deref()), json)? {
         return Ok(proposed);
     }
-    let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref())?;
+    let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
     let opened = replicas.set_closed(&layout, None).await;
     opened
         .context("these replicas may still be closed, and the others are open. Run this again")?;
@@ -75,7 +75,7 @@ impl Replicas {
             let question = SetClosedRequest { warrant: self.warrant.clone(), ..Default::default() };
             let challenge = self.call_gate(id, question).await?;
             let order = lockout_order(self.profile.cluster, challenge, only_key);
-            let signature = self.keys[id.index()].sign(&order).to_bytes().into();
+            let signature = self.keys[id].sign(&order).to_bytes().into();
             self.call_gate(
                 id,
                 SetClosedRequest {
@@ -86,9 +86,9 @@ impl Replicas {
             )
             .await
         };
-        let answers = join_all((0..self.keys.len() as u8).map(ReplicaId).map(order)).await;
-        let failures = answers.iter().enumerate().filter_map(|(id, answer)| {
-            let address = &self.profile.replicas[id].address;
+        let answers = join_all(self.keys.ids().iter().map(order)).await;
+        let failures = self.keys.ids().iter().zip(&answers).filter_map(|(id, answer)| {
+            let address = &self.profile.voters()[id].address;
             answer.as_ref().err().map(|error| format!("\n  replica {id} at {address}: {error:#}"))
         });
         let failures = String::from_iter(failures);

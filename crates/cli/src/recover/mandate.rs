@@ -5,7 +5,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use kestrel_client::Profile;
 use kestrel_server::{Config, NEEDS_ORDER, read_approvers};
-use kestrel_types::{ClusterId, MemberId, MemberKey, Power, ReplicaId, SigningKey, Warrant};
+use kestrel_types::{
+    ClusterId, MemberId, MemberKey, Power, ReplicaMap, ReplicaSet, SigningKey, Warrant,
+};
 
 use crate::{layout::Layout, member::session::read_key};
 
@@ -26,21 +28,21 @@ pub(super) fn subject(layout: &Layout, holder: Option<&Path>) -> Result<(Cluster
 /// For each replica, the key of the warrant's holder, or without a warrant the replica's own.
 pub(super) fn signers(
     layout: &Layout,
-    replicas: usize,
+    replicas: ReplicaSet,
     warrant: Option<&Warrant>,
     holder: Option<&Path>,
-) -> Result<Vec<SigningKey>> {
+) -> Result<ReplicaMap<SigningKey>> {
     let Some(warrant) = warrant else {
         let own = |id| {
             ensure!(read_approvers(&layout.replica(id))?.is_none(), NEEDS_ORDER);
             let key = Config::load(&layout.config(id), &[]).and_then(|it| it.read_signing_key());
             key.context("this takes a copy of each replica's directory, without its data")
         };
-        return (0..replicas as u8).map(ReplicaId).map(own).collect();
+        return replicas.iter().map(|id| Ok((id, own(id)?))).collect();
     };
     let holder = operator_key(layout, holder)?;
     let is_its = holder.public_key().map(Power::Recover) == Some(warrant.power);
     let signer = holder.signer.filter(|_| is_its);
     let signer = signer.context("the order does not let this key recover or open the cluster")?;
-    Ok(vec![SigningKey::clone(&signer); replicas])
+    Ok(replicas.map(|_| SigningKey::clone(&signer)))
 }

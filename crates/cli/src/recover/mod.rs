@@ -23,10 +23,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb;
-use kestrel_client::{Profile, recover_replica};
+use kestrel_client::{Profile, recover_replica, refresh_profile};
 use kestrel_types::{
-    BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, SigningKey,
-    Term, Timeline, quorum,
+    BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
+    SigningKey, Term, Timeline, quorum,
 };
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
@@ -91,15 +91,16 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     {
         return Ok(proposed);
     }
-    let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref())?;
+    let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
     if let Some(confirmed) = args.continue_from
         && let Plan::Branch { best, .. } = replicas.plan(&disks)?
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
-        let uncertified = replicas.uncertified(&disks, &disks[best.index()], &args.revoked).await?;
-        ensure_choice(&disks[best.index()], &uncertified, &args, "nothing was changed")?;
+        let uncertified =
+            replicas.uncertified(&disks, disk_of(&disks, best), &args.revoked).await?;
+        ensure_choice(disk_of(&disks, best), &uncertified, &args, "nothing was changed")?;
         replicas.close(&layout, args.key.as_deref()).await?;
         disks = replicas.inspect_at_rest(deadline).await?;
     }
@@ -108,7 +109,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let mut text = match replicas.plan(&disks)? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &layout)?,
         Plan::Branch { best, mut timeline } => {
-            let (best, height) = (&disks[best.index()], kept_for_sure(&disks));
+            let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
             let uncertified = replicas.uncertified(&disks, best, &args.revoked).await?;
             summary["continue_from"] = height.0.into();
             summary["uncertified"] = uncertified.json();
@@ -152,6 +153,10 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
+}
+
+fn disk_of(disks: &[Disk], id: ReplicaId) -> &Disk {
+    disks.iter().find(|disk| disk.replica == id).expect("the plan was made from these disks")
 }
 
 fn ensure_height(disks: &[Disk], confirmed: Height, effect: &str) -> Result<()> {
@@ -212,16 +217,18 @@ struct Replicas {
     profile: Profile,
     certificate: Option<String>,
     /// What signs the orders to each replica: its own key, or that of the warrant's holder.
-    keys: Vec<SigningKey>,
+    keys: ReplicaMap<SigningKey>,
     warrant: Option<pb::Warrant>,
 }
 
 impl Replicas {
-    fn of(layout: &Layout, options: &WarrantOptions, holder: Option<&Path>) -> Result<Self> {
-        let profile = Profile::load(layout.profile())?;
-        let warrant = options.given()?;
-        let keys = mandate::signers(layout, profile.replicas.len(), warrant.as_ref(), holder)?;
+    /// The voters of the newest epoch that any replica proves. The profile may be from before that.
+    async fn of(layout: &Layout, options: &WarrantOptions, holder: Option<&Path>) -> Result<Self> {
         let certificate = fs::read_to_string(layout.certificate(MemberId::OPERATOR)).ok();
+        let profile =
+            refresh_profile(&Profile::load(layout.profile())?, certificate.as_deref()).await?;
+        let warrant = options.given()?;
+        let keys = mandate::signers(layout, profile.voters().ids(), warrant.as_ref(), holder)?;
         Ok(Self { profile, certificate, keys, warrant: warrant.as_ref().map(Into::into) })
     }
 
@@ -243,7 +250,7 @@ impl Replicas {
     }
 
     async fn ask_all(&self) -> Vec<Result<Disk>> {
-        let ids = (0..self.keys.len() as u8).map(ReplicaId);
+        let ids = self.keys.ids().iter();
         let nothing = RecoveryOrder::default();
         join_all(ids.map(|id| self.call(id, &nothing))).await
     }
@@ -254,14 +261,14 @@ impl Replicas {
             // The others may hear a replica that this command cannot reach.
             let is_heard =
                 |id| answers.iter().flatten().any(|it| it.recovering_peers.contains(&id));
-            let progress = |(id, answer): (u8, &Result<Disk>)| match answer {
+            let progress = |(id, answer): (ReplicaId, &Result<Disk>)| match answer {
                 Ok(disk) => Progress::of(disk.is_serving),
-                Err(_) if is_heard(ReplicaId(id)) => Progress::Straggling,
+                Err(_) if is_heard(id) => Progress::Straggling,
                 Err(_) => Progress::Unreachable,
             };
-            (0..).zip(&answers).map(progress).collect()
+            self.keys.ids().iter().zip(&answers).map(progress).collect()
         };
-        wait_for_stragglers(deadline, probe).await
+        wait_for_stragglers(deadline, self.keys.ids(), probe).await
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {
@@ -303,15 +310,15 @@ impl Replicas {
     ) -> Result<Entry> {
         let timeline = &order.timeline;
         // By each one's last answer. One that has been told may stop, and a majority still serve.
-        let mut is_told = vec![false; disks.len()];
+        let mut is_told = self.keys.ids().map(|_| false);
         loop {
             let answers = join_all(disks.iter().map(|disk| self.call(disk.replica, order))).await;
             let entered = || answers.iter().flatten().filter(|it| it.timeline == *timeline);
             let serving = entered().filter(|disk| disk.is_serving).count();
             for disk in answers.iter().flatten() {
-                is_told[disk.replica.index()] = disk.timeline == *timeline;
+                is_told[disk.replica] = disk.timeline == *timeline;
             }
-            let told = is_told.iter().filter(|it| **it).count();
+            let told = is_told.values().filter(|it| **it).count();
             if told == disks.len() && serving >= quorum(disks.len()) {
                 return Ok(Entry::Made);
             }
@@ -349,7 +356,7 @@ impl Replicas {
     }
 
     async fn send(&self, id: ReplicaId, order: &RecoveryOrder) -> Result<pb::RecoverResponse> {
-        let signature = self.keys[id.index()].sign(&order.message(self.profile.cluster));
+        let signature = self.keys[id].sign(&order.message(self.profile.cluster));
         let request = pb::RecoverRequest {
             incarnations: order.incarnations.iter().map(|life| life.0).collect(),
             timeline: Some(order.timeline.clone().into()),
@@ -361,7 +368,7 @@ impl Replicas {
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
         let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer");
         let answer = answer.and_then(|it| it.map_err(|status| anyhow!("{}", status.message())));
-        let address = &self.profile.replicas[id.index()].address;
+        let address = &self.profile.voters()[id].address;
         answer.with_context(|| format!("replica {id} at {address}"))
     }
 }

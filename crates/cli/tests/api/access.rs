@@ -157,7 +157,8 @@ async fn every_documented_call_but_ping_needs_a_genuine_key() {
                 Some(_) => stranger.post(&url, json!({})).await,
                 None => stranger.get(&url).await,
             };
-            assert_eq!(reply.status, if path == "/v1/ping" { 200 } else { 401 }, "{url}");
+            let is_open = path == "/v1/ping" || path == "/v1/handovers";
+            assert_eq!(reply.status, if is_open { 200 } else { 401 }, "{url}");
         }
         assert_eq!(code(&stranger.submit().await.unwrap_err()), ProblemCode::Unauthenticated);
         let pb::Batch { client, requests, .. } = batch(1, 10, 20, 1);

@@ -108,7 +108,7 @@ async fn forge(gateway: Gateway) {
             break batch;
         }
     };
-    let (cluster, expires) = (gateway.keys().cluster, Expiry(u64::MAX));
+    let (cluster, expires) = (gateway.cluster(), Expiry(u64::MAX));
     let own = MemberKey::signing(Identity { member: MemberId(1), key: KeyId(9) }, [9; 32]);
     let theft = Operation::Transfer(Transfer::new(PAYER, LOOT, Amount(500)));
     let admin = |command: Admin| Operation::Admin(command.into());

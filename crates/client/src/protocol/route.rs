@@ -55,7 +55,7 @@ pub(crate) struct Route {
 }
 
 /// The current replica, whether the route is settled, and each replica's state.
-type Shown = (Option<ReplicaId>, bool, [(bool, Option<Trouble>); REPLICAS_MAX]);
+type Shown = (Option<ReplicaId>, bool, [(u8, bool, Option<Trouble>); REPLICAS_MAX]);
 
 impl Route {
     /// A route over the replicas that are `allowed`, by id. `spread` is random in 0..1.
@@ -71,6 +71,21 @@ impl Route {
             needed_until: [None; _],
             shown: Shown::default(),
         }
+    }
+
+    pub(crate) fn has(&self, id: ReplicaId) -> bool {
+        self.replicas.get(id.index()).is_some_and(Option::is_some)
+    }
+
+    /// There may be [`REPLICAS_MAX`] at a time.
+    pub(crate) fn add(&mut self, now: Instant, id: ReplicaId) {
+        self.replicas.resize_with(self.replicas.len().max(id.index() + 1), || None);
+        self.replicas[id.index()].get_or_insert_with(|| Replica::new(now));
+    }
+
+    pub(crate) fn remove(&mut self, id: ReplicaId) {
+        self.replicas[id.index()] = None;
+        self.current.take_if(|current| *current == id);
     }
 
     fn all(&self) -> impl Iterator<Item = (ReplicaId, &Replica)> {
@@ -106,8 +121,8 @@ impl Route {
     /// Whether anything that the accessors above tell has changed since the last call.
     pub(crate) fn take_changed(&mut self) -> bool {
         let mut state: Shown = (self.current, self.is_settled(), Default::default());
-        for (id, replica) in self.all() {
-            state.2[id.index()] = (replica.is_usable(), replica.trouble.clone());
+        for (shown, (id, replica)) in state.2.iter_mut().zip(self.all()) {
+            *shown = (id.0, replica.is_usable(), replica.trouble.clone());
         }
         std::mem::replace(&mut self.shown, state) != self.shown
     }

@@ -95,7 +95,7 @@ async fn overview(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
     let (history, observers) =
         (admin.gateway.history().clone(), admin.dispatcher.peers.observer_reports());
     let of_observers = observers.iter().map(|it| &it.report);
-    let compared = Vec::from_iter(reports.iter().chain(of_observers).cloned());
+    let compared = Vec::from_iter(reports.values().chain(of_observers).cloned());
     let own = status.final_header;
     // Each replica's digest against this one's at the same height, if it has got that far.
     let agrees = move |report: Option<Report>| {
@@ -106,11 +106,13 @@ async fn overview(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
     };
     let agreement = spawn_blocking(|| Vec::from_iter(compared.into_iter().map(agrees))).await;
     Json(json!({
-        "cluster": admin.gateway.keys().cluster.0.to_string(),
+        "cluster": admin.gateway.cluster().0.to_string(),
         "replica": status.id,
-        "diagnosis": Diagnosis::of(&reports).with_observers(&observers),
+        "diagnosis": Diagnosis::of(&reports, &observers),
         "observers": observers,
-        "reports": reports,
+        "epoch": admin.gateway.identity().membership().epoch(),
+        "voters": Vec::from_iter(reports.ids().iter()),
+        "reports": Vec::from_iter(reports.values()),
         "agreement": agreement.unwrap_or_default(),
     }))
 }

@@ -6,12 +6,11 @@
 use std::ops::RangeInclusive;
 
 use kestrel_replica::Standing;
-use kestrel_types::{Height, ReplicaId, quorum};
+use kestrel_types::{Height, ReplicaId};
 
-use crate::Report;
+use crate::{ObserverReport, Report, Reports};
 
-/// The reports by id, with `None` for a replica that was not reached.
-pub(super) struct Copies<'a>(pub(super) &'a [Option<Report>]);
+pub(super) struct Copies<'a>(pub(super) &'a Reports);
 
 /// Only a replica that is trusted and has caught up knows all that it lacks.
 fn is_current(report: &Report) -> bool {
@@ -35,7 +34,7 @@ pub(super) fn count(ranges: &[RangeInclusive<Height>]) -> u64 {
 
 impl Copies<'_> {
     fn reached(&self) -> impl Iterator<Item = &Report> {
-        self.0.iter().flatten()
+        self.0.values().flatten()
     }
 
     /// Whether it has a gap that a peer can fill. A gap is filled from its top.
@@ -57,24 +56,33 @@ impl Copies<'_> {
     /// Whether a rolling replacement must wait for this replica: it is still copying, and one more disk
     /// would leave the history on less than a majority.
     pub(super) fn must_wait_for(&self, id: ReplicaId) -> bool {
-        self.0[id.index()].as_ref().is_some_and(|it| self.is_copying(it))
-            && self.complete().count() <= quorum(self.0.len())
+        self.0.get(id).and_then(Option::as_ref).is_some_and(|it| self.is_copying(it))
+            && self.complete().count() <= self.0.ids().quorum()
     }
 
     /// Whether a majority would still hold the whole history without this replica's disk.
     pub(super) fn is_replaceable(&self, id: ReplicaId) -> bool {
-        let own = self.0[id.index()].as_ref();
+        let own = self.0.get(id).and_then(Option::as_ref);
         let has_all_of_its = |other: &&Report| {
             other.id != id
                 && !other.history_gaps.iter().any(|gap| own.is_none_or(|it| holds_any(it, gap)))
         };
-        self.complete().filter(has_all_of_its).count() >= quorum(self.0.len())
+        self.complete().filter(has_all_of_its).count() >= self.0.ids().quorum()
     }
 
-    /// The blocks that every replica says it lacks. While one is silent or catching up, none counts as lost.
-    pub(super) fn lost(&self) -> Vec<RangeInclusive<Height>> {
+    /// Whether the voters need nothing more of a released voter: a majority of them holds the whole
+    /// history, and none lacks a block that it has.
+    pub(super) fn is_needless(&self, released: Option<&Report>) -> bool {
+        let mut gaps = self.reached().flat_map(|it| &it.history_gaps);
+        self.complete().count() >= self.0.ids().quorum()
+            && !gaps.any(|gap| released.is_none_or(|it| holds_any(it, gap)))
+    }
+
+    /// The blocks that every voter, present or released, says it lacks. While one is silent or catching up, none counts as lost.
+    pub(super) fn lost(&self, observers: &[ObserverReport]) -> Vec<RangeInclusive<Height>> {
         let mut lost = vec![Height(1)..=Height(u64::MAX)];
-        for report in self.0 {
+        let released = observers.iter().filter(|it| it.is_released).map(|it| &it.report);
+        for report in self.0.values().chain(released) {
             let Some(report) = report.as_ref().filter(|it| is_current(it)) else {
                 return Vec::new();
             };

@@ -47,7 +47,7 @@ impl Collector for Gauges {
         page.gauge(
             "replicas",
             "How many voters the cluster has.",
-            self.dispatcher.peers.reports().len() as f64,
+            self.dispatcher.peers.reports().ids().len() as f64,
         )?;
         self.observers(&mut page, &status)?;
         role(&mut page, &status, is_serving)?;
@@ -200,7 +200,7 @@ impl Gauges {
     fn observers(&self, page: &mut Page<'_>, status: &Status) -> fmt::Result {
         // Only a voter hears from every observer.
         let mut observers = self.dispatcher.peers.observer_reports();
-        observers.retain(|_| status.role == ReplicaRole::Voter);
+        observers.retain(|it| status.role == ReplicaRole::Voter && !it.is_released);
         let serves = |it: &ObserverReport| it.report.as_ref().is_some_and(|it| it.serving);
         let serving = observers.iter().map(|it| (it.id, serves(it).into()));
         page.gauges(
@@ -219,7 +219,8 @@ impl Gauges {
         let missing = history.missing_blocks as f64;
         page.gauge("history_missing_blocks", "Blocks still to be filled in from peers.", missing)?;
         let reports = self.dispatcher.peers.reports();
-        let lost = count(&Copies(&reports).lost()) as f64;
+        let observers = self.dispatcher.peers.observer_reports();
+        let lost = count(&Copies(&reports).lost(&observers)) as f64;
         page.gauge("history_lost_blocks", "Retained blocks that no replica holds.", lost)?;
         page.gauge("history_floor", "The first retained height.", history.oldest.0 as f64)?;
         let filters = self.history.id_filter_bytes() as f64;

@@ -36,14 +36,14 @@ use axum::{
 };
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use kestrel_replica::{Event, Standing, Status};
-use kestrel_types::{DiskState, ReplicaRole, Timestamp};
+use kestrel_types::{DiskState, ReplicaRole, Timestamp, Verifier};
 use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use self::{copies::Copies, gauges::Gauges, hosts::Hosts};
 use crate::{
-    Config, Gateway, LinkDown, Report,
+    Config, Gateway, LinkDown, Report, Reports,
     edge::port,
     net::{listener::Listener, tls::Tls},
     runtime::dispatcher::Dispatcher,
@@ -85,6 +85,7 @@ pub(crate) struct Admin {
     /// A hash, because hashes are compared in constant time.
     token: blake3::Hash,
     hosts: Hosts,
+    handovers_path: PathBuf,
     keeps_boot_marker: bool,
     requires_member_certificates: bool,
 }
@@ -114,6 +115,7 @@ impl Admin {
             registry,
             token: hash,
             hosts: Hosts::new(config),
+            handovers_path: config.handovers_path(),
             keeps_boot_marker: host::keeps_boot_marker(config),
             requires_member_certificates: config.tls.require_member_certificates,
         }
@@ -144,6 +146,7 @@ impl Admin {
 
     pub(crate) async fn keep_reporting(self: Arc<Self>) {
         tokio::spawn(self.clone().follow_roster());
+        tokio::spawn(self.clone().keep_handovers());
         tokio::spawn(traffic::keep_summarizing(self.dispatcher.clone()));
         loop {
             let limit = traffic::latency_limit(&self.status());
@@ -160,10 +163,27 @@ impl Admin {
         archived.mark_changed();
         while archived.changed().await.is_ok() {
             match self.gateway.inspect(|state, _| state.roster()).await {
-                Ok(roster) => self.dispatcher.peers.set_roster(roster),
+                Ok(roster) => self.dispatcher.peers.identity.set_roster(roster),
                 Err(_) => archived.mark_changed(),
             }
             sleep(REPORT_INTERVAL).await;
+        }
+    }
+
+    /// Keeps the file of handovers up to date. The log has them too, so it matters only once the disk is lost.
+    async fn keep_handovers(self: Arc<Self>) {
+        let (mut membership, mut saved) = (self.dispatcher.peers.identity.watch(), None);
+        membership.mark_changed();
+        while membership.changed().await.is_ok() {
+            let (keys, path) = (self.gateway.keys(), self.handovers_path.clone());
+            if saved.replace(keys.clone()).is_some_and(|saved| saved == keys) {
+                continue;
+            }
+            let save = move || kestrel_api::handover::save(&path, keys.handovers());
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
+                let path = self.handovers_path.display();
+                tracing::warn!(%error, "cannot write {path}: copy the one that `kestrel roster` writes");
+            }
         }
     }
 
@@ -176,10 +196,10 @@ impl Admin {
         self.dispatcher.status.borrow().clone()
     }
 
-    /// The voters' reports, by id. This replica's own is fresh.
-    fn reports(&self) -> Vec<Option<Report>> {
+    /// The voters' reports. This replica's own is fresh.
+    fn reports(&self) -> Reports {
         let mut reports = self.dispatcher.peers.reports();
-        if let Some(own) = reports.get_mut(self.status().id.index()) {
+        if let Some(own) = reports.get_mut(self.status().id) {
             *own = Some(self.report(own.as_ref().and_then(|report| report.wait_ms)));
         }
         reports
@@ -257,7 +277,7 @@ fn has_certificate_ended(dispatcher: &Dispatcher, tls: &Tls) -> bool {
     // The replica's own report may be half a second old, and from before a step of its clock.
     let (mut reports, id) = (dispatcher.peers.reports(), dispatcher.status.borrow().id);
     reports
-        .get_mut(id.index())
+        .get_mut(id)
         .into_iter()
         .flatten()
         .for_each(|own| own.at = dispatcher.process_clock.clock().wall);
@@ -282,6 +302,7 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
     let status = admin.status();
     let why_not = match status.standing {
         _ if has_certificate_ended(&admin.dispatcher, &admin.tls) => "its certificate has ended\n",
+        _ if admin.gateway.identity().is_released() => "it votes no more\n",
         _ if status.is_serving_at(admin.dispatcher.process_clock.monotonic()) => {
             if admin.dispatcher.lockout.is_closed() {
                 return (
@@ -335,11 +356,14 @@ async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
+    let reports = admin.reports();
     Json(json!({
-        "cluster": admin.gateway.keys().cluster.0.to_string(),
+        "cluster": admin.gateway.cluster().0.to_string(),
         "replica": admin.status(),
         "counters": admin.dispatcher.metrics.counters(),
-        "reports": admin.reports(),
+        "epoch": admin.gateway.keys().epoch(),
+        "voters": Vec::from_iter(reports.ids().iter()),
+        "reports": Vec::from_iter(reports.values()),
         "observers": admin.dispatcher.peers.observer_reports(),
     }))
 }

@@ -11,7 +11,9 @@ use kestrel_ledger::FinalState;
 use kestrel_node::{ExecutionWork, Work};
 use kestrel_replica::{CallId, Event, Freshness, Listener, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
-use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole};
+use kestrel_types::{
+    Batch, ClusterId, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole,
+};
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
 
@@ -20,6 +22,7 @@ use crate::{
     net::{
         arrival,
         arrival::Lag,
+        identity::Identity,
         usage::{Party, Resource, Usage},
     },
     runtime::{
@@ -40,7 +43,6 @@ pub struct Gateway {
     dispatcher: Arc<Dispatcher>,
     history: HistoryReader<RealDisk>,
     snapshot_files: Arc<SnapshotFiles>,
-    keys: Arc<ClusterKeys>,
     storage: Storage,
 }
 
@@ -49,10 +51,9 @@ impl Gateway {
         dispatcher: Arc<Dispatcher>,
         history: HistoryReader<RealDisk>,
         snapshot_files: SnapshotFiles,
-        keys: Arc<ClusterKeys>,
         storage: Storage,
     ) -> Self {
-        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), keys, storage }
+        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), storage }
     }
 
     /// The settings that tell the archiver how much to leave on the replicas.
@@ -253,8 +254,17 @@ impl Gateway {
         &self.dispatcher.tokens
     }
 
-    /// The cluster's id and its replicas' public keys.
-    pub fn keys(&self) -> &ClusterKeys {
-        &self.keys
+    /// The cluster.
+    pub fn cluster(&self) -> ClusterId {
+        self.identity().cluster
+    }
+
+    /// The public keys of every epoch that the replica knows.
+    pub fn keys(&self) -> Arc<ClusterKeys> {
+        self.identity().membership().keys.clone()
+    }
+
+    pub(crate) fn identity(&self) -> &Identity {
+        &self.dispatcher.peers.identity
     }
 }

@@ -1,31 +1,127 @@
 //! What a replica needs to prove who it is in a TLS session, and to check that of its peers.
 
+use std::sync::Arc;
+
 use kestrel_types::{
-    ClusterKeys, HelloToken, ReplicaId, SESSION_LABEL, Session, SessionProof, SigningKey,
-    VerifyingKey,
+    ClusterId, ClusterKeys, Handover, HelloToken, ReplicaId, Roster, SESSION_LABEL, Session,
+    SessionProof, SigningKey, Timeline, Verifier, VerifyingKey,
 };
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::membership::Membership;
+
+/// A replica's signing key, and during a rotation the one that is to replace it.
+#[derive(Clone)]
+pub(crate) struct Secrets {
+    pub(crate) own: SigningKey,
+    pub(crate) next: Option<SigningKey>,
+}
+
+impl Secrets {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &SigningKey> {
+        [&self.own].into_iter().chain(&self.next)
+    }
+
+    pub(crate) fn newest(&self) -> &SigningKey {
+        self.next.as_ref().unwrap_or(&self.own)
+    }
+
+    /// The one with this public key.
+    pub(crate) fn find(&self, key: Option<&VerifyingKey>) -> Option<&SigningKey> {
+        self.iter().find(|it| Some(it.as_ref()) == key)
+    }
+
+    /// The one that a roster lists for replica `id`, or else the replica's own.
+    pub(crate) fn listed_in(&self, roster: &Roster, id: ReplicaId) -> &SigningKey {
+        self.find(roster.key(id)).unwrap_or(&self.own)
+    }
+}
 
 pub(crate) struct Identity {
     pub(crate) id: ReplicaId,
-    pub(crate) key: SigningKey,
-    pub(crate) keys: ClusterKeys,
+    pub(crate) cluster: ClusterId,
+    pub(crate) secrets: Secrets,
+    membership: watch::Sender<Arc<Membership>>,
+    timeline: Mutex<Timeline>,
 }
 
 impl Identity {
+    pub(crate) fn new(id: ReplicaId, secrets: Secrets, keys: ClusterKeys) -> Self {
+        let cluster = keys.cluster;
+        let membership = Arc::new(Membership::new(Arc::new(keys), Arc::default()));
+        let membership = watch::Sender::new(membership);
+        Self { id, cluster, secrets, membership, timeline: Mutex::default() }
+    }
+
+    pub(crate) fn membership(&self) -> Arc<Membership> {
+        self.membership.borrow().clone()
+    }
+
+    pub(crate) fn watch(&self) -> watch::Receiver<Arc<Membership>> {
+        self.membership.subscribe()
+    }
+
+    /// Whether this replica has voted, and votes no more.
+    pub(crate) fn is_released(&self) -> bool {
+        let keys = &self.membership.borrow().keys;
+        !keys.handovers().is_empty()
+            && !keys.voters().contains(self.id)
+            && self.secrets.iter().any(|it| keys.has_voted(self.id, it.as_ref()))
+    }
+
+    /// Takes the roster of the final state.
+    pub(crate) fn set_roster(&self, roster: Arc<Roster>) {
+        self.change(|known| {
+            (known.ledger != roster).then(|| Membership::new(known.keys.clone(), roster))
+        });
+    }
+
+    /// Takes those of these handovers that extend the known ones, from whatever source.
+    pub(crate) fn learn(&self, handovers: &[Handover]) {
+        let timeline = self.timeline.lock();
+        // A replica that has yet to enter a later timeline cannot judge that one's handovers.
+        let is_kept = |it: &&Handover| {
+            it.certificate.claim.block.term >= timeline.first_term
+                || timeline.admits_final(&it.finality())
+        };
+        self.change(|known| {
+            let mut keys = ClusterKeys::clone(&known.keys);
+            keys.truncate(keys.handovers().iter().take_while(is_kept).count());
+            for handover in handovers.iter().take_while(is_kept) {
+                _ = keys.extend(handover.clone());
+            }
+            (keys != *known.keys).then(|| Membership::new(keys.into(), known.ledger.clone()))
+        });
+    }
+
+    /// Takes the replica's timeline, and forgets any handover that a recovery has given up.
+    pub(crate) fn set_timeline(&self, timeline: &Timeline) {
+        if *self.timeline.lock() != *timeline {
+            self.timeline.lock().clone_from(timeline);
+            self.learn(&[]);
+        }
+    }
+
+    fn change(&self, next: impl FnOnce(&Membership) -> Option<Membership>) {
+        self.membership
+            .send_if_modified(|known| next(known).map(|it| *known = it.into()).is_some());
+    }
+
+    /// The key that the newest roster lists for this replica.
+    pub(crate) fn key(&self) -> &SigningKey {
+        self.secrets.listed_in(&self.membership.borrow().roster, self.id)
+    }
+
     pub(crate) fn prove(&self, session: &Session) -> SessionProof {
-        session.prove(self.keys.cluster, self.id, &self.key)
+        session.prove(self.cluster, self.id, self.key())
     }
 
-    /// The token of a link between this replica and `peer`, of which `to` is dialed. Its secret is the
-    /// Diffie-Hellman secret of their two signing keys, converted to X25519 as libsodium does.
-    pub(crate) fn token(&self, peer: ReplicaId, to: ReplicaId) -> HelloToken {
-        self.token_with(self.keys.roster().key(peer).expect("it is in the settings"), to)
-    }
-
-    /// Likewise, for the peer that has this key.
-    pub(crate) fn token_with(&self, peer: &VerifyingKey, to: ReplicaId) -> HelloToken {
+    /// The token of a link between this replica and the one with the key `peer`, of which `to` is dialed. Its
+    /// secret is the Diffie-Hellman secret of their two signing keys, converted to X25519 as libsodium does.
+    pub(crate) fn token(&self, peer: &VerifyingKey, to: ReplicaId) -> HelloToken {
         let theirs = peer.to_montgomery();
-        HelloToken::new(&theirs.mul_clamped(self.key.to_scalar_bytes()).0, self.keys.cluster, to)
+        HelloToken::new(&theirs.mul_clamped(self.key().to_scalar_bytes()).0, self.cluster, to)
     }
 }
 

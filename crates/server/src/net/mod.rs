@@ -9,6 +9,7 @@ pub(crate) mod capped;
 pub(crate) mod identity;
 pub(crate) mod listener;
 pub(crate) mod mailbox;
+pub(crate) mod membership;
 pub(crate) mod memory_size;
 pub(crate) mod settling;
 pub(crate) mod tcp;

@@ -4,10 +4,10 @@ use std::{convert::Infallible, io, mem, net::SocketAddr, sync::Arc, time::Durati
 
 use kestrel_replica::Event;
 use kestrel_transport::LinkKey;
-use kestrel_types::ReplicaId;
+use kestrel_types::{Epoch, ReplicaId};
 use socket2::SockRef;
 use tokio::{
-    io::AsyncRead,
+    io::{AsyncRead, AsyncReadExt},
     net::{TcpStream, lookup_host},
     time::{Instant, sleep, timeout},
 };
@@ -15,6 +15,8 @@ use tokio_rustls::client::TlsStream;
 
 use super::{
     HANDSHAKE_MAX, Peers,
+    handshake::{self, Proofs},
+    topology::{self, LinkKind},
     wire::{self, Broken, Frames, Greeting, TrafficClass},
 };
 use crate::net::{
@@ -36,27 +38,39 @@ const SMALL_SEGMENT_BYTES: u32 = 1200;
 /// These fit the 576 bytes that IPv4 guarantees.
 const LEAST_SEGMENT_BYTES: u32 = 536;
 
+type Dialed = (TlsStream<TcpStream>, LinkKind, Proofs);
+
 impl Peers {
-    pub(super) async fn keep_dialing(self: Arc<Self>, id: ReplicaId, traffic_class: TrafficClass) {
+    /// Keeps a link of this kind up whenever the roster calls for one.
+    pub(super) async fn keep_dialing(
+        self: Arc<Self>,
+        id: ReplicaId,
+        traffic_class: TrafficClass,
+        kind: LinkKind,
+    ) {
         let peer = &self.peers[id];
         let mut backoff = BACKOFF_MIN;
         loop {
-            self.until_removed(id, false).await;
+            self.until_wanted(id, |wanted| wanted == kind).await;
             let seen = peer.seen.notified();
             let broken = match self.dial(id, traffic_class).await {
-                Ok(stream) if self.is_observer() => {
+                Ok((_, made, _)) if made != kind => continue,
+                Ok((stream, LinkKind::Observer, proofs)) => {
                     backoff = BACKOFF_MIN;
                     self.note_trouble(id, traffic_class, None);
-                    self.use_link_to_source(id, traffic_class, stream).await
+                    let retired = self.until_retired((topology::outgoing, id), kind, &proofs);
+                    let greeting = Greeting { replica: id, traffic_class };
+                    self.use_observer_link(stream, greeting, true, retired).await
                 }
-                Err(Broken::Closed) if self.is_observer() => {
+                Err(Broken::Closed) if kind == LinkKind::Observer => {
                     // Each attempt costs the voter a handshake.
                     backoff = UNLISTED_BACKOFF;
                     Broken::Unlisted
                 }
-                Ok(stream) => {
+                Ok((stream, LinkKind::Mesh, proofs)) => {
                     backoff = BACKOFF_MIN;
-                    let broken = self.use_link(id, traffic_class, stream).await;
+                    let retired = self.until_retired((topology::outgoing, id), kind, &proofs);
+                    let broken = self.use_link(id, traffic_class, stream, retired).await;
                     let tried = *peer.segment_bytes_max[traffic_class as usize].lock();
                     let is_there = peer.outboxes.iter().any(|it| it.queued_bytes().is_some());
                     self.use_smaller_segments(id, traffic_class, tried.is_some() && is_there);
@@ -64,6 +78,10 @@ impl Peers {
                 }
                 Err(broken) => broken,
             };
+            let known = self.identity.membership();
+            if topology::outgoing(&known, self.id, id).is_none_or(|(wanted, _)| wanted != kind) {
+                continue;
+            }
             self.note_trouble(id, traffic_class, Some(broken.to_string()));
             peer.lookup_wanted.notify_one();
             sleep(BACKOFF_MIN).await;
@@ -79,6 +97,7 @@ impl Peers {
     /// behind a flood of strangers.
     pub(super) async fn keep_looking_up(self: Arc<Self>, id: ReplicaId, known: KnownAddresses) {
         loop {
+            self.until_wanted(id, |_| true).await;
             match self.look_up(id).await {
                 Ok(found) => found.iter().map(SocketAddr::ip).for_each(|address| {
                     known.add(address, Proof { party: Party::Address(address), revocation: None });
@@ -92,7 +111,7 @@ impl Peers {
     /// The resolver has its own time limits. It may wait for several name servers in turn.
     async fn look_up(&self, id: ReplicaId) -> io::Result<Vec<SocketAddr>> {
         let peer = &self.peers[id];
-        let found = Vec::from_iter(lookup_host(&peer.address).await?);
+        let found = Vec::from_iter(lookup_host(self.address_of(id)).await?);
         peer.found_at.lock().clone_from(&found);
         Ok(found)
     }
@@ -102,7 +121,7 @@ impl Peers {
         &self,
         id: ReplicaId,
         traffic_class: TrafficClass,
-    ) -> Result<TlsStream<TcpStream>, Broken> {
+    ) -> Result<Dialed, Broken> {
         let known = self.peers[id].found_at.lock().clone();
         let addresses = if known.is_empty() { self.look_up(id).await? } else { known };
         let mut failure = Broken::Io(io::Error::other("the name has no address"));
@@ -126,7 +145,7 @@ impl Peers {
         segment_bytes_max: Option<u32>,
         id: ReplicaId,
         traffic_class: TrafficClass,
-    ) -> Result<TlsStream<TcpStream>, Broken> {
+    ) -> Result<Dialed, Broken> {
         let connected = timeout(HANDSHAKE_MAX, tcp::connect(address, segment_bytes_max)).await;
         let stream = connected.map_err(|_| Broken::Silent)??;
         let extra = &self.peers[id].extra_timeout[traffic_class as usize];
@@ -161,19 +180,26 @@ impl Peers {
         stream: TcpStream,
         id: ReplicaId,
         traffic_class: TrafficClass,
-    ) -> Result<TlsStream<TcpStream>, Broken> {
-        let tls = self.tls.dial_peer.with_alpn(vec![self.identity.token(id, id).protocol_name()]);
+    ) -> Result<Dialed, Broken> {
+        let token = topology::outgoing(&self.identity.membership(), self.id, id)
+            .map(|(_, key)| self.identity.token(key, id).protocol_name());
+        let tls = self.tls.dial_peer.with_alpn(Vec::from_iter(token));
         let mut stream = tls.connect(peer_name(self.cluster, id), stream).await?;
-        let (session, greeting) =
-            (session(stream.get_ref().1), Greeting { replica: self.id, traffic_class });
-        let opening = [&greeting.encode()[..], &self.identity.prove(&session)].concat();
-        wire::write(&mut stream, &opening).await?;
+        let (session, known) = (session(stream.get_ref().1), self.identity.membership());
+        let greeting = Greeting { replica: self.id, traffic_class }.encode();
+        let (epoch, proofs) = (known.epoch(), Proofs::make(&self.identity, &session));
+        wire::write(&mut stream, &[&greeting[..], &epoch.0.to_le_bytes(), &proofs].concat())
+            .await?;
         let Greeting { replica, .. } = Greeting::read(&mut stream).await?;
         if replica != id {
             return Err(Broken::Impostor(replica));
         }
-        wire::read_proof(&mut stream, &session, &self.identity.keys, id).await?;
-        Ok(stream)
+        let theirs = Epoch(stream.read_u64_le().await?);
+        handshake::agree(&mut stream, &self.identity, (epoch, theirs)).await?;
+        let proofs = Proofs::read(&mut stream, &session, id).await?;
+        let (kind, key) = topology::outgoing(&known, self.id, id).ok_or(Broken::Removed)?;
+        proofs.show(&self.identity, Some(key)).then_some(()).ok_or(Broken::Unproven(id))?;
+        Ok((stream, kind, proofs))
     }
 
     async fn use_link(
@@ -181,7 +207,9 @@ impl Peers {
         id: ReplicaId,
         traffic_class: TrafficClass,
         stream: TlsStream<TcpStream>,
+        retired: impl Future<Output = Broken>,
     ) -> Broken {
+        self.exchange.lock().add_peer(id);
         let socket = match SockRef::from(stream.get_ref().0).try_clone() {
             Ok(socket) => socket,
             Err(error) => return error.into(),
@@ -208,6 +236,7 @@ impl Peers {
         }
         let Err(broken) = tokio::select! {
             biased;
+            removed = retired => Err(removed),
             ended = outbox.keep_writing() => ended.map_err(Broken::from),
             ended = self.read_reports(id, reader) => ended,
             // Bulk fills its link, and so is what BBR's pauses are for.
@@ -252,9 +281,10 @@ impl Peers {
         if traffic_class != TrafficClass::Urgent || (trouble.is_some() && *known == trouble) {
             return;
         }
+        let address = self.address_of(id);
         match &trouble {
-            Some(why) => tracing::warn!(peer = id.0, address = peer.address, why, "link down"),
-            None => tracing::info!(peer = id.0, address = peer.address, "link up"),
+            Some(why) => tracing::warn!(peer = id.0, address, why, "link down"),
+            None => tracing::info!(peer = id.0, address, "link up"),
         }
         *known = trouble;
     }

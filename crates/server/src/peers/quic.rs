@@ -81,7 +81,7 @@ impl Connection {
         config.transport_config(transport_config());
         config.initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&invitation)));
         let mut endpoint = Endpoint::new(Arc::default(), None, false, None);
-        let name = peer_name(identity.keys.cluster, peer);
+        let name = peer_name(identity.cluster, peer);
         let connected =
             endpoint.connect(Instant::now(), config, socket.peer_addr()?, &name.to_str());
         Ok(Self::new(socket, (identity, peer), endpoint, connected.map_err(io::Error::other)?))
@@ -161,7 +161,8 @@ impl Connection {
             && let Some(proof) = self.read_proof()
         {
             self.session = None;
-            self.is_authenticated = session.is_proven(&self.identity.keys, self.peer, &proof);
+            self.is_authenticated =
+                session.is_proven(&self.identity.membership().keys, self.peer, &proof);
             if !self.is_authenticated {
                 self.quic.close(now, 0u8.into(), Bytes::new());
             }
@@ -195,7 +196,7 @@ impl Connection {
         let identity = self.quic.crypto_session().peer_identity();
         let chain = identity.and_then(|it| it.downcast::<Vec<CertificateDer<'static>>>().ok());
         let own = chain.as_ref().and_then(|it| ParsedCertificate::try_from(it.first()?).ok());
-        let name = peer_name(self.identity.keys.cluster, self.peer);
+        let name = peer_name(self.identity.cluster, self.peer);
         own.is_some_and(|own| verify_server_name(&own, &name).is_ok())
     }
 

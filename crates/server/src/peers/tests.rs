@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Authority,
-    net::{listener::Limits, tls::peer_name},
+    net::{identity::Secrets, listener::Limits, tls::peer_name},
 };
 
 const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
@@ -63,8 +63,11 @@ impl Rig {
         let keys = (0..3).map(|id| key(id).verifying_key());
         let keys = ClusterKeys::new(CLUSTER, Roster::founding(keys));
         Arc::new(Peers::new(
-            Arc::new(Identity { id: ReplicaId(id), key: key(signer), keys }),
-            &(0..).map(ReplicaId).zip(addresses).collect(),
+            Arc::new(Identity::new(ReplicaId(id), Secrets { own: key(signer), next: None }, keys)),
+            PeerAddresses {
+                fallbacks: (0..).map(ReplicaId).zip(addresses).collect(),
+                ..Default::default()
+            },
             1000,
             Arc::new(tls),
             Arc::new(
@@ -222,7 +225,7 @@ async fn only_a_replica_of_the_cluster_gets_in_and_only_as_itself() {
     {
         let before = target.turned_away();
         let intruder = rig.replica(id, certified_as, issuer);
-        if let Ok(mut stream) = intruder.dial(ReplicaId(0), TrafficClass::Urgent).await {
+        if let Ok((mut stream, ..)) = intruder.dial(ReplicaId(0), TrafficClass::Urgent).await {
             _ = wire::write(
                 &mut stream,
                 &frame(0, &envelope(id, 0, Message::Pull(Height(1), None))),
@@ -252,7 +255,7 @@ async fn a_peer_that_breaks_the_rules_loses_its_link() {
     let oversized = (ENVELOPE_BYTES_MAX as u32 + 1).to_le_bytes().to_vec();
     let malformed = [&[10, 0, 0, 0][..], &1u64.to_le_bytes(), &[0xff, 0xff]].concat();
     for offence in [forged, oversized, malformed, vec![2, 0, 0, 0, 0xff, 0xff], frame(2, &honest)] {
-        let mut stream = peer.dial(ReplicaId(0), TrafficClass::Urgent).await.unwrap();
+        let (mut stream, ..) = peer.dial(ReplicaId(0), TrafficClass::Urgent).await.unwrap();
         wire::write(
             &mut stream,
             &[frame(0, &honest), offence, frame(1, &honest), frame(2, &honest)].concat(),
@@ -283,7 +286,7 @@ async fn both_ends_learn_of_an_unknown_wire_version() {
     let refusal = Greeting::read(&mut &greeting[..]).await.unwrap_err();
     assert!(matches!(refusal, Broken::NoCommonVersion(theirs) if theirs == (98..=99)));
 
-    let stream = TcpStream::connect(&peer.peers[ReplicaId(0)].address).await.unwrap();
+    let stream = TcpStream::connect(peer.address_of(ReplicaId(0))).await.unwrap();
     let connect = peer.tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream);
     let mut stream = connect.await.unwrap();
     stream.write_all(&greeting).await.unwrap();
@@ -310,7 +313,7 @@ async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
 /// Dials a path by hand. Says whether the target answered at all, and whether it let the dialer in.
 async fn dial_path(dialer: &Peers, target: &Peers, invitation: Invitation) -> (bool, bool) {
     let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
-    socket.connect(&target.peers[target.id].address).await.unwrap();
+    socket.connect(target.address_of(target.id)).await.unwrap();
     let (socket, ends) = (Arc::new(socket), (dialer.identity.clone(), target.id));
     let mut path = quic::Connection::dial(socket.clone(), &dialer.tls, ends, invitation).unwrap();
     let (mut packet, mut is_answered) = ([0; 1500], false);
@@ -377,7 +380,7 @@ fn a_slow_name_server_only_delays_the_first_link_and_a_dead_one_delays_no_later_
     runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
         let rig = Rig::new();
         let [mut dialer, target] = [0, 1].map(|id| rig.replica(id, id, &rig.authority));
-        let address = &mut Arc::get_mut(&mut dialer).unwrap().peers[ReplicaId(1)].address;
+        let address = &mut Arc::get_mut(&mut dialer).unwrap().addresses.fallbacks[ReplicaId(1)];
         *address = address.replace("127.0.0.1", "localhost");
         let pause = || spawn_blocking(|| std::thread::sleep(HANDSHAKE_MAX + HANDSHAKE_MAX / 8));
         let mut first = pause();
@@ -494,10 +497,10 @@ async fn a_proof_is_of_no_use_in_another_session() {
     let accepted = rig.thief(0).tls.accept_peer.accept(listener.accept().await.unwrap().0).await;
     let mut opening =
         Greeting { replica: ReplicaId(1), traffic_class: TrafficClass::Urgent }.encode();
-    opening.extend([0; size_of::<kestrel_types::SessionProof>()]);
+    opening.extend([0; size_of::<(u64, [kestrel_types::SessionProof; 2])>()]);
     accepted.unwrap().read_exact(&mut opening).await.unwrap();
 
-    let stream = TcpStream::connect(&target.peers[ReplicaId(0)].address).await.unwrap();
+    let stream = TcpStream::connect(target.address_of(ReplicaId(0))).await.unwrap();
     let connect = rig.thief(1).tls.dial_peer.connect(peer_name(CLUSTER, ReplicaId(0)), stream);
     let mut stream = connect.await.unwrap();
     wire::write(&mut stream, &opening).await.unwrap();

@@ -9,12 +9,15 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 use kestrel_replica::{Room, Standing, Status};
 use kestrel_store::history::CopyProgress;
 use kestrel_types::{
-    DateStatus, DiskState, Height, KeyId, MemberId, Policy, ReplicaId, RulesSet, RulesVersion,
-    Term, Timestamp,
+    DateStatus, DiskState, Height, KeyId, MemberId, Policy, ReplicaId, ReplicaMap, RulesSet,
+    RulesVersion, Term, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::net::usage::{Late, Summary};
+
+/// Each voter's report, or `None` if nobody has reached it.
+pub type Reports = ReplicaMap<Option<Report>>;
 
 /// One replica at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,8 +139,8 @@ pub struct Report {
 
 impl Report {
     /// The median of the replicas' clocks, so that a few wrong ones end no certificate.
-    pub(crate) fn median_time(reports: &[Option<Self>]) -> Option<Timestamp> {
-        let mut times = Vec::from_iter(reports.iter().flatten().map(|report| report.at));
+    pub(crate) fn median_time(reports: &Reports) -> Option<Timestamp> {
+        let mut times = Vec::from_iter(reports.values().flatten().map(|report| report.at));
         times.sort_unstable();
         times.get(times.len().saturating_sub(1) / 2).copied()
     }
@@ -163,6 +166,9 @@ pub struct ObserverReport {
     pub id: ReplicaId,
     /// Where members dial it.
     pub address: String,
+    /// Whether it was a voter once. It then serves no members.
+    #[serde(default)]
+    pub is_released: bool,
     /// What it has lately said of itself, if anything.
     pub report: Option<Report>,
 }

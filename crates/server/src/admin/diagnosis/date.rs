@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_types::{DateStatus, Timestamp};
 
-use crate::{Report, net::tls::in_words};
+use crate::{Report, Reports, net::tls::in_words};
 
 /// Clocks that agree, and a date that follows them, differ by less than this.
 const OFFSET_US_MAX: u64 = 10_000_000;
@@ -14,11 +14,11 @@ const CONFIRM: &str = "If the clocks are right, run `kestrel date confirm YYYY-M
                        they are wrong, correct them, and nothing more is needed.";
 
 /// What is wrong with the date by the leader's `status`, and what to do about it.
-pub(super) fn advice(status: DateStatus, reports: &[Option<Report>]) -> Option<String> {
+pub(super) fn advice(status: DateStatus, reports: &Reports) -> Option<String> {
     let ledger = words(status.ledger);
     let Some(clocks) = status.clocks else {
         let reading = |report: &Report| format!("replica {} says {}", report.id, words(report.at));
-        let readings = Vec::from_iter(reports.iter().flatten().map(reading)).join("; ");
+        let readings = Vec::from_iter(reports.values().flatten().map(reading)).join("; ");
         return Some(format!(
             "No majority of the replicas' clocks agree: {readings}. The ledger's date is {ledger}, \
              and only counts on. Correct the wrong clocks, or start more replicas."

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::copies::Copies;
 use crate::{
-    Report,
+    ObserverReport, Report, Reports,
     net::{tls::in_words, usage::Late},
     setup::host::NO_BOOT_MARKER,
 };
@@ -59,20 +59,22 @@ pub struct Diagnosis {
     pub advice: Vec<String>,
     /// The replicas of which any one may lose its disk, and leave the whole history on a majority.
     pub replaceable: Vec<ReplicaId>,
+    /// The released voters that may be switched off and erased.
+    pub erasable: Vec<ReplicaId>,
     /// How many retained blocks no replica holds.
     pub lost_blocks: u64,
 }
 
-struct Cluster<'a>(&'a [Option<Report>]);
+struct Cluster<'a>(&'a Reports);
 
 impl Diagnosis {
-    /// `reports` are by id, with `None` for a replica that nobody reached.
-    pub fn of(reports: &[Option<Report>]) -> Self {
+    /// That of a cluster whose voters and observers have given these reports.
+    pub fn of(reports: &Reports, observers: &[ObserverReport]) -> Self {
         let cluster = Cluster(reports);
         if cluster.is_new() {
             return cluster.awaiting_bootstrap();
         }
-        let (replicas, voters) = (reports.len(), cluster.those(is_voter).len());
+        let (replicas, voters) = (reports.ids().len(), cluster.those(is_voter).len());
         let leaders = cluster.those(|report| report.serving && report.leader == Some(report.id));
         let mut advice = cluster.troubles();
         let is_moving = cluster.reached().any(|one| cluster.takes_members(one) && !is_stuck(one));
@@ -92,18 +94,25 @@ impl Diagnosis {
                 (Health::Stalled, why + cluster.assurance())
             }
         };
-        let mut diagnosis =
-            Self { health, summary, advice, replaceable: Vec::new(), lost_blocks: 0 };
+        let mut diagnosis = Self {
+            health,
+            summary,
+            advice,
+            replaceable: Vec::new(),
+            erasable: Vec::new(),
+            lost_blocks: 0,
+        };
         diagnosis.note_closed(&cluster);
         diagnosis.note_forgers(&cluster);
         diagnosis.note_room(&cluster);
-        diagnosis.note_history(&Copies(reports));
+        diagnosis.note_history(&Copies(reports), observers);
         diagnosis.note_date(&cluster, leaders.last().copied());
+        diagnosis.note_observers(&Copies(reports), observers);
         diagnosis
     }
 
     fn note_date(&mut self, cluster: &Cluster<'_>, leader: Option<ReplicaId>) {
-        let Some(status) = leader.and_then(|id| cluster.0[id.index()].as_ref()?.date) else {
+        let Some(status) = leader.and_then(|id| cluster.0.get(id)?.as_ref()?.date) else {
             return;
         };
         let Some(advice) = date::advice(status, cluster.0) else { return };
@@ -164,7 +173,7 @@ fn is_stuck(report: &Report) -> bool {
 
 impl Cluster<'_> {
     fn reached(&self) -> impl Iterator<Item = &Report> {
-        self.0.iter().flatten()
+        self.0.values().flatten()
     }
 
     fn those(&self, test: impl Fn(&Report) -> bool) -> Vec<ReplicaId> {
@@ -172,12 +181,7 @@ impl Cluster<'_> {
     }
 
     fn missing(&self) -> Vec<ReplicaId> {
-        (0..)
-            .map(ReplicaId)
-            .zip(self.0)
-            .filter(|(_, one)| one.is_none())
-            .map(|(id, _)| id)
-            .collect()
+        self.0.iter().filter(|(_, one)| one.is_none()).map(|(id, _)| id).collect()
     }
 
     /// Whether `end` has passed, or will have after this long.
@@ -219,6 +223,7 @@ impl Cluster<'_> {
             summary,
             advice,
             replaceable: Vec::new(),
+            erasable: Vec::new(),
             lost_blocks: 0,
         }
     }
@@ -234,7 +239,7 @@ impl Cluster<'_> {
     /// only a majority that is known to be current shows that none is lost. A replica that is
     /// suspect or cannot be reached shows nothing, and a recovery may have given some up.
     fn assurance(&self) -> &'static str {
-        let needed = quorum(self.0.len());
+        let needed = self.0.ids().quorum();
         if self.reached().any(|report| report.timeline != Term::default()) {
             ""
         } else if self.those(|report| report.standing != Standing::Recovering).len() >= needed {
@@ -263,7 +268,7 @@ impl Cluster<'_> {
     /// Why no transfer settles, and the way out.
     fn stall(&self) -> (String, String) {
         let (needed, reached, missing) =
-            (quorum(self.0.len()), self.reached().count(), self.missing());
+            (self.0.ids().quorum(), self.reached().count(), self.missing());
         let suspects = self.those(|report| report.standing == Standing::Recovering);
         let trusted = reached - suspects.len();
         let lost = self.those(has_lost_its_disk);
@@ -331,7 +336,7 @@ impl Cluster<'_> {
             name_replicas(&awaited)
         );
         let gone = lost.len() + awaited.iter().filter(|id| !lost.contains(id)).count();
-        way_out += if gone < quorum(self.0.len()) {
+        way_out += if gone < self.0.ids().quorum() {
             " If that is lost for good, stop it: an empty one on a new machine will do."
         } else {
             " If that is lost for good, a majority of the disks is: see `kestrel recover --help`."
@@ -436,7 +441,7 @@ impl Cluster<'_> {
         }
         for report in self.reached() {
             let id = report.id;
-            let is_up = |peer: ReplicaId| self.0.get(peer.index()).is_some_and(Option::is_some);
+            let is_up = |peer: ReplicaId| self.0.get(peer).is_some_and(Option::is_some);
             troubles.extend(report.links_down.iter().filter(|link| is_up(link.peer)).map(|link| {
                 format!(
                     "Replica {id} cannot dial replica {} at {} ({}), though that one is up. Check \

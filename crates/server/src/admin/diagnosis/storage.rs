@@ -1,11 +1,10 @@
 //! What the diagnosis says of the history and of the room on the disks.
 
 use kestrel_replica::Room;
-use kestrel_types::ReplicaId;
 
 use super::{Cluster, Diagnosis, Health, name_replicas};
 use crate::{
-    Report,
+    ObserverReport, Report,
     admin::copies::{Copies, count},
 };
 
@@ -13,10 +12,10 @@ const MAKE_ROOM: &str = "Have `kestrel archive` raise the floor, or enlarge the 
                          `kestrel floor raise` deletes history that no archive holds.";
 
 impl Diagnosis {
-    pub(super) fn note_history(&mut self, copies: &Copies<'_>) {
-        let ids = (0..copies.0.len() as u8).map(ReplicaId);
+    pub(super) fn note_history(&mut self, copies: &Copies<'_>, observers: &[ObserverReport]) {
+        let ids = copies.0.ids().iter();
         self.replaceable = ids.filter(|id| copies.is_replaceable(*id)).collect();
-        let lost = copies.lost();
+        let lost = copies.lost(observers);
         self.lost_blocks = count(&lost);
         let Some(last) = lost.last() else { return };
         let ranges =

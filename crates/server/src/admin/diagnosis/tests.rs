@@ -4,7 +4,7 @@ use super::*;
 
 /// A letter for each replica: Leader, Follower, Catching up, Rebooted, Wiped, Slow,
 /// Behind its members, Hung, New, Jammed after a reboot, in another Timeline, or `-`.
-fn cluster(sketch: &str) -> Vec<Option<Report>> {
+fn cluster(sketch: &str) -> Reports {
     let leader = sketch.find('L').map(|id| ReplicaId(id as u8));
     let report = |(id, letter)| {
         let (standing, disk_state) = match letter {
@@ -63,7 +63,7 @@ fn cluster(sketch: &str) -> Vec<Option<Report>> {
             happenings: Default::default(),
         })
     };
-    (0..).zip(sketch.chars()).map(report).collect()
+    (0..).map(ReplicaId).zip((0..).zip(sketch.chars()).map(report)).collect()
 }
 
 #[test]
@@ -75,11 +75,11 @@ fn a_replica_that_copies_history_shows_its_progress_and_the_time_left() {
         (None, "25% is here, and none has come lately"),
     ] {
         let mut reports = cluster("FFFLFFF");
-        let report = reports[1].as_mut().unwrap();
+        let report = reports[ReplicaId(1)].as_mut().unwrap();
         report.history_missing_blocks = 750;
         let copy = &mut report.history_copy;
         (copy.percent, copy.bytes_per_second, copy.seconds_left) = (25, 48_000_000, seconds_left);
-        let diagnosis = Diagnosis::of(&reports);
+        let diagnosis = Diagnosis::of(&reports, &[]);
         assert_eq!(diagnosis.health, Health::Degraded);
         assert!(format!("{diagnosis:?}").contains(says), "{diagnosis:#?}");
     }
@@ -107,7 +107,7 @@ fn each_state_of_a_cluster_is_put_into_words() {
         ("FFFLFFT", Health::Degraded, "Replica 6 is in another timeline"),
         ("FFFWWWW", Health::Stalled, "those of replicas 3, 4, 5 and 6"),
     ] {
-        let diagnosis = Diagnosis::of(&cluster(sketch));
+        let diagnosis = Diagnosis::of(&cluster(sketch), &[]);
         assert_eq!(diagnosis.health, health, "{sketch}");
         assert!(format!("{diagnosis:?}").contains(says), "{sketch}: {diagnosis:#?}");
     }
@@ -116,7 +116,7 @@ fn each_state_of_a_cluster_is_put_into_words() {
 #[test]
 fn no_advice_leads_to_a_majority_of_empty_disks_or_makes_light_of_one() {
     let says = |sketch| {
-        let Diagnosis { summary, advice, .. } = Diagnosis::of(&cluster(sketch));
+        let Diagnosis { summary, advice, .. } = Diagnosis::of(&cluster(sketch), &[]);
         format!("{summary} {advice:?}")
     };
     assert!(!says("RRRWW--").contains("empty one"));
@@ -128,13 +128,14 @@ fn no_advice_leads_to_a_majority_of_empty_disks_or_makes_light_of_one() {
 
 #[test]
 fn vouching_is_not_advised_where_it_could_not_end_the_stall() {
-    let diagnosis = Diagnosis::of(&cluster("FFRWWW-"));
+    let diagnosis = Diagnosis::of(&cluster("FFRWWW-"), &[]);
     assert!(!format!("{diagnosis:?}").contains("vouch"), "{diagnosis:#?}");
 }
 
 #[test]
 fn nothing_is_said_to_be_lost_or_safe_on_the_word_of_disks_that_were_not_seen() {
-    let assures = |sketch| Diagnosis::of(&cluster(sketch)).summary.contains("Nothing acknowledged");
+    let assures =
+        |sketch| Diagnosis::of(&cluster(sketch), &[]).summary.contains("Nothing acknowledged");
     for sketch in ["WWW-RRR", "FFF----", "FFFWWW-", "RRRRRRR", "TTTTTTT"] {
         assert!(!assures(sketch), "{sketch}");
     }
@@ -143,8 +144,8 @@ fn nothing_is_said_to_be_lost_or_safe_on_the_word_of_disks_that_were_not_seen() 
 
 fn diagnose(ids: &[usize], change: impl Fn(&mut Report)) -> (Health, String) {
     let mut reports = cluster("FFFLFFF");
-    ids.iter().for_each(|id| change(reports[*id].as_mut().unwrap()));
-    let diagnosis = Diagnosis::of(&reports);
+    ids.iter().for_each(|id| change(reports[ReplicaId(*id as u8)].as_mut().unwrap()));
+    let diagnosis = Diagnosis::of(&reports, &[]);
     (diagnosis.health, format!("{diagnosis:?}"))
 }
 
@@ -195,7 +196,7 @@ fn a_disk_may_be_replaced_only_while_a_majority_of_the_others_holds_all_that_the
         ("3555555", "", "123456", 300),
     ] {
         let mut reports = cluster(sketch);
-        for (report, letter) in reports.iter_mut().zip(sketch.chars()) {
+        for (report, letter) in reports.values_mut().zip(sketch.chars()) {
             if let Some((report, digit)) = report.as_mut().zip(letter.to_digit(10)) {
                 (report.serving, report.history_missing_blocks) = (true, 100 * u64::from(digit));
                 report.history_gaps = vec![Height(1)..=Height(report.history_missing_blocks)];
@@ -203,7 +204,7 @@ fn a_disk_may_be_replaced_only_while_a_majority_of_the_others_holds_all_that_the
         }
         let names = |ids: &[ReplicaId]| String::from_iter(ids.iter().map(ToString::to_string));
         let waiting = Cluster(&reports).those(|it| Copies(&reports).must_wait_for(it.id));
-        let diagnosis = Diagnosis::of(&reports);
+        let diagnosis = Diagnosis::of(&reports, &[]);
         assert_eq!(
             (&*names(&diagnosis.replaceable), &*names(&waiting), diagnosis.lost_blocks),
             (replaceable, unready, lost_blocks),
@@ -225,8 +226,8 @@ fn a_date_that_differs_from_the_clocks_is_explained() {
     ] {
         let mut reports = cluster("FLF");
         let date = DateStatus { ledger: day(10), clocks: clocks.map(day), is_known };
-        reports[1].as_mut().unwrap().date = Some(date);
-        let diagnosis = Diagnosis::of(&reports);
+        reports[ReplicaId(1)].as_mut().unwrap().date = Some(date);
+        let diagnosis = Diagnosis::of(&reports, &[]);
         assert!(
             diagnosis.health == health && diagnosis.advice.concat().contains(advice),
             "{date:?}"

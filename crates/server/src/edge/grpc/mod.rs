@@ -214,6 +214,10 @@ serve! {
     type SubmitStream = Replies<pb::SubmitResponse>;
     type FeedStream = Replies<pb::FeedPage>;
 
+    async fn get_handovers(&self, request: Request<pb::GetHandoversRequest>) -> Reply<pb::GetHandoversResponse> {
+        Ok(Response::new(self.0.get_handovers(request.into_inner())))
+    }
+
     async fn ping(&self, _: Request<pb::PingRequest>) -> Reply<pb::PingResponse> {
         Ok(Response::new(self.0.ping()))
     }

@@ -79,6 +79,17 @@ fn endpoints() -> Vec<Endpoint> {
         output: Some(json::descriptor::<pb::PingResponse>()),
         handler: get(async |State(it): State<Arc<Service>>| reply(&it.ping())),
     });
+    endpoints.push(Endpoint {
+        method: Method::GET,
+        path: "/v1/handovers",
+        name: "GetHandovers",
+        is_open: true,
+        input: json::descriptor::<pb::GetHandoversRequest>(),
+        output: Some(json::descriptor::<pb::GetHandoversResponse>()),
+        handler: get(async |State(it): State<Arc<Service>>, request: Request| {
+            Ok::<_, Rejection>(reply(&it.get_handovers(input::parameters(request).await?)))
+        }),
+    });
     endpoints
 }
 

@@ -237,6 +237,7 @@ impl Connection {
 }
 
 fn needs_key(path: &str) -> bool {
-    let is_open = matches!(path, "/v1/ping" | "/kestrel.v1.Ledger/Ping" | "/openapi.json");
+    let is_open = matches!(path, "/v1/ping" | "/kestrel.v1.Ledger/Ping" | "/openapi.json")
+        || matches!(path, "/v1/handovers" | "/kestrel.v1.Ledger/GetHandovers");
     !is_open && !path.starts_with("/grpc.")
 }

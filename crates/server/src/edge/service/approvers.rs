@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kestrel_api::{Problem, ProblemCode, pb};
+use kestrel_api::{Problem, pb};
 use kestrel_types::VerifyingKey;
 
 use super::Service;
@@ -36,10 +36,7 @@ impl Service {
         &self,
         warrant: Option<&pb::Warrant>,
     ) -> Result<VerifyingKey, Problem> {
-        let keys = self.gateway.keys();
-        let own = keys.roster().key(self.gateway.current_status().id);
-        let own =
-            own.ok_or_else(|| Problem::new(ProblemCode::Internal, "this replica has no key"))?;
-        commanding_key(self.lockout().home(), (keys.cluster, *own), warrant)
+        let own = self.gateway.identity().key().verifying_key();
+        commanding_key(self.lockout().home(), (self.gateway.cluster(), own), warrant)
     }
 }

@@ -10,13 +10,13 @@ use super::{History, Service, retryable};
 impl Service {
     /// The name of the replica's timeline. Each recovery gives a new one, and so does each restore.
     pub(super) fn timeline(&self) -> TimelineId {
-        self.gateway.current_status().timeline.id(self.gateway.keys().cluster)
+        self.gateway.current_status().timeline.id(self.gateway.cluster())
     }
 
     /// The timeline of a call outside a stream. It fails if the caller has `named` another.
     pub(super) fn timeline_for(&self, named: Option<u64>) -> Result<TimelineId, Problem> {
         let status = self.gateway.current_status();
-        let own = status.timeline.id(self.gateway.keys().cluster);
+        let own = status.timeline.id(self.gateway.cluster());
         if named.is_none_or(|named| named == own.0) {
             return Ok(own);
         }

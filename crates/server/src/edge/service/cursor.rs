@@ -24,7 +24,7 @@ pub(super) fn place_of(cursor: pb::Cursor) -> Place {
 impl Service {
     /// The cursor for a place in this cluster's timeline of that name.
     pub(super) fn cursor_at(&self, place: Place, timeline: Term) -> pb::Cursor {
-        let tag = timeline.timeline_tag(self.gateway.keys().cluster);
+        let tag = timeline.timeline_tag(self.gateway.cluster());
         pb::Cursor { height: place.height.0, index: tag << INDEX_BITS | u64::from(place.index) }
     }
 
@@ -35,7 +35,7 @@ impl Service {
         key: &MemberKey,
         cursor: Option<pb::Cursor>,
     ) -> Result<Term, Problem> {
-        let (status, cluster) = (self.gateway.current_status(), self.gateway.keys().cluster);
+        let (status, cluster) = (self.gateway.current_status(), self.gateway.cluster());
         let own = status.timeline.first_term;
         let Some(cursor) = cursor.filter(|it| it.index >> INDEX_BITS != own.timeline_tag(cluster))
         else {

@@ -6,7 +6,8 @@ use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{
-    Block, DiskState, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Support,
+    Block, DiskState, Epoch, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Support,
+    Verifier,
 };
 use tokio::sync::watch;
 
@@ -15,6 +16,8 @@ use crate::{Versions, setup::lockout::MemberLockout};
 
 /// An answer to `kestrel recover` ends with the block that takes it past this size.
 const PAGE_BYTES: usize = 256 << 10;
+/// The most handovers in one answer.
+const HANDOVERS_MAX: usize = 16;
 
 impl Service {
     /// Whether the replica is active and in touch with a majority.
@@ -36,8 +39,20 @@ impl Service {
         pb::PingResponse {
             replica: status.id.0.into(),
             serving: status.serving && status.date.is_known && !self.lockout().is_closed(),
-            cluster: self.gateway.keys().cluster.0.0.into(),
+            cluster: self.gateway.cluster().0.0.into(),
             final_height: status.final_header.height.0,
+        }
+    }
+
+    pub(crate) fn get_handovers(
+        &self,
+        request: pb::GetHandoversRequest,
+    ) -> pb::GetHandoversResponse {
+        let keys = self.gateway.keys();
+        let page = keys.handovers_after(Epoch(request.epoch)).iter().take(HANDOVERS_MAX);
+        pb::GetHandoversResponse {
+            handovers: page.map(Into::into).collect(),
+            epoch: keys.epoch().0,
         }
     }
 
@@ -94,8 +109,7 @@ impl Service {
         request: &pb::SetClosedRequest,
     ) -> Result<pb::SetClosedResponse, Problem> {
         let commanding_key = self.commanding_key(request.warrant.as_ref())?;
-        let challenge =
-            self.lockout().obey(request, self.gateway.keys().cluster, &commanding_key)?;
+        let challenge = self.lockout().obey(request, self.gateway.cluster(), &commanding_key)?;
         Ok(pb::SetClosedResponse { challenge })
     }
 

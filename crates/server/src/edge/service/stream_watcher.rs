@@ -104,7 +104,7 @@ impl Service {
 
     /// Keeps `tokens` to those that the keys in force show to replica `own`.
     pub(crate) async fn keep_tokens(self: Arc<Self>, own: ReplicaId, tokens: KnownTokens) {
-        let (cluster, mut archived) = (self.gateway.keys().cluster, self.gateway.archived());
+        let (cluster, mut archived) = (self.gateway.cluster(), self.gateway.archived());
         let mut known = Vec::new();
         while let Ok(keys) = self.gateway.inspect(|it, _| Vec::from_iter(it.key_hashes())).await {
             if keys != known {

@@ -2,11 +2,13 @@
 //!
 //! Unknown keys are errors, since a misspelt one would otherwise leave a default silently in force.
 
+mod keys;
 mod observer;
 #[cfg(test)]
 mod tests;
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::SocketAddr,
     num::{NonZeroU32, NonZeroU64, NonZeroUsize},
@@ -19,21 +21,15 @@ use std::{
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    ClusterId, ClusterKeys, Digest, ReplicaId, ReplicaMap, Roster, RulesSet, SigningKey,
+    ClusterId, ClusterKeys, Digest, REPLICA_IDS, ReplicaId, ReplicaMap, Roster, RulesSet,
     VerifyingKey,
 };
 use serde::{Deserialize, Deserializer, de::Error as _};
 use toml::{Table, Value};
 
+pub use self::keys::HANDOVERS_FILE;
 use self::observer::{ObserverSettings, parse_public_key};
-use crate::{
-    ConfigError,
-    net::{
-        identity::Identity,
-        memory_size,
-        tls::{Credentials, Tls},
-    },
-};
+use crate::{ConfigError, net::memory_size};
 
 /// The sizes that a cluster may have. An even one would bear no more failures than the next below.
 pub const CLUSTER_SIZES: [usize; 4] = [1, 3, 5, 7];
@@ -47,11 +43,14 @@ pub struct Config {
     /// Of which cluster.
     #[serde(deserialize_with = "cluster_id")]
     pub cluster: ClusterId,
-    /// Each voter's key, by id.
+    /// Each founding voter's key, by id.
     #[serde(deserialize_with = "public_keys")]
     pub public_keys: Vec<VerifyingKey>,
-    /// Where to dial each voter, by id: `host:port`.
+    /// Where to dial each founding voter, by id: `host:port`.
     pub peers: Vec<String>,
+    /// Where to dial any replica, in place of its address in the roster or in `peers`.
+    #[serde(default, deserialize_with = "addresses_by_id")]
+    peer_addresses: ReplicaMap<String>,
     /// The secret with which this replica votes.
     pub signing_key: PathBuf,
     /// The state that the cluster began with.
@@ -81,6 +80,23 @@ pub struct Config {
     /// How it logs.
     #[serde(default)]
     pub log: Log,
+}
+
+/// What the settings say of where to dial replicas.
+#[derive(Default)]
+pub(crate) struct PeerAddresses {
+    /// These go before the roster's.
+    pub(crate) overrides: ReplicaMap<String>,
+    /// These are for the replicas of which the roster has none.
+    pub(crate) fallbacks: ReplicaMap<String>,
+}
+
+impl PeerAddresses {
+    /// Empty if nothing says where the replica is.
+    pub(crate) fn find<'a>(&'a self, id: ReplicaId, roster: &'a Roster) -> &'a str {
+        let listed = roster.replicas.get(id).map(|it| &it.peer_address).filter(|it| !it.is_empty());
+        self.overrides.get(id).or(listed).or(self.fallbacks.get(id)).map_or("", String::as_str)
+    }
 }
 
 /// A replica's three ports.
@@ -249,7 +265,10 @@ impl Config {
         let has_port = |address: &&String| {
             address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
         };
-        if let Some(address) = self.peer_addresses().values().find(|address| !has_port(address)) {
+        let PeerAddresses { overrides, fallbacks } = self.peer_addresses();
+        if let Some(address) =
+            fallbacks.values().chain(overrides.values()).find(|address| !has_port(address))
+        {
             return fail("peers", format!("`{address}` has no port"), "write host:port");
         }
         if self.witness_dir().starts_with(&self.data_dir) {
@@ -310,13 +329,16 @@ impl Config {
         self.observer.is_some()
     }
 
-    /// Where to dial each voter, and any observer that this replica follows.
-    pub(crate) fn peer_addresses(&self) -> ReplicaMap<String> {
+    pub(crate) fn peer_addresses(&self) -> PeerAddresses {
         let source = self.observer.as_ref().and_then(|it| it.source.zip(it.source_address.clone()));
-        (0..).map(ReplicaId).zip(self.peers.iter().cloned()).chain(source).collect()
+        let given = self.peer_addresses.iter().map(|(id, address)| (id, address.clone()));
+        PeerAddresses {
+            overrides: source.into_iter().chain(given).collect(),
+            fallbacks: (0..).map(ReplicaId).zip(self.peers.iter().cloned()).collect(),
+        }
     }
 
-    /// The cluster's id, and the public keys of this replica and its peers.
+    /// The cluster's id, and the public keys that the settings give.
     pub fn keys(&self) -> ClusterKeys {
         let mut roster = Roster::founding(self.public_keys.iter().copied());
         for (id, entry) in self.observer.iter().flat_map(|it| it.entries(self.id)) {
@@ -376,33 +398,6 @@ impl Config {
         let home = RealDisk::new(home).map_err(|error| unusable(error.to_string()))?;
         Ok((home, name.to_string_lossy().into()))
     }
-
-    /// The key with which the replica votes.
-    pub fn read_signing_key(&self) -> Result<SigningKey, ConfigError> {
-        let text = read_secret("signing_key", &self.signing_key)?;
-        let key = hex::FromHex::from_hex(text.trim()).map(|seed| SigningKey::from_bytes(&seed));
-        let is_ours =
-            |key: &SigningKey| Some(&key.verifying_key()) == self.keys().roster().key(self.id);
-        key.ok().filter(is_ours).ok_or_else(|| {
-            let problem = format!("it is not the key that public_keys lists for {}", self.id);
-            let remedy = format!("use the one that `kestrel init` wrote in replica-{}", self.id);
-            ConfigError::new("signing_key", problem, remedy)
-        })
-    }
-
-    pub(crate) fn read_identity(&self) -> Result<Identity, ConfigError> {
-        Ok(Identity { id: self.id, key: self.read_signing_key()?, keys: self.keys() })
-    }
-
-    pub(crate) fn read_tls(&self) -> Result<Tls, ConfigError> {
-        let own = Credentials {
-            certificate: read("tls.certificate", &self.tls.certificate)?,
-            key: read_secret("tls.key", &self.tls.key)?,
-        };
-        let authorities = read("tls.authorities", &self.tls.authorities)?;
-        let (key, is_required) = (self.read_signing_key()?, self.tls.require_member_certificates);
-        Tls::unseal(self.cluster, self.id, &authorities, &own, &key, is_required)
-    }
 }
 
 fn read(key: &str, path: &Path) -> Result<String, ConfigError> {
@@ -427,6 +422,14 @@ fn default_data_dir() -> PathBuf {
 fn cluster_id<'de, D: Deserializer<'de>>(from: D) -> Result<ClusterId, D::Error> {
     let digest = String::deserialize(from)?.parse::<Digest>();
     digest.map(ClusterId).map_err(|_| D::Error::custom("a cluster's id is 64 hex digits"))
+}
+
+fn addresses_by_id<'de, D: Deserializer<'de>>(from: D) -> Result<ReplicaMap<String>, D::Error> {
+    let entry = |(id, address): (String, String)| {
+        Some((id.parse().ok().filter(|id: &ReplicaId| id.index() < REPLICA_IDS)?, address))
+    };
+    let all: Option<_> = BTreeMap::deserialize(from)?.into_iter().map(entry).collect();
+    all.ok_or_else(|| D::Error::custom("each key must be a replica's id, from 0 to 31"))
 }
 
 fn public_keys<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<VerifyingKey>, D::Error> {

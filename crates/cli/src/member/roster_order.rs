@@ -1,0 +1,139 @@
+//! What `kestrel observer` and `kestrel roster` share. Each changes the ledger's roster, and then makes the
+//! profile say what that says. Either may be run again after an interruption.
+
+use std::{fs, io, process::ExitCode};
+
+use anyhow::{Context, Result};
+use kestrel_api::handover;
+use kestrel_client::{Profile, ReplicaProfile};
+use kestrel_server::HANDOVERS_FILE;
+use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster};
+use serde_json::{Value, json};
+
+use super::{
+    number::Numbering,
+    order::Proposal,
+    session::{Connection, Session},
+};
+use crate::{certificate, layout::Layout};
+
+pub(super) const KEY_FILE: &str = "signing.key";
+
+#[derive(clap::Args)]
+pub(super) struct RosterOptions {
+    #[command(flatten)]
+    numbering: Numbering,
+    #[command(flatten)]
+    proposal: Proposal,
+    #[command(flatten)]
+    pub(super) connection: Connection,
+}
+
+/// How things stand before a change.
+pub(super) struct Current {
+    pub(super) session: Session,
+    pub(super) layout: Layout,
+    /// With every handover so far.
+    pub(super) profile: Profile,
+    /// Ready to be sent as its own successor. In the first epoch it lists no voters.
+    pub(super) roster: Roster,
+}
+
+/// What a command wants.
+pub(super) struct Wanted {
+    pub(super) roster: Roster,
+    /// The replicas whose keys are not to be kept here any longer.
+    pub(super) dropped: Vec<ReplicaId>,
+    /// The name and the value of the field that says whom it is about.
+    pub(super) subject: (&'static str, String),
+    /// What to do afterwards.
+    pub(super) next: String,
+}
+
+impl RosterOptions {
+    pub(super) async fn read(&self, json: bool) -> Result<Current> {
+        let session = self.connection.open(MemberId::OPERATOR, json)?;
+        let (profile, roster) = fetch(&session).await?;
+        Ok(Current { session, layout: self.connection.layout(), profile, roster })
+    }
+
+    /// Sends or proposes the roster unless it is in force, and updates the files.
+    pub(super) async fn apply(&self, current: &Current, wanted: Wanted) -> Result<ExitCode> {
+        let (session, Wanted { roster, dropped, subject, next }) = (&current.session, wanted);
+        let mut submitted = None;
+        if roster != current.roster {
+            let admin = Admin::SetRoster { roster };
+            if self.proposal.is_wanted() {
+                let next = "after that, run this again without --propose, to update the profile";
+                return self
+                    .proposal
+                    .write(session, vec![admin], &[subject, ("next", next.into())])
+                    .await;
+            }
+            Proposal::ensure_needless(session).await?;
+            let ended = self.numbering.submit(session, Operation::Admin(admin.into())).await?;
+            if !ended.is_settled() {
+                return ended.report(session, &[]);
+            }
+            submitted = Some(ended);
+        }
+        let updated = self.update_files(current, &dropped).await;
+        updated.context("the roster is changed, but not the profile: run the command again")?;
+        let (name, whom) = subject.clone();
+        match submitted {
+            Some(submitted) => submitted.report(session, &[subject, ("next", next)]),
+            None => session.show(
+                &json!({ name: whom, "next": next }),
+                format!("the roster needed no change for {name} {whom}: {next}"),
+            ),
+        }
+    }
+
+    async fn update_files(&self, current: &Current, dropped: &[ReplicaId]) -> Result<()> {
+        let (mut profile, roster) = fetch(&current.session).await?;
+        // The next replica to get one of these ids must not get its key.
+        for id in dropped {
+            match fs::remove_file(current.layout.replica(*id).join(KEY_FILE)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            }
+        }
+        // The copies here are what a replacement machine is given.
+        let homes = roster.replicas.ids().iter().map(|id| current.layout.replica(id));
+        for home in homes.filter(|home| home.is_dir()) {
+            handover::save(&home.join(HANDOVERS_FILE), &profile.handovers)?;
+        }
+        list_in(&mut profile, &roster);
+        certificate::replace(&self.connection.cluster.path(), &profile.to_toml())
+    }
+}
+
+async fn fetch(session: &Session) -> Result<(Profile, Roster)> {
+    let roster = session.wait("the roster", session.client.next_roster()).await?;
+    session.wait("the handovers", session.client.keys_through(roster.epoch)).await?;
+    Ok((session.client.profile(), roster))
+}
+
+/// Gives the profile those of the roster's observers that serve members. Released voters do not.
+pub(super) fn list_in(profile: &mut Profile, roster: &Roster) {
+    let keys = profile.keys();
+    let observer = |id| {
+        let public_key = *roster.key(id).filter(|key| !keys.has_voted(id, key))?;
+        Some((
+            id,
+            ReplicaProfile { address: roster.replicas[id].client_address.clone(), public_key },
+        ))
+    };
+    profile.observers = roster.observers().iter().filter_map(observer).collect();
+}
+
+/// One replica of a roster, for programs.
+pub(super) fn entry_json(roster: &Roster, id: ReplicaId) -> Value {
+    let entry = &roster.replicas[id];
+    json!({
+        "id": id,
+        "public_key": hex::encode(entry.key.to_bytes()),
+        "peer_address": entry.peer_address,
+        "client_address": entry.client_address,
+    })
+}
