@@ -14,7 +14,7 @@
 | A payment of 0.1.0 that arrived after the conversion shut its own file out for good. | It has no id, so the checksum differed. | Fixed in the first timeline, where its binding shows whose it is. | `a_payment_of_the_last_release_may_arrive_after_its_logbook_is_converted`, and one in Python |
 | `offer make` could not be repeated as it advised. A repeated transfer could be recorded without its id. | The advice left out the random id. | Fixed. | `a_command_that_is_repeated_as_it_advises_keeps_its_id` |
 | A standby of 0.1.0 that stayed open was told that an unpaid name had settled, and paid another name twice. | The new client sends no binding. | Fixed. Only an upgrade step had forbidden it. A converted file now uses up the next binding's number. That request has an id, so an equal copy can tell it from a binding even past retention. | `test_a_conversion_stops_an_old_process_that_has_a_copy_open` |
-| A member with a cap of zero withdraws its overdraft through a second account. | Neither step counts against a cap. | Stated. A fix needs each member's total balance in the state. | `an_overdraft_is_not_withdrawn_through_a_second_account` |
+| A member with a cap of zero withdraws its overdraft through a second account. | Neither step counts against a cap. | Fixed. The state has each member's total balance, which bounds a withdrawal. | `an_overdraft_is_not_withdrawn_through_a_second_account` |
 
 ## Seen in the code, and not reproduced
 

@@ -74,7 +74,8 @@ impl Import {
         let slot = self.state.position(member, position.currency);
         let row = self.state.positions.edit(slot);
         (row.net_debit, row.held) = (position.net_debit.0, position.held.0 as i64);
-        row.cap = position.cap;
+        row.set_cap(position.cap);
+        self.fund(slot, position.net_debit.0);
     }
 
     /// Sets the sums of a currency's balances and of its overdraft limits.
@@ -91,9 +92,16 @@ impl Import {
             let empty =
                 AccountRow::empty(id, owner, currency, self.state.position(owner, currency));
             let (balance, held, overdraft) = (balance.0, held.0 as i64, overdraft.0 as i64);
+            self.fund(empty.position, balance);
             let row = AccountRow { status, balance, held, overdraft, ..empty };
             self.state.accounts.unopened(0).push(row);
         }
+    }
+
+    /// The whole sum fits, but a part of it need not.
+    fn fund(&mut self, book: Slot, amount: i64) {
+        let funded = &mut self.state.books.edit(book).funded;
+        *funded = funded.wrapping_add(amount);
     }
 
     /// Adds a hold, which its payer and its member's position already count.

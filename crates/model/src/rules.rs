@@ -126,12 +126,19 @@ impl Model {
     /// A link's trial may pay an account that cannot be paid. That money goes nowhere.
     pub(crate) fn pay(&mut self, transfer: &Transfer) {
         let payee = self.is_payable(transfer).then_some((transfer.to, 1));
+        let owner = |id| self.account(id).map(|it| it.owner);
+        let is_external = owner(transfer.from) != owner(transfer.to);
         for (id, sign) in [(transfer.from, -1)].into_iter().chain(payee) {
             let change = sign * i128::from(transfer.amount.0);
             let account = self.edit(id);
             account.balance.0 = (i128::from(account.balance.0) + change).try_into().expect("fits");
             let Account { owner, currency, .. } = *account;
-            self.position(owner, currency).net_debit -= change;
+            let position = self.position(owner, currency);
+            position.net_debit -= change;
+            let tally = if sign < 0 { &mut position.sent } else { &mut position.received };
+            if is_external {
+                *tally = (tally.0 + 1, tally.1 + u128::from(transfer.amount.0));
+            }
         }
     }
 
@@ -172,10 +179,12 @@ impl Model {
         let Withdrawal { account, amount, ref reference } = *withdrawal;
         refuse_if([(amount.0 == 0, ZeroAmount)])?;
         let (old, sum) = (self.own(sender, account).ok_or(NotOwner)?, i128::from(amount.0));
+        let own =
+            self.balance_of(sender, old.currency) - self.held_for_others(sender, old.currency);
         refuse_if([
             (old.status == Closed, AccountClosed),
             (matches!(old.status, Frozen | DebitsBlocked), AccountFrozen),
-            (sum > unreserved(&old), InsufficientFunds),
+            (sum > unreserved(&old) || sum > own, InsufficientFunds),
             (sum > *self.money(old.currency), SupplyExceeded),
         ])?;
         self.edit(account).balance.0 -= amount.0 as i64;

@@ -81,6 +81,9 @@ fn converted(table: usize, chunk: &[u8]) -> Result<Vec<u8>> {
         2 => each(chunk, |(name, hash, revoked): ((MemberId, KeyId), Digest, bool)| {
             (name, Credential::bearer(hash), revoked)
         }),
+        3 => each(chunk, |(row, cap): ((MemberId, Currency, [i64; 2]), Option<u64>)| {
+            (row, cap.is_some(), cap.unwrap_or(0), [0_u8; 2])
+        }),
         4 => each(chunk, |row: (Currency, i64, i64)| (row, 0)),
         5 => each(chunk, |row: Hold| (row, None::<Reference>)),
         7 => each(chunk, |row: [u64; 4]| (row, 0)),
@@ -109,6 +112,16 @@ fn a_migration_carries_every_row_over() -> Result<()> {
             let chunk;
             (chunk, rest) = frame::split(rest, table as u64 + 1).context("each table has rows")?;
             ensure!(checkpoint.chunk(table) == converted(table, chunk)?, "table {table} differs");
+        }
+        let (state, mut books) = (ledger.final_state(), &checkpoint.chunk(8)[..]);
+        while !books.is_empty() {
+            let (member, currency, funded): (MemberId, Currency, i64);
+            ((member, currency, funded), books) = postcard::take_from_bytes(books)?;
+            let own = state.accounts(0).filter(|it| (it.owner, it.currency) == (member, currency));
+            let positions = state.member(member).context("it has a book")?.positions;
+            let position = positions.iter().find(|it| it.currency == currency);
+            let net_debit = position.context("it has a book")?.net_debit.0;
+            ensure!(funded - net_debit == own.map(|it| it.balance.0).sum::<i64>());
         }
         Ok(())
     })

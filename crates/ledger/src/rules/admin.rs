@@ -129,7 +129,7 @@ impl State {
         self.member(member).ok_or(Refusal::UnknownMember)?;
         require_room(&self.positions)?;
         let slot = self.position(member, currency);
-        self.positions.edit(slot).cap = cap;
+        self.positions.edit(slot).set_cap(cap);
         Ok(())
     }
 

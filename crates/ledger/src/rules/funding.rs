@@ -20,7 +20,7 @@ impl Rules<'_> {
         let supply = self.state.supply_of(slot);
         let amount = supply.room_for(amount).ok_or(Refusal::SupplyExceeded)?;
         supply.money += amount;
-        self.credit(slot, amount);
+        self.fund(slot, amount);
         Ok(())
     }
 
@@ -29,17 +29,21 @@ impl Rules<'_> {
         require(amount.0 != 0, Refusal::ZeroAmount)?;
         let own = self.state.account(account).filter(|it| self.state.accounts[*it].owner == sender);
         let slot = own.ok_or(Refusal::NotOwner).and_then(|_| self.state.unclosed(account))?;
-        let AccountRow { status, balance, held, currency, .. } = self.state.accounts[slot];
+        let AccountRow { status, balance, held, currency, position, .. } =
+            self.state.accounts[slot];
         require(status.can_pay(), Refusal::AccountFrozen)?;
-        let sum = i64::try_from(amount.0).ok().filter(|sum| *sum <= balance - held);
+        // The balance may have come from an overdraft on another of the member's accounts.
+        let (book, position) = (&self.state.books[position], &self.state.positions[position]);
+        let free = (balance - held).min(book.balance(position) - position.held);
+        let sum = i64::try_from(amount.0).ok().filter(|sum| *sum <= free);
         let sum = sum.ok_or(Refusal::InsufficientFunds)?;
-        // Other accounts' overdrafts can make a balance larger than all the money that was issued.
+        // Other members' overdrafts can make a balance larger than all the money that was issued.
         let supply = self.state.supply_of(slot);
         require(sum <= supply.money, Refusal::SupplyExceeded)?;
 
         supply.money -= sum;
         supply.retired += sum;
-        self.credit(slot, -sum);
+        self.fund(slot, -sum);
         self.events.push(LedgerEvent {
             index: self.index,
             kind: EventKind::Withdrawn,
@@ -52,6 +56,11 @@ impl Rules<'_> {
             reference: Reference::new(Some(reference)),
         });
         Ok(())
+    }
+
+    fn fund(&mut self, account: Slot, amount: i64) {
+        let book = self.credit(account, amount);
+        self.state.books.edit(book).funded += amount;
     }
 }
 

@@ -226,7 +226,6 @@ fn a_withdrawal_takes_only_own_money_and_counts_against_no_cap() {
 }
 
 #[test]
-#[should_panic = "withdraw 11 50"]
 fn an_overdraft_is_not_withdrawn_through_a_second_account() {
     run("
         0 cap 1 0               => settled
@@ -235,6 +234,25 @@ fn an_overdraft_is_not_withdrawn_through_a_second_account() {
         1 pay 10>11:50          => settled
         account 11              => 50 held 0 available 50
         1 withdraw 11 50        => refused:insufficient_funds
+    ");
+}
+
+#[test]
+fn what_an_overdraft_has_reserved_for_others_is_not_withdrawn_from_a_second_account() {
+    run("
+        0 overdraft 11 50       => settled
+        1 hold 1 11>20:30 1000  => settled
+        1 hold 2 11>10:20 1000  => settled
+        1 withdraw 10 71        => refused:insufficient_funds
+        1 withdraw 10 60        => settled
+        1 confirm 2 11>10:20    => settled
+        1 withdraw 10 11        => refused:insufficient_funds
+        1 release 1             => settled
+        2 pay 20>11:5           => settled
+        0 issue 11 2            => settled
+        1 withdraw 10 48        => refused:insufficient_funds
+        1 withdraw 10 47        => settled
+        1 withdraw 12 100       => settled
     ");
 }
 
