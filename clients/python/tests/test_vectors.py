@@ -6,14 +6,15 @@ from typing import Any
 import pytest
 from cluster import ROOT
 
-from kestrel import BalanceProof, InvalidProof, Profile, Receipt, Unpaid
+from kestrel import BalanceProof, InvalidProof, Profile, Receipt, Unpaid, jsonform
+from kestrel.finality import _is_kept
 from kestrel.profile import Replica, Timeline
-from kestrel.proof import _is_kept
-from kestrel.v1.proof_pb2 import Header
+from kestrel.v1.proof_pb2 import Handover, Header
 
 FILE = json.loads((ROOT / "docs/receipts.vectors.json").read_text(encoding="utf-8"))
 REPLICAS = tuple(Replica("", bytes.fromhex(key)) for key in FILE["public_keys"])
-PROFILE = Profile(bytes.fromhex(FILE["cluster"]), "", REPLICAS)
+FOUNDING = Profile(bytes.fromhex(FILE["cluster"]), "", REPLICAS)
+PROFILE = FOUNDING.extended(jsonform.loads(Handover, json.dumps(it)) for it in FILE["handovers"])
 
 
 @pytest.mark.parametrize("vector", FILE["vectors"], ids=lambda vector: vector["name"])
@@ -28,6 +29,13 @@ def test_a_vector_verifies_or_fails_as_it_says(vector: dict[str, Any]) -> None:
     else:
         with pytest.raises(InvalidProof):
             kind.from_json(json.dumps(vector["proof"]), PROFILE)
+
+
+def test_a_handover_to_another_roster_is_refused() -> None:
+    forged = jsonform.loads(Handover, json.dumps(FILE["handovers"][0]))
+    forged.roster.replicas[0].client_address = "elsewhere.example:7401"
+    with pytest.raises(InvalidProof, match="does not hand over"):
+        FOUNDING.extended([forged])
 
 
 def test_a_receipt_cannot_show_a_second_amount() -> None:

@@ -32,7 +32,8 @@ fn each_vector_verifies_or_fails_as_it_says() {
 
 /// The name of what `proof` proves.
 fn verify(proof: &Value) -> Result<&'static str, Box<dyn Error>> {
-    let keys = ClusterKeys::new(CLUSTER, Roster::founding(public_keys()));
+    let mut keys = ClusterKeys::new(CLUSTER, Roster::founding(public_keys()));
+    keys.extend(handover())?;
     if proof.get("account").is_some() {
         BalanceProof::try_from(json::decode::<pb::BalanceProof>(proof)?)?.verify(&keys)?;
         Ok("balance")
@@ -78,6 +79,10 @@ fn vectors() -> Value {
             Receipt::build(&executed[1], index, certify(executed[1].header, None, CLUSTER));
         json::encode(&pb::Receipt::from(&receipt.unwrap()))
     };
+    let at = |epoch, height| Header { epoch: Epoch(epoch), height: Height(height), ..*header };
+    let beyond = at(1, 11);
+    let below = Header { parent: beyond.hash(), ..at(0, 9) };
+    let late = Header { time: Timestamp(CLOSED_AT.0 + 1), ..at(0, 9) };
     let each = requests.iter().zip(0..).map(|((name, ..), at)| (*name, receipt(at, own(), None)));
     let valid = each.chain([
         ("a link as one payee sees it", receipt(link, own(), payee)),
@@ -87,6 +92,7 @@ fn vectors() -> Value {
         ("an expired offer", expiry(1)),
         ("a balance", balance.clone()),
         ("a signed link as one payee sees it", signed_link(|_| {})),
+        ("signed by the next epoch's voters", receipt(0, certify_in_next_epoch(beyond), None)),
     ]);
     let foreign = certify(*header, None, ClusterId(Digest([0xc2; 32])));
     let invalid =
@@ -97,12 +103,18 @@ fn vectors() -> Value {
         ("a later expiry", signed_link(|it| it.signature.expires.0 += 1)),
         ("signed for another cluster", receipt(0, foreign, None)),
         ("signed in another membership epoch", receipt(0, later, None)),
+        ("retired keys at a later height", receipt(0, certify(at(0, 11), None, CLUSTER), None)),
+        ("retired keys at a later time", receipt(0, certify(late, None, CLUSTER), None)),
+        ("a new header under an old descendant", receipt(0, certify(beyond, Some(below), CLUSTER), None)),
+        ("new keys at an earlier height", receipt(0, certify_in_next_epoch(at(1, 10)), None)),
+        ("an epoch that no handover reaches", receipt(0, certify_in_next_epoch(at(2, 20)), None)),
     ]);
 
     let vector = |valid| move |(name, proof): (_, Value)| json!({ "name": name, "valid": valid, "proves": verify(&proof).ok(), "proof": proof });
     json!({
         "cluster": CLUSTER.0.to_string(),
         "public_keys": public_keys().map(hex::encode).collect::<Vec<_>>(),
+        "handovers": [json::encode(&pb::Handover::from(&handover()))],
         "vectors": valid.map(vector(true)).chain(invalid.map(vector(false))).collect::<Vec<_>>(),
     })
 }
@@ -286,14 +298,44 @@ fn public_keys() -> impl Iterator<Item = VerifyingKey> {
 
 fn certify(header: Header, descendant: Option<Header>, cluster: ClusterId) -> Finality {
     let claim = Claim::of(&descendant.unwrap_or(header));
-    let votes = [0, 2, 3, 6].map(|id| (ReplicaId(id), claim.sign(cluster, &signing_key(id))));
-    let certificate = Certificate { claim, signatures: votes.into() };
+    let certificate = votes(claim, &[0, 2, 3, 6], cluster);
     Finality { header, descendants: descendant.into_iter().collect(), certificate }
 }
 
+const CLOSED_AT: Timestamp = Timestamp(1_900_000_000_000_000);
+const NEXT_VOTERS: [u8; 3] = [2, 9, 31];
+
+/// Closes the first epoch at height 10, by closing votes.
+fn handover() -> Handover {
+    let voter = |id| RosterEntry {
+        role: ReplicaRole::Voter,
+        key: signing_key(id).verifying_key().into(),
+        peer_address: format!("site-{id}.example:7400"),
+        client_address: format!("site-{id}.example:7401"),
+    };
+    let replicas = NEXT_VOTERS.into_iter().map(|id| (ReplicaId(id), voter(id))).collect();
+    let roster = Roster { epoch: Epoch(1), replicas, ..Roster::default() };
+    let id = RosterId { epoch: roster.epoch, hash: roster.hash() };
+    let globals = Globals { roster: id, ..Globals::default() };
+    let state = GlobalsProof { globals, tables: Digest([1; 32]), balances: Digest::default() };
+    let (height, term) = (Height(10), Term(3));
+    let header = Header { cluster: CLUSTER, term, height, time: CLOSED_AT, state: state.state(), ..Header::default() };
+    Handover::new(header, &state, votes(Claim::closing(&header, Term(4)), &[0, 2, 3, 6], CLUSTER), roster)
+}
+
+fn certify_in_next_epoch(header: Header) -> Finality {
+    let certificate = votes(Claim::of(&header), &NEXT_VOTERS[1..], CLUSTER);
+    Finality { header, descendants: Vec::new(), certificate }
+}
+
+fn votes(claim: Claim, signers: &[u8], cluster: ClusterId) -> Certificate {
+    let vote = |id: &u8| (ReplicaId(*id), claim.sign(cluster, &signing_key(*id)));
+    Certificate { claim, signatures: signers.iter().map(vote).collect() }
+}
+
 fn one_observer() -> Roster {
-    let entry = kestrel_types::RosterEntry {
-        role: kestrel_types::ReplicaRole::Observer,
+    let entry = RosterEntry {
+        role: ReplicaRole::Observer,
         key: [7; 32].into(),
         peer_address: "reads.example:7100".into(),
         client_address: "reads.example:7200".into(),

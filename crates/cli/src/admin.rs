@@ -50,7 +50,7 @@ impl Port {
     }
 
     pub(crate) fn overview(&self) -> Result<Overview> {
-        let Self { address, cluster } = self;
+        let Self { address, cluster: expected } = self;
         let ask = || {
             let request = agent(Duration::from_secs(2)).get(format!("http://{address}/status"));
             anyhow::Ok(serde_json::from_reader(request.call()?.into_body().into_reader())?)
@@ -60,7 +60,7 @@ impl Port {
         let voters = voters.unwrap_or_else(|| (0..u8::MAX).map(ReplicaId).collect());
         let reports = Vec::from_iter(voters.into_iter().zip(reports)).try_into()?;
         let overview = Overview { cluster, epoch, reports, observers };
-        let is_ours = cluster.is_none_or(|ours| ours.0.to_string() == overview.cluster);
+        let is_ours = expected.is_none_or(|ours| ours.0.to_string() == overview.cluster);
         ensure!(
             is_ours,
             "the replica at {address} is of another cluster, {:.12}",

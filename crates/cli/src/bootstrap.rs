@@ -97,7 +97,7 @@ pub(crate) async fn bootstrap(
     ids(profile.replicas.len()).for_each(|id| _ = fs::remove_file(hash_path(layout, id)));
     fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
     dir.sync()?;
-    wait_for_stragglers(replicas.deadline, || replicas.progress()).await.context(
+    wait_for_stragglers(replicas.deadline, profile.voters().ids(), || replicas.progress()).await.context(
         "the cluster is bootstrapped, so do not run this command again. But stop no replica until \
          all of them serve",
     )

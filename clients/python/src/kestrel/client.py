@@ -1,6 +1,7 @@
 """The handle that applications hold."""
 
 import math
+import time
 import threading
 import uuid
 import weakref
@@ -11,7 +12,8 @@ from google.protobuf.message import Message
 
 from . import errors, model
 from .continuity import Continuity, height_of
-from .driver import Driver, M
+from .driver import ROUND_PAUSE_S, Driver
+from .finality import epoch_of, M
 from .events import FeedPage, FoundPayments, feed_page
 from .model import (
     Accept,
@@ -102,7 +104,7 @@ class Client:
         if math.isnan(deadline_s):
             raise ValueError("a deadline is a number of seconds")
         self.member = own.member
-        self._profile, self._deadline_s = profile, deadline_s
+        self._deadline_s = deadline_s
         self._continuity = Continuity()
         self._driver = Driver(
             profile,
@@ -391,14 +393,29 @@ class Client:
         self._observe(reply.height)
         return reply
 
+    @property
+    def profile(self) -> Profile:
+        """The profile, with every change of the voters that the client has learned of."""
+        return self._driver.directory.profile
+
+    def _profile_for(self, finality: proof_pb2.Finality) -> Profile:
+        """Fetches any handovers that a proof needs. The replica that is asked may lag a moment."""
+        give_up_at = time.monotonic() + self._deadline_s
+        while self.profile.epoch < epoch_of(finality) and time.monotonic() <= give_up_at:
+            self._driver.directory.learn(
+                lambda it: self._read("Ledger/GetHandovers", it, ledger_pb2.GetHandoversResponse)
+            )
+            if self.profile.epoch < epoch_of(finality):
+                time.sleep(ROUND_PAUSE_S)
+        return self.profile
+
     def receipt(self, place: Place) -> Receipt:
         """The receipt of the request at `place`, checked against the profile's keys."""
         request = ledger_pb2.GetReceiptRequest(
             height=whole(place.height), index=whole(place.position)
         )
-        receipt = Receipt(
-            self._read("Ledger/GetReceipt", request, proof_pb2.Receipt), self._profile
-        )
+        wire = self._read("Ledger/GetReceipt", request, proof_pb2.Receipt)
+        receipt = Receipt(wire, self._profile_for(wire.finality))
         if receipt.place != place:
             raise errors.InvalidProof("the receipt is of another request")
         self._observe(place.height)
@@ -409,7 +426,7 @@ class Client:
         token, told = self._token_for(freshness), self._told
         request = ledger_pb2.GetBalanceProofRequest(account=whole(account), token=token)
         wire = self._read_at(freshness, "Ledger/GetBalanceProof", request, proof_pb2.BalanceProof)
-        proof = BalanceProof(wire, self._profile)
+        proof = BalanceProof(wire, self._profile_for(wire.finality))
         if proof.account.id != account or proof.account.height < height_of(request.token):
             raise errors.InvalidProof("the proof is of another account or an earlier height")
         self._observe(proof.account.height, covers=0 if request.HasField("token") else told)

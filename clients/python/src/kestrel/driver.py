@@ -9,6 +9,7 @@ import random
 import threading
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Literal, TypeAlias, TypeVar
 
 import grpc
@@ -16,12 +17,13 @@ from google.protobuf.message import Message
 
 from . import errors
 from .continuity import Continuity
+from .directory import Directory
 from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
 from .outbox import End, Outbox, Sign
 from .profile import Profile
 from .route import CONNECTING, HANG_UP_MIN_S, Action, Replica, Route, Stream
-from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
+from .v1.ledger_pb2 import GetHandoversRequest, GetHandoversResponse, SubmitRequest, SubmitResponse
 from .v1.operation_pb2 import Request
 
 M = TypeVar("M", bound=Message)
@@ -41,6 +43,8 @@ DEADLINE_TICK_S = 0.05
 RETRY_AFTER_MAX_S = 1.0
 # A new client's reads wait this long for its first connection to an observer.
 FIRST_CONNECTION_MAX_S = 1.0
+# How long a replica that may be failing is asked for handovers.
+ASKING_MAX_S = 2.0
 
 
 class Link:
@@ -104,20 +108,23 @@ class Driver:
         sign: Sign | None = None,
         *,
         asks: Literal["voters", "observers", "observers first"] = "voters",
+        directory: Directory | None = None,
     ) -> None:
         self._continuity = continuity or Continuity()
         for timeline in profile.timeline_ids():
             self._continuity.enter(timeline)
         own = certificate.encode() if certificate else None
         self._tls = grpc.ssl_channel_credentials(profile.ca_certificate.encode(), own, own)
-        self._profile, self._key = profile, key
-        # The route knows each by its place here. That is the id of a voter, but not of an observer.
-        self._places = profile.observers if asks == "observers" else [*enumerate(profile.replicas)]
+        self.directory, self._key = directory or Directory(profile), key
+        self._asks_observers = asks == "observers"
+        # The epoch that it has followed, and the address of each replica that it asks.
+        self._epoch, self._addresses = 0, dict[int, str]()
+        self._asking: threading.Thread | None = None
         self._started = time.monotonic()
-        self._route = Route(self._started, len(self._places), random.SystemRandom().random())
+        self._route = Route(self._started, 0, random.SystemRandom().random())
         self._observers: Driver | None = None
         if asks == "observers first" and profile.observers:
-            self._observers = Driver(profile, key, certificate, self._continuity, asks="observers")
+            self._observers = Driver(profile, key, certificate, self._continuity, asks="observers", directory=self.directory)
         self._outbox, self._links = Outbox(self._continuity.ended, sign), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
@@ -125,6 +132,7 @@ class Driver:
         self._lock = threading.RLock()
         self._got_busy = threading.Condition(self._lock)
         self._got_gateway = threading.Condition(self._lock)
+        self._follow()
         threading.Thread(target=self._keep_time, daemon=True).start()
 
     def close(self) -> None:
@@ -141,16 +149,38 @@ class Driver:
 
     def gateway(self) -> int | None:
         gateway = self._route.gateway
-        return self._id(gateway) if gateway else None
+        return gateway.id if gateway else None
 
     def observer(self) -> int | None:
         return self._observers.gateway() if self._observers else None
 
-    def _id(self, replica: Replica) -> int:
-        return self._places[replica.id][0]
-
     def _address(self, replica: Replica) -> str:
-        return self._places[replica.id][1].address
+        return self._addresses[replica.id]
+
+    def _follow(self) -> None:
+        """Gives up the replicas that are no longer to be asked, and takes on the new ones."""
+        profile = self.directory.profile
+        asked = dict(profile.observers) if self._asks_observers else profile.voters()
+        addresses = {id: replica.address for id, replica in asked.items()}
+        for replica in list(self._route.replicas):
+            if addresses.get(replica.id) != self._address(replica):
+                if replica.id in self._links:
+                    self._hang_up(replica)
+                self._route.remove(time.monotonic(), replica)
+                self._denials.pop(replica.id, None)
+        for id in sorted(addresses.keys() - {replica.id for replica in self._route.replicas}):
+            self._route.add(id)
+        self._epoch, self._addresses = profile.epoch, addresses
+
+    def _ask_for_handovers(self, link: Link) -> None:
+        def ask(request: GetHandoversRequest) -> GetHandoversResponse:
+            call = link.start("Ledger/GetHandovers", request, GetHandoversResponse)
+            return call.result(ASKING_MAX_S)
+
+        # The link may have been closed meanwhile. Any later response gives another occasion.
+        failures = grpc.RpcError, grpc.FutureTimeoutError, grpc.FutureCancelledError, ValueError
+        with suppress(*failures, errors.InvalidProof):
+            self.directory.learn(ask)
 
     def submit(
         self,
@@ -324,6 +354,9 @@ class Driver:
             if _problem(responses):
                 trouble = str(responses.details())
                 denial = trouble if _problem(responses) == "unauthenticated" else None
+                # One that takes no stream may know that it is no longer a voter.
+                if not denial and not replica.is_usable():
+                    self._ask_for_handovers(link)
         finally:
             with self._lock:
                 if is_kept():
@@ -335,6 +368,10 @@ class Driver:
     def _on_response(self, replica: Replica, response: SubmitResponse) -> None:
         now = time.monotonic()
         self._denials.clear()
+        if response.epoch > self._epoch and not (self._asking and self._asking.is_alive()):
+            link = self._links[replica.id]
+            self._asking = threading.Thread(target=self._ask_for_handovers, args=[link], daemon=True)
+            self._asking.start()
         self._route.heard(now, replica, response)
         if not response.not_serving:
             self._continuity.enter(response.timeline)
@@ -347,6 +384,8 @@ class Driver:
         """Does all that is due."""
         now, route, outbox = time.monotonic(), self._route, self._outbox
         had_gateway = route.gateway is not None
+        if self._epoch != self.directory.profile.epoch:
+            self._follow()
         for replica, action in [] if self._is_closed else route.poll(now):
             self._act(replica, action)
         if error := self._hopeless():
@@ -373,7 +412,7 @@ class Driver:
                 self._hang_up(replica)
 
     def _dial(self, replica: Replica) -> Link:
-        name = self._profile.server_name(self._id(replica), self._key)
+        name = self.directory.profile.server_name(replica.id, self._key)
         return Link(name, self._address(replica), self._tls, self._key)
 
     def _adopt(self, replica: Replica, link: Link) -> None:

@@ -134,7 +134,7 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
         case "release_holds":
             return b"\x1b" + u64(it.member, it.lasting_until_us)
         case "set_roster":
-            return b"\x5a" + _roster_hash(it)
+            return b"\x5a" + roster_hash(it)
         case "set_floor" if len(it.parent) == 32:
             return b"\x20" + u64(it.height) + bytes(it.parent)
         case "activate_rules":
@@ -144,7 +144,7 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
     raise InvalidProof("the operator's command is unknown")
 
 
-def _roster_hash(roster: operation_pb2.Roster) -> bytes:
+def roster_hash(roster: operation_pb2.Roster) -> bytes:
     message = b"kestrel roster v1" + u64(roster.epoch) + sized(roster.previous, 32)
     for entry in roster.replicas:
         message += u64(entry.replica) + bytes([entry.votes]) + sized(entry.public_key, 32)

@@ -1,14 +1,22 @@
 """`cluster.toml`: all that a member needs to reach a cluster and to check its word."""
 
+import os
 import re
+import secrets
 import tomllib
-from dataclasses import dataclass
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
 from os import PathLike
+from pathlib import Path
 from typing import Any, Self
 
 from blake3 import blake3
+from google.protobuf.message import DecodeError
 
-TIMELINE_TERMS = 1 << 28
+from .errors import InvalidProof
+from .finality import TIMELINE_TERMS, check_handover
+from .v1.proof_pb2 import Handover
 
 
 @dataclass(frozen=True)
@@ -34,14 +42,19 @@ class Profile:
 
     cluster: bytes
     ca_certificate: str
+    # The founding voters, by id. `voters` gives the present ones.
     replicas: tuple[Replica, ...]
     timeline: Timeline | None = None
     # The replicas that only serve reads, each with its id.
     observers: tuple[tuple[int, Replica], ...] = ()
+    # The proof of each change of the voters, the oldest first. Add to them with `extended`.
+    handovers: tuple[Handover, ...] = field(default=(), hash=False, repr=False)
+    # Where a client keeps the handovers that it learns, for its next run.
+    handovers_file: Path | None = field(default=None, compare=False)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
-        """Reads the file that `kestrel init` wrote."""
+        """Reads the file that `kestrel init` wrote, and any later handovers in FILE.handovers."""
         with open(path, "rb") as file:
             text = tomllib.load(file)
         if text.get("version") != 1:
@@ -52,7 +65,56 @@ class Profile:
             points = tuple((it["term"], it["height"]) for it in timeline["branch_points"])
             timeline = Timeline(timeline["first_term"], points)
         cluster = bytes.fromhex(text["cluster"])
-        return cls(cluster, text["ca_certificate"], replicas, timeline, observers)
+        kept = Path(f"{os.fspath(path)}.handovers").absolute()
+        profile = cls(cluster, text["ca_certificate"], replicas, timeline, observers, (), kept)
+        profile = profile.extended(map(_handover, text.get("handovers", [])))
+        # It is only a cache, and may be of another cluster whose profile had this name.
+        with suppress(OSError, ValueError, InvalidProof):
+            for line in kept.read_text(encoding="ascii").splitlines():
+                profile = profile.extended([_handover(line)])
+        return profile
+
+    @property
+    def epoch(self) -> int:
+        """The newest epoch that it knows, which is how often the voters have changed."""
+        return len(self.handovers)
+
+    def voters(self, epoch: int | None = None) -> dict[int, Replica]:
+        """The voters of an epoch, by id. By default it is the newest."""
+        epoch = self.epoch if epoch is None else epoch
+        founding = dict(enumerate(self.replicas))
+        if not epoch:
+            return founding
+        voters, observers = {}, dict(self.observers)
+        for entry in (it for it in self.handovers[epoch - 1].roster.replicas if it.votes):
+            first, own = founding.get(entry.replica), observers.get(entry.replica)
+            address = entry.client_address or (first.address if first else "")
+            if own and own.public_key == entry.public_key:
+                address = own.address
+            voters[entry.replica] = Replica(address, entry.public_key)
+        return voters
+
+    def extended(self, handovers: Iterable[Handover]) -> Self:
+        """The profile with those of these that it lacks. Raises `InvalidProof` if one is false."""
+        profile = self
+        for handover in handovers:
+            if handover.finality.header.epoch >= profile.epoch:
+                check_handover(handover, profile)
+                profile = replace(profile, handovers=(*profile.handovers, handover))
+        return profile
+
+    def save_handovers(self) -> None:
+        """Replaces its `handovers_file`, if it has one. Several processes may do so at once."""
+        if path := self.handovers_file:
+            draft = path.with_name(f".{path.name}.{secrets.token_hex(8)}")
+            try:
+                with draft.open("x", encoding="ascii") as file:
+                    file.writelines(f"{it.SerializeToString().hex()}\n" for it in self.handovers)
+                    file.flush()
+                    os.fsync(file.fileno())
+                draft.replace(path)
+            finally:
+                draft.unlink(missing_ok=True)
 
     def timeline_ids(self) -> list[int]:
         """The names of the cluster's timelines when this profile was written, the oldest first."""
@@ -75,3 +137,10 @@ class Profile:
 
 def _replica(table: dict[str, Any]) -> Replica:
     return Replica(table["address"], bytes.fromhex(table["public_key"]))
+
+
+def _handover(text: str) -> Handover:
+    try:
+        return Handover.FromString(bytes.fromhex(text))
+    except (ValueError, DecodeError):
+        raise InvalidProof("a handover is written as its message, in hex") from None

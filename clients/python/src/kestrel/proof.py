@@ -8,7 +8,6 @@ import struct
 from dataclasses import dataclass
 from typing import Self
 
-from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
@@ -37,6 +36,7 @@ from .fact import (
     Unpaid,
     Withdrawn,
 )
+from .finality import domain_hash, signers
 from .model import (
     Accept,
     Confirm,
@@ -50,7 +50,7 @@ from .model import (
     Transfer,
     Withdraw,
 )
-from .profile import TIMELINE_TERMS, Profile
+from .profile import Profile
 from .v1 import proof_pb2
 
 ARITY = 4
@@ -98,7 +98,7 @@ class Receipt:
             raise InvalidProof(str(error)) from None
         root = _root(leaf, wire.path)
         require(root == header.requests_root, "the contents are not those in the header")
-        self.signers = _signers(wire.finality, profile)
+        self.signers = signers(wire.finality, profile)
         self.member: int = wire.member
         self.signed_by = _signer(wire) if wire.HasField("authorisation") else None
         self.numbers = (wire.client, wire.request.seq) if wire.HasField("blind") else None
@@ -127,10 +127,10 @@ class BalanceProof:
         sums = struct.pack("<qQQ", account.balance, account.held, account.overdraft)
         leaf = sized(wire.blind, BLIND_BYTES) + u64(account.id, account.owner) + sums
         leaf += currency_bytes(account.currency) + bytes([account.state - 1, 0, 0, 0, 0])
-        accounts = _root(_hash("account", leaf), wire.path)
-        state = _hash("state", accounts + sized(wire.rest, DIGEST_BYTES))
+        accounts = _root(domain_hash("account", leaf), wire.path)
+        state = domain_hash("state", accounts + sized(wire.rest, DIGEST_BYTES))
         require(state == header.state, "the contents are not those in the header")
-        self.signers = _signers(wire.finality, profile)
+        self.signers = signers(wire.finality, profile)
         self.account = model.account(account, header.height)
         self.time_us: int = header.time_us
         self._wire = wire
@@ -150,10 +150,6 @@ def _load(kind: type[jsonform.M], text: str) -> jsonform.M:
         return jsonform.loads(kind, text)
     except ValueError as error:
         raise InvalidProof(str(error)) from None
-
-
-def _hash(domain: str, message: bytes) -> bytes:
-    return blake3(message, key=f"kestrel {domain} v1".encode().ljust(32, b"\0")).digest()
 
 
 def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
@@ -184,7 +180,7 @@ def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
 def _seal(wire: proof_pb2.Receipt) -> bytes:
     if wire.HasField("blind") and wire.HasField("client"):
         numbers = u64(wire.client, wire.request.seq)
-        return _hash("seal", sized(wire.blind, BLIND_BYTES) + numbers + bytes(32))
+        return domain_hash("seal", sized(wire.blind, BLIND_BYTES) + numbers + bytes(32))
     require(not wire.HasField("client") and not wire.request.seq, "a seal hides both numbers")
     return sized(wire.seal, DIGEST_BYTES)
 
@@ -224,7 +220,7 @@ def _event_leaf(wire: proof_pb2.Receipt, event: events.Event) -> bytes:
     require(len(reference) <= 64, "a reference holds at most 64 bytes")
     leaf += u64(transfer.payer, transfer.payee, transfer.amount)
     leaf += bytes([len(reference)]) + reference + currency_bytes(event.currency)
-    return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
+    return domain_hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
 
 
 def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
@@ -233,7 +229,7 @@ def _request_leaf(wire: proof_pb2.Receipt, operation: Operation) -> bytes:
     shown = operation.transfers if isinstance(operation, Linked) else ()
     leaf += operation_bytes(wire.request, _legs(wire, shown))
     leaf += _stated_currency(wire)
-    return _hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
+    return domain_hash("request", leaf + bytes(-len(leaf) % LEAF_BYTES))
 
 
 def _signer(wire: proof_pb2.Receipt) -> Signer:
@@ -242,7 +238,7 @@ def _signer(wire: proof_pb2.Receipt) -> Signer:
     first, signature = wire.path.index - it.position, sized(it.signature.ed25519, 64)
     require(first >= 0, "the batch would begin before its block")
     leaf = u64(first, wire.member, it.key) + signature + u64(*it.approvers)
-    is_accepted = _root(_hash("signature", leaf), it.path) == header.requests_root
+    is_accepted = _root(domain_hash("signature", leaf), it.path) == header.requests_root
     require(is_accepted, "the sender's signature is not the one that the ledger accepted")
 
     for given in (it.public_key, it.stamp, *it.legs, *it.leaves, *it.groups):
@@ -285,7 +281,7 @@ def _legs(wire: proof_pb2.Receipt, shown: tuple[Transfer, ...]) -> list[bytes]:
     def leg_hash(leg: proof_pb2.Leg) -> bytes:
         if leg.HasField("blind"):
             transfer = transfer_bytes(next(transfers)) + _stated_currency(leg)
-            return _hash("leg", sized(leg.blind, BLIND_BYTES) + transfer)
+            return domain_hash("leg", sized(leg.blind, BLIND_BYTES) + transfer)
         require(not leg.HasField("currency"), "a hidden leg shows no currency")
         return sized(leg.hash, DIGEST_BYTES)
 
@@ -299,61 +295,6 @@ def _root(leaf: bytes, path: proof_pb2.Path) -> bytes:
     for level in range(0, len(siblings), ARITY - 1):
         children = siblings[level : level + ARITY - 1]
         children.insert(position % ARITY, node)
-        node, position = _hash("node", b"".join(children)), position // ARITY
+        node, position = domain_hash("node", b"".join(children)), position // ARITY
     require(position == 0, "the index lies outside the tree")
     return node
-
-
-def _header_hash(header: proof_pb2.Header) -> bytes:
-    digests = (header.parent, header.requests_root, header.state)
-    message = b"kestrel header v1" + sized(header.cluster, DIGEST_BYTES)
-    message += u64(header.epoch, header.rules, header.next_rules)
-    message += u64(header.term, header.height, header.time_us, header.requests_total)
-    return blake3(message + b"".join(sized(one, DIGEST_BYTES) for one in digests)).digest()
-
-
-def _signers(finality: proof_pb2.Finality, profile: Profile) -> list[int]:
-    """The majority whose signatures make the header final."""
-    last = finality.header
-    for header in finality.descendants:
-        require(header.parent == _header_hash(last), "the headers do not form a chain")
-        last = header
-    epochs = {header.epoch for header in (finality.header, *finality.descendants)}
-    require(epochs == {0}, "the keys of the header's membership epoch are not known")
-    vote = b"kestrel vote v1" + profile.cluster + u64(last.term, last.height)
-    vote += _header_hash(last)
-    signers = [cast.replica for cast in finality.votes]
-    require(len(set(signers)) == len(signers), "a replica is listed twice among the signers")
-    require(2 * len(signers) > len(profile.replicas), "fewer than a majority signed")
-    for cast in finality.votes:
-        try:
-            key = Ed25519PublicKey.from_public_bytes(profile.replicas[cast.replica].public_key)
-            key.verify(cast.signature, vote)
-        except (IndexError, InvalidSignature):
-            why = f"the signature of replica {cast.replica} is not valid for this cluster"
-            if last.cluster != profile.cluster:
-                why = (
-                    f"it is of cluster {last.cluster.hex():.12}, and the profile is another's. If "
-                    "the ledger was restored since, this may have been lost: ask the new cluster, "
-                    "which proves all that it kept"
-                )
-            raise InvalidProof(why) from None
-    require(
-        _is_kept(finality.header, last, profile),
-        "it is not of the history that this profile names: a recovery has given it up, or the "
-        "profile is from before the last recovery. Fetch it again, and use the newest profile",
-    )
-    return signers
-
-
-def _is_kept(header: proof_pb2.Header, signed: proof_pb2.Header, profile: Profile) -> bool:
-    # Only a restore signs another cluster's header, and that lies below every branch point.
-    if not (timeline := profile.timeline) or signed.cluster != profile.cluster:
-        return True
-    signed_in, points = signed.term // TIMELINE_TERMS, timeline.branch_points
-    is_inherited = any(header.term == term and header.height <= height for term, height in points)
-    return signed_in == timeline.first_term // TIMELINE_TERMS or any(
-        term // TIMELINE_TERMS == signed_in
-        and (is_inherited or (signed.term, header.height) <= (term, height))
-        for term, height in points
-    )

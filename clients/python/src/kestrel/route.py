@@ -137,6 +137,15 @@ class Route:
         # Until when reads need the nearest so many replicas.
         self._needed_until = dict[int, float]()
 
+    def add(self, id: int) -> None:
+        self.replicas.append(Replica(id))
+
+    def remove(self, now: float, replica: Replica) -> None:
+        """Its stream must have been closed."""
+        replica.close(now, "no longer a voter")
+        self.replicas.remove(replica)
+        self._choose(now)
+
     def usable(self) -> list[Replica]:
         """The replicas that may be asked, the gateway first."""
         usable = (replica for replica in self.replicas if replica.is_usable())

@@ -417,7 +417,7 @@ async fn a_replica_that_has_just_started_keeps_its_peers_out_of_the_strangers_qu
 #[tokio::test]
 async fn a_peer_that_dials_from_an_unlisted_address_keeps_its_place_in_a_flood_from_many() {
     let as_in_a_dial = async |peer: Arc<Peers>, stream| {
-        peer.shake_hands(stream, ReplicaId(0), TrafficClass::Urgent).await
+        Ok(peer.shake_hands(stream, ReplicaId(0), TrafficClass::Urgent).await?.0)
     };
     dial_in_a_flood([127, 77, 0, 1], as_in_a_dial).await;
 }

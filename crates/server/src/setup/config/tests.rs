@@ -1,8 +1,11 @@
 use kestrel_types::Digest;
 use tempfile::TempDir;
 
+use kestrel_types::SigningKey;
+
 use super::*;
 use crate::Authority;
+use crate::net::tls::Tls;
 
 const CLUSTER: ClusterId = ClusterId(Digest([7; 32]));
 
