@@ -105,7 +105,10 @@ fn vectors() -> Value {
         ("signed in another membership epoch", receipt(0, later, None)),
         ("retired keys at a later height", receipt(0, certify(at(0, 11), None, CLUSTER), None)),
         ("retired keys at a later time", receipt(0, certify(late, None, CLUSTER), None)),
-        ("a new header under an old descendant", receipt(0, certify(beyond, Some(below), CLUSTER), None)),
+        (
+            "a new header under an old descendant",
+            receipt(0, certify(beyond, Some(below), CLUSTER), None),
+        ),
         ("new keys at an earlier height", receipt(0, certify_in_next_epoch(at(1, 10)), None)),
         ("an epoch that no handover reaches", receipt(0, certify_in_next_epoch(at(2, 20)), None)),
     ]);
@@ -319,8 +322,20 @@ fn handover() -> Handover {
     let globals = Globals { roster: id, ..Globals::default() };
     let state = GlobalsProof { globals, tables: Digest([1; 32]), balances: Digest::default() };
     let (height, term) = (Height(10), Term(3));
-    let header = Header { cluster: CLUSTER, term, height, time: CLOSED_AT, state: state.state(), ..Header::default() };
-    Handover::new(header, &state, votes(Claim::closing(&header, Term(4)), &[0, 2, 3, 6], CLUSTER), roster)
+    let header = Header {
+        cluster: CLUSTER,
+        term,
+        height,
+        time: CLOSED_AT,
+        state: state.state(),
+        ..Header::default()
+    };
+    Handover::new(
+        header,
+        &state,
+        votes(Claim::closing(&header, Term(4)), &[0, 2, 3, 6], CLUSTER),
+        roster,
+    )
 }
 
 fn certify_in_next_epoch(header: Header) -> Finality {
