@@ -1,8 +1,8 @@
 """The handle that applications hold."""
 
 import math
-import time
 import threading
+import time
 import uuid
 import weakref
 from collections.abc import Iterator, Sequence
@@ -13,8 +13,8 @@ from google.protobuf.message import Message
 from . import errors, model
 from .continuity import Continuity, height_of
 from .driver import ROUND_PAUSE_S, Driver
-from .finality import epoch_of, M
 from .events import FeedPage, FoundPayments, feed_page
+from .finality import M, epoch_of
 from .model import (
     Accept,
     Account,

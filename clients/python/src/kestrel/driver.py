@@ -124,7 +124,14 @@ class Driver:
         self._route = Route(self._started, 0, random.SystemRandom().random())
         self._observers: Driver | None = None
         if asks == "observers first" and profile.observers:
-            self._observers = Driver(profile, key, certificate, self._continuity, asks="observers", directory=self.directory)
+            self._observers = Driver(
+                profile,
+                key,
+                certificate,
+                self._continuity,
+                asks="observers",
+                directory=self.directory,
+            )
         self._outbox, self._links = Outbox(self._continuity.ended, sign), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
@@ -370,7 +377,9 @@ class Driver:
         self._denials.clear()
         if response.epoch > self._epoch and not (self._asking and self._asking.is_alive()):
             link = self._links[replica.id]
-            self._asking = threading.Thread(target=self._ask_for_handovers, args=[link], daemon=True)
+            self._asking = threading.Thread(
+                target=self._ask_for_handovers, args=[link], daemon=True
+            )
             self._asking.start()
         self._route.heard(now, replica, response)
         if not response.not_serving:
