@@ -131,6 +131,7 @@ pub fn turned_away(retry: Retry) -> Problem {
         Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
         Retry::Observer => (ProblemCode::Forbidden, Duration::ZERO),
+        Retry::SinceUnreached => (ProblemCode::Invalid, Duration::ZERO),
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
         Retry::HistoryMissing => (ProblemCode::HistoryMissing, RETRY_AFTER),
         Retry::DateInDoubt => (ProblemCode::Stalled, RETRY_AFTER),

@@ -17,7 +17,7 @@ use crate::{
 pub(crate) struct Offer {
     pub(crate) payer: MemberId,
     pub(crate) payee: MemberId,
-    id: PaymentId,
+    pub(crate) id: PaymentId,
     pub(crate) transfer: Transfer,
     expires: u64,
     made_at: Height,
@@ -33,10 +33,7 @@ impl Model {
     ) -> Verdict {
         let id = id.ok_or(InvalidOffer)?;
         let own = Vec::from_iter(self.offers.iter().filter(|it| it.payer == payer).map(|it| it.id));
-        refuse_if([
-            (own.contains(&id), InvalidOffer),
-            (lifetime_ms == 0 || lifetime_ms > 3_600_000, InvalidLifetime),
-        ])?;
+        refuse_if([(lifetime_ms == 0 || lifetime_ms > 3_600_000, InvalidLifetime)])?;
         self.may_pay(payer, transfer)?;
         // No ledger here is so crowded that the limit falls.
         let limit = self.offer_limits.get(&payer).copied().unwrap_or(1_048_576);

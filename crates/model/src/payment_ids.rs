@@ -17,6 +17,7 @@ pub(crate) enum Remembered {
 impl Model {
     pub(crate) fn remembers(&self, payer: MemberId, id: PaymentId) -> bool {
         self.payment_ids.iter().any(|(_, entry)| *entry == Remembered::Id(payer, id))
+            || self.offers.iter().any(|it| (it.payer, it.id) == (payer, id))
     }
 
     /// Why a payment that is no known repeat cannot be recorded, if that is so.

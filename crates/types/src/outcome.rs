@@ -142,7 +142,7 @@ refusals! {
     InvalidKey "invalid_key" None, "The public key is weak or is already the operator's, or the role does not suit the key.";
     TooManyKeys "too_many_keys" None, "The member has 32 keys in force, or the id is in another thousand than that of the key which signed.";
     InvalidPolicy "invalid_policy" None, "The operator's keys could not meet that policy, or the batch is not signed.";
-    InvalidOffer "invalid_offer" None, "An offer needs a payment id that none of the member's open offers has.";
+    InvalidOffer "invalid_offer" None, "An offer needs a payment id.";
     TooManyOffers "too_many_offers" None, "The member has made too many offers that are still open.";
     OfferExpired "offer_expired" Some("AB05"), "The offer has expired, and nothing was paid.";
     OfferCancelled "offer_cancelled" Some("AC06"), "An account of the offer was frozen, blocked or closed, so it has ended unpaid.";

@@ -186,3 +186,21 @@ async fn a_command_that_is_repeated_as_it_advises_keeps_its_id() {
         assert_eq!(kestrel(&cluster, &format!("{words} --id {id}")).1["height"], repeat["height"]);
     }
 }
+
+#[tokio::test]
+async fn a_time_given_as_since_is_refused() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    assert_eq!(bank.pay(id(0), pay(1)).await.unwrap().outcome, Outcome::Settled);
+    let since = Height(UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let found = bank.find_payments(&PaymentSearch::by_id(id(0)).since(since), Linearizable).await;
+    let sent = bank.pay_in(bank.timeline(), since, id(1), pay(1)).await;
+    for error in [found.err(), sent.err()] {
+        assert!(
+            matches!(&error, Some(Error::Invalid(why)) if why.contains("`since`")),
+            "{error:?}"
+        );
+    }
+    assert_eq!(bank.pay(id(1), pay(1)).await.unwrap().outcome, Outcome::Settled);
+    assert_eq!(paid(&bank).await, 2);
+}

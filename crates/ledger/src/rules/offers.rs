@@ -32,8 +32,7 @@ impl Rules<'_> {
     ) -> Verdict {
         let (offers, member) =
             (&self.state.offers, self.state.member(sender).expect("it has a key"));
-        let id =
-            id.filter(|id| offers.find((member, *id)).is_none()).ok_or(Refusal::InvalidOffer)?;
+        let id = id.ok_or(Refusal::InvalidOffer)?;
         require((1..=OFFER_LIFETIME_MS_MAX).contains(&lifetime_ms), Refusal::InvalidLifetime)?;
         let Payment { from, to, amount } = self.check(sender, transfer, guess)?;
         let limit = offers_allowed(self.state.members[member].offers_max, offers.rows().len());

@@ -28,7 +28,9 @@ impl Rules<'_> {
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
         let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
+        // An open offer may have outlived both the table and the retained history.
         if self.state.payment_ids.holds(key)
+            || self.state.offers.find(key).is_some()
             || batch.annex.repeats.contains(&(at as u16))
             || request.number().is_some_and(|seq| self.is_used(batch.client, seq))
         {

@@ -63,8 +63,8 @@ impl IdSearch {
         let Some((at, id)) = self.doubtful.pop_if(|_| !self.submission.is_abandoned()) else {
             return;
         };
-        match finder.find_id(self.batch.client.member, id) {
-            Ok(attempt) => self.found.extend(attempt.map(|_| at)),
+        match finder.is_id_used(self.batch.client.member, id) {
+            Ok(is_used) => self.found.extend(is_used.then_some(at)),
             // The sender has said that the id cannot be in that gap.
             Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}
             Err(_) => self.has_failed = true,

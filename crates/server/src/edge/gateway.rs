@@ -9,7 +9,7 @@ use kestrel_admission::{AdmissionControl, Offer, Quota, Refusal, turned_away};
 use kestrel_api::{Problem, pb};
 use kestrel_ledger::FinalState;
 use kestrel_node::{ExecutionWork, Work};
-use kestrel_replica::{CallId, Event, Freshness, Listener, Retry, Status, Submission};
+use kestrel_replica::{CallId, Event, Freshness, Listener, Reply, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole};
 use parking_lot::MutexGuard;
@@ -105,10 +105,24 @@ impl Gateway {
     ) {
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
+        if let Err(why) = self.check_since(submission.since) {
+            return self.dispatcher.route(Work::Reply(Reply::Retry(submission.call(), why)));
+        }
         match kestrel_node::submit(&self.history, submission) {
             Work::Replica(event) => self.dispatcher.tell_replica(event),
             other => self.dispatcher.route(other),
         }
+    }
+
+    /// Refuses a `since` that cannot be a height, such as a time. It would rule out the whole history.
+    pub(crate) fn check_since(&self, since: Option<Height>) -> Result<(), Retry> {
+        /// Minutes of a busy ledger. No replica that serves is so far behind.
+        const LAG_BLOCKS_MAX: u64 = 100_000;
+        let is_unreached = since.is_some_and(|since| {
+            let status = self.dispatcher.status.borrow();
+            status.serving && since.above(status.final_header.height) > LAG_BLOCKS_MAX
+        });
+        if is_unreached { Err(Retry::SinceUnreached) } else { Ok(()) }
     }
 
     /// Fails at an observer, which orders nothing.

@@ -154,6 +154,7 @@ impl Metrics {
             Retry::CatchingUp => "catching_up",
             Retry::Draining => "draining",
             Retry::Stalled => "stalled",
+            Retry::SinceUnreached => "since_unreached",
             Retry::NotInRules => "not_in_rules",
             Retry::HistoryMissing => "history_missing",
             Retry::DateInDoubt => "date_in_doubt",

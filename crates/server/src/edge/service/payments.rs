@@ -6,7 +6,7 @@ use kestrel_api::{Invalid, Problem, ProblemCode, pb};
 use kestrel_store::history::{Feed, FeedEvent, PaymentName, PaymentQuery};
 use kestrel_types::{Height, MemberId, MemberKey, Place, ReadToken, TEXT_BYTES_MAX};
 
-use super::{Service, access::View, cursor::place_of, feed};
+use super::{Service, access::View, cursor::place_of, feed, turned_away};
 
 const PAGE_PLACES: usize = 100;
 
@@ -28,9 +28,10 @@ impl Service {
         }
         let timeline = self.check_cursor(key, cursor).await?;
         let start_of = |height| Place { height, index: 0 };
-        let named_start = cursor
-            .map(place_of)
-            .max(since.map(|it| start_of(Height(ReadToken(it).height().0.saturating_add(1)))));
+        let since = since.map(|it| ReadToken(it).height());
+        self.gateway.check_since(since).map_err(turned_away)?;
+        let named_start =
+            cursor.map(place_of).max(since.map(|it| start_of(Height(it.0.saturating_add(1)))));
         let from = named_start.unwrap_or_else(|| start_of(self.gateway.history().oldest()));
 
         let (reader, payer) = (key.identity.member, payer.map(MemberId));

@@ -3,7 +3,7 @@
 use kestrel_types::{ClientId, Height, Seq};
 
 use super::{
-    payments::{AttemptsById, OfferEnds},
+    payments::{AttemptsById, OfferEnds, UsedIds},
     visit::Visit,
 };
 use crate::{
@@ -25,6 +25,8 @@ pub struct Finder<'a, D: Disk> {
     attempts: Attempts,
     /// Those of the block in which the last payment id was found.
     pub(super) by_id: AttemptsById,
+    /// Likewise for a gateway's search.
+    pub(super) used_ids: UsedIds,
     /// Those of the block in which the last end of an offer was found.
     pub(super) offer_ends: OfferEnds,
     pub(super) lookups: usize,
@@ -81,6 +83,7 @@ impl<D: Disk> HistoryReader<D> {
             visit: self.visit(),
             attempts: Attempts::default(),
             by_id: AttemptsById::new(),
+            used_ids: UsedIds::new(),
             offer_ends: OfferEnds::new(),
             lookups: 0,
             scanned_bytes: 0,

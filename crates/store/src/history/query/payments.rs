@@ -1,7 +1,7 @@
 //! Finding payments by id or by reference: for a gateway, which must know that an id is new, and for
 //! the parties.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use kestrel_types::{EventKind, Height, MemberId, OfferEnd, PaymentId, Place};
 use rangemap::RangeInclusiveSet;
 
@@ -46,10 +46,31 @@ pub struct PaymentQuery<'a> {
 /// The attempts of one payer in one block.
 pub(super) type AttemptsById = HashMap<(MemberId, PaymentId), Attempt>;
 
+/// The ids of one payer that one block mentions.
+pub(super) type UsedIds = HashSet<(MemberId, PaymentId)>;
+
 /// How and where the offers to one payee ended in one block, by payer, payee and id.
 pub(super) type OfferEnds = HashMap<(MemberId, MemberId, PaymentId), (OfferEnd, Place)>;
 
 impl<D: Disk> Finder<'_, D> {
+    /// Whether a retained block has the request that used up this id, or the end of its offer. Were the id
+    /// free once only the end is left, an answer to a second offer would be told of the first one's end.
+    pub fn is_id_used(&mut self, payer: MemberId, id: PaymentId) -> Result<bool, Unavailable> {
+        self.lookups += 1;
+        if !self.used_ids.contains(&(payer, id)) {
+            let mut used = UsedIds::new();
+            self.search_payment(payer, id, |decoded| {
+                used.clear();
+                ids_of(&decoded.block.executed, |it| {
+                    used.extend((it.payer == payer).then_some((payer, it.id)));
+                });
+                used.contains(&(payer, id))
+            })?;
+            self.used_ids = used;
+        }
+        Ok(self.used_ids.contains(&(payer, id)))
+    }
+
     /// The request that used up this id. `None` means that no retained block has one, up to the newest
     /// at the time of the call. If blocks are missing, the error names the highest.
     pub fn find_id(
