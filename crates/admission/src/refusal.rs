@@ -134,9 +134,11 @@ pub fn turned_away(retry: Retry) -> Problem {
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
         Retry::HistoryMissing => (ProblemCode::HistoryMissing, RETRY_AFTER),
         Retry::DateInDoubt => (ProblemCode::Stalled, RETRY_AFTER),
-        Retry::Stalled | Retry::NotInRules | Retry::Abandoned | Retry::Recovered => {
-            (ProblemCode::Stalled, RETRY_AFTER)
-        }
+        Retry::Stalled
+        | Retry::NotInRules
+        | Retry::Abandoned
+        | Retry::Recovered
+        | Retry::Released => (ProblemCode::Stalled, RETRY_AFTER),
     };
     Problem { code, detail: retry.to_string(), retry_after }
 }

@@ -69,7 +69,7 @@ impl Host {
             incarnation: Incarnation(life),
             entropy: [id; 32],
             supported_rules: Default::default(),
-            signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
+            signer: Box::new(|_, _| Some(Signature::from_bytes(&[0; 64]))),
             verifier: Arc::new(Credulous),
             tuning: Tuning { retained_blocks_max: 8, snapshot_gap_blocks: 8, ..Tuning::default() },
         };

@@ -185,6 +185,11 @@ impl ExecutionWorker {
                 self.install(wanted)?;
                 self.report_floor(out);
             }
+            ExecutionWork::Job(ExecutionJob::ProveGlobals(height)) => {
+                if let Some(proof) = self.ledger.globals_proof(height) {
+                    out(Work::Replica(Event::GlobalsProved(Box::new(proof))));
+                }
+            }
             ExecutionWork::Inspect(look) => look(&self.final_state(), self.finality()),
             ExecutionWork::Stage(staged) => self.staged = Some(staged),
         }

@@ -19,11 +19,17 @@ impl LogWork {
     /// Whether it writes blocks, or declares that the replica has all that it needs of them.
     fn replaces_blocks(&self) -> bool {
         let is_hard_state = |record: &Record| {
-            matches!(record, Record::HardState(_) | Record::Generations(_) | Record::Timeline(_))
+            matches!(
+                record,
+                Record::HardState(_)
+                    | Record::Generations(_)
+                    | Record::Timeline(_)
+                    | Record::Transitions(_)
+            )
         };
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
-            Self::Job(LogJob::Superseded | LogJob::SaveClocks(_))
+            Self::Job(LogJob::Superseded | LogJob::SaveClocks(_) | LogJob::VoidBootMarker)
             | Self::Halt(Halt::Replaced | Halt::Restored(_) | Halt::LeftOut) => false,
             _ => true,
         }
@@ -97,6 +103,7 @@ impl<D: Disk> Worker for LogWorker<D> {
                     self.log.sync()?;
                 }
                 LogWork::Job(LogJob::SaveClocks(clocks)) => self.log.save_clocks(&clocks),
+                LogWork::Job(LogJob::VoidBootMarker) => self.log.void_boot_marker()?,
                 LogWork::Job(LogJob::Accept) => self.log.accept()?,
                 LogWork::Compact(height) => {
                     let older = mem::replace(&mut self.snapshot, height).min(height);

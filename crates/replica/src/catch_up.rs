@@ -102,6 +102,9 @@ impl CatchUp {
         if self.pulled < chain.final_height() {
             self.rewind(chain.final_height());
         }
+        if log.closes_at.is_some_and(|height| height <= self.pulled) {
+            return false;
+        }
         let final_height = |id| Some((id, cx.peers.last_heartbeat(id)?.final_height));
         let peers = cx.peers.nearest_first(now).into_iter().filter_map(final_height);
         let mut sources = Vec::from_iter(peers.filter(|(_, height)| *height > self.pulled));
@@ -208,8 +211,9 @@ impl CatchUp {
         if self.pulls.on_answer(from, run, cx.now) && is_next {
             self.failed.insert(from);
         }
-        while let Some((from, run)) = self.pulls.take(self.pulled) {
-            let last = run.blocks[run.blocks.len() - 1].id;
+        while let Some((from, mut run)) = self.pulls.take(self.pulled) {
+            run.blocks.retain(|it| log.closes_at.is_none_or(|height| it.id.height <= height));
+            let Some(last) = run.blocks.last().map(|it| it.id) else { return };
             let Some(parent) = log.chain().id_at(run.after) else { return };
             if !Block::form_chain(parent, &run.blocks, last.term) {
                 self.failed.insert(from);
@@ -263,6 +267,7 @@ fn has_backlog(log: &Log, tuning: &Tuning, factor: usize) -> bool {
     let chain = log.chain();
     let waiting = || chain.blocks_after(chain.executed());
     chain.missing_rules().is_none()
+        && chain.closing().is_none()
         && (chain.end().height.above(chain.executed()) > 2 * tuning.window_blocks_max
             || waiting().map(|block| block.bytes.len()).sum::<usize>()
                 > factor * tuning.catch_up_bytes())

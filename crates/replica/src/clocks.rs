@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{REPLICAS_MAX, ReplicaId, Term};
+use kestrel_types::{REPLICA_IDS, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
 /// A machine that has lost no more time than this is not doubted. A live migration loses less.
@@ -31,7 +31,7 @@ pub struct Clocks {
     /// The last term that the replica has led. Lost time puts the blocks that it cut in doubt.
     pub(crate) led: Option<Term>,
     /// Each peer's latest reading, and this machine's clock when that arrived.
-    peers: [Option<(ClockReading, Duration)>; REPLICAS_MAX],
+    peers: [Option<(ClockReading, Duration)>; REPLICA_IDS],
 }
 
 impl ClockReading {

@@ -142,7 +142,10 @@ mod tests {
     fn send(message: Message) -> Command {
         let [from, to] =
             [0, 1].map(|id| Endpoint { replica: ReplicaId(id), incarnation: Incarnation(1) });
-        Command::Send(Route { from, to, timeline: Default::default() }.carry(message))
+        Command::Send(
+            Route { from, to, timeline: Default::default(), epoch: Default::default() }
+                .carry(message),
+        )
     }
 
     fn vote() -> Command {

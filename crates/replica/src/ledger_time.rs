@@ -109,6 +109,12 @@ impl LedgerClock {
         }
     }
 
+    /// From now on these replicas' clocks count.
+    pub(crate) fn set_voters(&mut self, voters: ReplicaSet) {
+        self.walls.set_voters(voters);
+        self.gaps.set_majority(voters.quorum());
+    }
+
     /// Must come before any other use of this reading of the clock. While most machines are starved, gaps
     /// that are longer by `stretch` are usual, and are not doubted.
     pub(crate) fn read(&mut self, clock: Clock, stretch: Duration) {

@@ -96,6 +96,17 @@ impl MemoryCheck {
         Self { clocks, saved: None, sent: VecDeque::new(), peers, doubt: None }
     }
 
+    /// What it remembers of those who stay is still evidence against them.
+    pub(crate) fn set_voters(&mut self, voters: ReplicaSet) {
+        self.peers = voters.map(|id| self.peers.remove(id).unwrap_or_default());
+        if let Some(doubt) = &mut self.doubt {
+            doubt.agrees = voters.map(|id| *doubt.agrees.get(id)?);
+        }
+        for peer in self.peers.values_mut() {
+            (peer.held, peer.held_bytes) = Default::default();
+        }
+    }
+
     pub(crate) fn on_elected(&mut self, term: Term) {
         self.clocks.led = Some(term);
     }
@@ -107,13 +118,16 @@ impl MemoryCheck {
 
     /// A link to or from the peer is new, as those of a restored machine are.
     pub(crate) fn challenge(&mut self, peer: ReplicaId, now: Duration) {
-        let peer = &mut self.peers[peer];
-        (peer.challenged_at, peer.linked_at) = (now, now);
+        if let Some(peer) = self.peers.get_mut(peer) {
+            (peer.challenged_at, peer.linked_at) = (now, now);
+        }
     }
 
     /// The peer has started again, or this replica has left the timeline of its messages.
     pub(crate) fn forget(&mut self, peer: ReplicaId) {
-        self.peers[peer] = Peer::default();
+        if let Some(peer) = self.peers.get_mut(peer) {
+            *peer = Peer::default();
+        }
     }
 
     /// What must go with this message to the peer's present incarnation.

@@ -1,4 +1,5 @@
-//! A voter is in one of three modes: recovering, catching up or voting. An observer has only its own.
+//! A voter is in one of three modes: recovering, catching up or voting. An observer has only its own,
+//! which is also that of any replica between one [epoch](crate::epochs) and the next.
 //!
 //! ```text
 //! start ─► Recovering ─► CatchingUp ─► Syncing ─► Voting
@@ -27,7 +28,7 @@ pub(crate) enum Mode {
     Syncing,
     /// It takes part in Raft.
     Voting(Box<Voter>),
-    /// It is no voter, and pulls final blocks for ever.
+    /// It is no voter, or has yet to enter the newest epoch, and pulls final blocks.
     Observing(Observer, CatchUp),
 }
 
@@ -56,6 +57,11 @@ impl Mode {
 
     pub(crate) fn is_recovering(&self) -> bool {
         matches!(self, Self::Recovering(..))
+    }
+
+    /// Whether it is a voter that has been found trusted in the newest epoch.
+    pub(crate) fn is_trusted(&self) -> bool {
+        !self.is_recovering() && self.observer().is_none()
     }
 
     /// Whether the replica is trusted, and no snapshot is about to take the place of its log.

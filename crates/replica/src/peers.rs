@@ -10,7 +10,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{
-    Generations, Incarnation, ReplicaId, ReplicaMap, ReplicaSet, RulesSet, Support, Term, Timeline,
+    Epoch, Generations, Incarnation, ReplicaId, ReplicaMap, ReplicaSet, RulesSet, Support, Term,
+    Timeline,
 };
 
 use crate::{
@@ -41,6 +42,8 @@ const UNMEASURED: Duration = Duration::from_millis(150);
 pub(crate) struct Peers {
     me: Endpoint,
     timeline: Timeline,
+    /// The newest known epoch, whose `voters` these are.
+    epoch: Epoch,
     /// The newest rules that this replica can run.
     supported_rules: RulesSet,
     voters: ReplicaSet,
@@ -95,6 +98,13 @@ fn is_meant_for(me: Endpoint, to: Endpoint) -> bool {
     to == me || to == Endpoint { incarnation: Incarnation(0), ..me }
 }
 
+/// Strips a heartbeat of another epoch of all that could count towards a quorum.
+fn reduce_to_sign_of_life(heartbeat: &mut Heartbeat, generations: Generations) {
+    (heartbeat.answers, heartbeat.pre_vote, heartbeat.ready) = (None, None, None);
+    (heartbeat.leads, heartbeat.follows) = (None, None);
+    (heartbeat.generations, heartbeat.is_answer) = (generations, false);
+}
+
 /// What [`Peers::screen`] makes of a message.
 pub(crate) enum Screened {
     /// Both of its ends are current.
@@ -121,16 +131,14 @@ impl Peers {
         supported_rules: RulesSet,
         tuning: &Tuning,
     ) -> Self {
-        let peers = voters
-            .with(me.replica)
-            .with(tuning.source.unwrap_or(me.replica))
-            .map(|_| Peer::default());
+        let peers = voters.with(me.replica).map(|_| Peer::default());
         let silence = tuning.election_timeout + 2 * tuning.heartbeat_interval;
         let heartbeat_interval = tuning.heartbeat_interval;
         let margins = (tuning.election_timeout / 5, tuning.election_timeout);
         Self {
             me,
             timeline,
+            epoch: Epoch::FIRST,
             supported_rules,
             voters,
             source: None,
@@ -149,16 +157,60 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.heard = None);
     }
 
+    /// Takes up the newest known epoch. `sources` are further peers, which an observer takes blocks from.
+    pub(crate) fn set_epoch(&mut self, epoch: Epoch, voters: ReplicaSet, sources: ReplicaSet) {
+        let all = sources.iter().fold(voters.with(self.me.replica), ReplicaSet::with);
+        self.peers = all.map(|id| self.peers.remove(id).unwrap_or_default());
+        (self.epoch, self.voters, self.source) = (epoch, voters, None);
+    }
+
+    /// The replica has entered an epoch. The heartbeats that it has heard stay only as signs of life.
+    pub(crate) fn begin_epoch(&mut self, generations: Generations) {
+        self.generations = generations;
+        for (heartbeat, _) in self.peers.values_mut().flat_map(|peer| &mut peer.heard) {
+            reduce_to_sign_of_life(heartbeat, generations);
+        }
+    }
+
+    /// Takes a heartbeat of the last epoch from a voter that is about to enter this one, which began with
+    /// these generations.
+    pub(crate) fn on_late_heartbeat(
+        &mut self,
+        from: ReplicaId,
+        mut heartbeat: Heartbeat,
+        generations: Generations,
+        now: Duration,
+    ) {
+        reduce_to_sign_of_life(&mut heartbeat, generations);
+        self.on_heartbeat(from, heartbeat, now);
+    }
+
+    /// Whether both ends of a route are the present lives, in this timeline and whatever epoch.
+    pub(crate) fn is_current(&self, route: Route) -> bool {
+        self.route(route.from.replica) == Some(Route { epoch: self.epoch, ..route.reversed() })
+    }
+
+    /// The way to any process.
+    pub(crate) fn route_to(&self, to: Endpoint) -> Route {
+        Route { from: self.me, to, timeline: self.timeline.first_term, epoch: self.epoch }
+    }
+
+    /// See [`ReplicaSet::seat`].
+    pub(crate) fn seat(&self, id: ReplicaId) -> ReplicaId {
+        self.voters.seat(id)
+    }
+
     /// Lets a message through only if both its ends are current.
     pub(crate) fn screen(&mut self, envelope: Envelope, commands: &mut Vec<Command>) -> Screened {
-        let (Route { from, to, timeline }, me) = (envelope.route, self.me);
+        let (Route { from, to, timeline, .. }, me) = (envelope.route, self.me);
+        let back = self.route_to(from);
         let peer = self.peers.get_mut(from.replica);
         let Some(peer) = peer.filter(|_| from.replica != me.replica && to.replica == me.replica)
         else {
             return Screened::Dropped;
         };
         let is_known = peer.incarnation == Some(from.incarnation);
-        let back = Route { from: me, to: from, timeline: self.timeline.first_term };
+
         match envelope.message {
             Message::Welcome(challenge) if !is_known && to == me && challenge == peer.challenge => {
                 (peer.incarnation, peer.heard) = (Some(from.incarnation), None);
@@ -206,7 +258,8 @@ impl Peers {
 
     /// Whether a peer's heartbeat is of its newest known generation.
     pub(crate) fn is_newest(&self, id: ReplicaId, heartbeat: &Heartbeat) -> bool {
-        heartbeat.generations.of(id) >= self.generations.of(id)
+        heartbeat.is_answer
+            || heartbeat.generations.of(self.seat(id)) >= self.generations.of(self.seat(id))
     }
 
     /// A process that recovers has yet to take its generation. Any other must have the newest.
@@ -276,9 +329,7 @@ impl Peers {
         peer.doubted = None;
         let to = Endpoint { replica, incarnation: peer.incarnation.unwrap_or(Incarnation(0)) };
         let message = peer.incarnation.map_or(Message::Hello(peer.challenge), |_| message(to));
-        Command::Send(
-            Route { from: self.me, to, timeline: self.timeline.first_term }.carry(message),
-        )
+        Command::Send(self.route_to(to).carry(message))
     }
 
     /// Keeps a peer's heartbeat, unless a later one has overtaken it.
@@ -381,14 +432,13 @@ impl Peers {
     }
 
     pub(crate) fn route(&self, to: ReplicaId) -> Option<Route> {
-        let incarnation = self.peers[to].incarnation?;
-        let to = Endpoint { replica: to, incarnation };
-        Some(Route { from: self.me, to, timeline: self.timeline.first_term })
+        let incarnation = self.peers.get(to)?.incarnation?;
+        Some(self.route_to(Endpoint { replica: to, incarnation }))
     }
 
     /// The peer's last heartbeat, however old.
     pub(crate) fn last_heartbeat(&self, id: ReplicaId) -> Option<&Heartbeat> {
-        self.peers[id].heard.as_ref().map(|(heartbeat, _)| heartbeat)
+        self.peers.get(id)?.heard.as_ref().map(|(heartbeat, _)| heartbeat)
     }
 
     /// The peer's last heartbeat, if each of the two has heard from the other lately, and no other
@@ -422,7 +472,7 @@ impl Peers {
     pub(crate) fn support(&self, now: Duration) -> Support {
         let theirs = |id| self.live_heartbeat(id, now).map(|heartbeat| heartbeat.supported_rules);
         let of = |id| if id == self.me.replica { Some(self.supported_rules) } else { theirs(id) };
-        Support(self.peers.ids().span().map(of).collect())
+        Support(self.voters.iter().map(of).collect())
     }
 
     /// The peers that are not live.

@@ -35,6 +35,11 @@ impl Recency {
         self.current_at
     }
 
+    /// A survey of the old voters that reaches the closing block says nothing of what the new ones have done.
+    pub(crate) fn forget_survey(&mut self) {
+        self.goal = None;
+    }
+
     /// Runs at every heartbeat. This replica's own log counts only if it `is_trusted`.
     pub(crate) fn review(&mut self, is_trusted: bool, chain: &Chain, cx: &Context<'_>) {
         // A goal may lie in a tail that a new leader has since cut off.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kestrel_types::{
-    Block, BlockId, DateStatus, DiskState, Header, Height, Incarnation, ReplicaId, ReplicaRole,
-    Support, Term, Timeline,
+    Block, BlockId, DateStatus, DiskState, Epoch, Header, Height, Incarnation, ReplicaId,
+    ReplicaKey, ReplicaMap, ReplicaRole, ReplicaSet, Support, Term, Timeline,
 };
 use serde::Serialize;
 
@@ -15,8 +15,18 @@ use crate::{flow::Admission, gateway::STALLED_AFTER, message::Standing, storage:
 pub struct Status {
     /// The replica.
     pub id: ReplicaId,
-    /// Whether it votes or observes.
+    /// Whether it votes or observes, by the newest known roster.
     pub role: ReplicaRole,
+    /// The last epoch that it has entered.
+    pub epoch: Epoch,
+    /// The newest that it knows of.
+    pub newest_epoch: Epoch,
+    /// The voters of that one.
+    #[serde(skip)]
+    pub voters: ReplicaSet,
+    /// The replicas that it would name in a closing block, each with the newest key that it offers.
+    #[serde(skip)]
+    pub ready: ReplicaMap<ReplicaKey>,
     /// The replica that it takes new blocks from, if it observes.
     pub source: Option<ReplicaId>,
     /// The moment, on the monotonic clock.
@@ -82,7 +92,7 @@ pub struct Status {
     pub admission: Option<Admission>,
     /// Whether it has been without a leader for longer than an election takes.
     pub leaderless: bool,
-    /// By replica: the network's floor under the latency through it, or `None` if it is not known
+    /// For each voter in turn: the network's floor under the latency through it, or `None` if it is not known
     /// to be serving.
     pub gateways: Vec<Option<Duration>>,
     /// Whether any batch that it was given has had no reply yet.
@@ -117,7 +127,7 @@ impl Status {
         self.serving && now < self.at + STALLED_AFTER
     }
 
-    /// One bit for each replica that is known to be serving, this one included. An observer has only its own.
+    /// One bit for the place of each voter that is known to be serving, this one included. An observer has only its own.
     pub fn serving_set(&self) -> u16 {
         if self.role == ReplicaRole::Observer {
             return self.serving.into();

@@ -46,9 +46,9 @@ impl World {
             id: replica,
             incarnation,
             entropy: self.rng.bytes(),
-            signer: Box::new(move |claim| {
+            signer: Box::new(move |claim, _| {
                 sign.send(*claim).expect("the process outlives its signer");
-                keys.sign(claim, replica)
+                Some(keys.sign(claim, replica))
             }),
             verifier: self.keys.clone(),
             supported_rules: self.upgrade.start(replica),

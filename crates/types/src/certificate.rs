@@ -1,13 +1,13 @@
 //! Votes, certificates, and how anyone checks them from the cluster's public keys.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 pub use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, Claim, ClusterId, Digest, Epoch, Header, Height, ReplicaId, ReplicaSet, Timeline,
-    Timestamp,
+    BlockId, Claim, ClusterId, Digest, Epoch, Handover, Header, Height, ReplicaId, ReplicaSet,
+    Roster, Timeline, Timestamp,
 };
 
 /// One replica's word that a block and its header are on its disk, given in the block's own term.
@@ -93,6 +93,22 @@ pub trait Verifier: Send + Sync {
         (epoch == self.epoch()).then_some(only)
     }
 
+    /// The roster with which a known epoch began.
+    fn roster_of(&self, _epoch: Epoch) -> Option<&Roster> {
+        None
+    }
+
+    /// Every known handover, the oldest first.
+    fn handovers(&self) -> &[Handover] {
+        &[]
+    }
+
+    /// A verifier that knows these handovers instead, which the caller has verified. `None` if this one
+    /// can know only one epoch.
+    fn with_verified(&self, _handovers: Vec<Handover>) -> Option<Arc<dyn Verifier>> {
+        None
+    }
+
     /// Whether `signer` made `signature` on `claim`, as a voter of the claim's epoch.
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool;
 
@@ -104,6 +120,12 @@ pub trait Verifier: Send + Sync {
     /// The cluster's timeline, if it is known to have been recovered.
     fn timeline(&self) -> Option<&Timeline> {
         None
+    }
+}
+
+impl fmt::Debug for dyn Verifier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the keys through epoch {}", self.epoch().0)
     }
 }
 

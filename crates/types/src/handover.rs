@@ -1,5 +1,7 @@
 //! How one epoch's voters name the next, and the keys that follow from a chain of such handovers.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -83,6 +85,12 @@ impl ClusterKeys {
         Self { timeline, ..self }
     }
 
+    /// These keys with other handovers, which the caller has verified.
+    #[must_use]
+    pub fn trusting(self, handovers: Vec<Handover>) -> Self {
+        Self { handovers, ..self }
+    }
+
     /// The roster with which the newest known epoch began.
     pub fn roster(&self) -> &Roster {
         self.handovers.last().map_or(&self.founding, |it| &it.roster)
@@ -142,6 +150,18 @@ impl Verifier for ClusterKeys {
             first: before.map_or(Height(0), |it| Height(it.header.height.0.saturating_add(1))),
             closing: self.closing(epoch).map(|it| (it.header.height, it.header.time)),
         })
+    }
+
+    fn roster_of(&self, epoch: Epoch) -> Option<&Roster> {
+        self.roster_of(epoch)
+    }
+
+    fn handovers(&self) -> &[Handover] {
+        &self.handovers
+    }
+
+    fn with_verified(&self, handovers: Vec<Handover>) -> Option<Arc<dyn Verifier>> {
+        Some(Arc::new(self.clone().trusting(handovers)))
     }
 
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool {

@@ -39,6 +39,8 @@ numbers! {
     ReplicaId(u8);
     /// One life of a replica's process, drawn at random when it starts.
     Incarnation(u64);
+    /// An unbroken run of a replica's lives on one disk. Only a valid boot marker carries it across a restart.
+    Tenure(u64);
     /// A member bank, or the operator.
     MemberId(u64);
     /// One of a member's keys. Never reused within the member.

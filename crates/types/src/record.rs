@@ -5,7 +5,10 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, BlockId, Certificate, Header, Height, REPLICAS_MAX, ReplicaId, Term, Timeline};
+use crate::{
+    Block, BlockId, Certificate, EpochEntry, Header, Height, REPLICAS_MAX, ReplicaId, Term,
+    Timeline, Transition,
+};
 
 /// Raft's hard state: what a replica has promised in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,12 +19,17 @@ pub struct HardState {
     pub voted_for: Option<ReplicaId>,
 }
 
-/// The newest known *generation* of each replica: the position that the log had reached when the
+/// The newest known *generation* of each voter, by its [seat](crate::ReplicaSet::seat): the position that the log had reached when the
 /// replica last recovered, with a count of its restarts since in the height's low bits. A disk that holds an earlier generation of its own replica is out of date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generations([BlockId; REPLICAS_MAX]);
 
 impl Generations {
+    /// The same for every voter.
+    pub fn all(generation: BlockId) -> Self {
+        Self([generation; REPLICAS_MAX])
+    }
+
     /// The later of the two for each replica.
     #[must_use]
     pub fn merged(&self, other: &Self) -> Self {
@@ -72,6 +80,10 @@ pub enum Record {
     Timeline(Timeline),
     /// Drops every block above this height.
     Truncate(Height),
+    /// Replaces the known handovers. The nth closes epoch n.
+    Transitions(Vec<Transition>),
+    /// Enters an epoch. It replaces the generations, and drops the old epoch's last blocks.
+    Epoch(EpochEntry),
 }
 
 /// What a starting replica can tell about the disk that it finds.

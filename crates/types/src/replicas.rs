@@ -71,6 +71,12 @@ impl ReplicaSet {
         self.contains(id).then(|| (self.0 & (bit(id) - 1)).count_ones() as usize)
     }
 
+    /// A voter's *seat*: its place among these voters, by which recovery knows it. Any other replica gets
+    /// one that no voter has.
+    pub fn seat(self, id: ReplicaId) -> ReplicaId {
+        ReplicaId(self.place(id).map_or(u8::MAX, |place| place as u8))
+    }
+
     /// Each of them.
     pub fn iter(self) -> impl Iterator<Item = ReplicaId> + Clone + use<> {
         self.span().filter(move |id| self.contains(*id))

@@ -93,7 +93,7 @@ impl fmt::Display for RulesSet {
     }
 }
 
-/// The rules that each replica can run, by id, as the leader knew it when it cut a block.
+/// The rules that each voter can run, in the order of their ids, as the leader knew it when it cut a block.
 /// `None` stands for a replica that the leader had not heard from lately.
 ///
 /// It is part of the block, like the time, so that every replica gives an activation the same
@@ -102,7 +102,7 @@ impl fmt::Display for RulesSet {
 pub struct Support(pub Vec<Option<RulesSet>>);
 
 impl Support {
-    /// Whether all the replicas but those in `without` can run `rules`, and are a majority.
+    /// Whether all the voters but those at the places in `without` can run `rules`, and are a majority.
     pub fn allows(&self, rules: RulesVersion, without: &[ReplicaId]) -> bool {
         let replicas = self.0.iter().zip((0..=u8::MAX).map(ReplicaId));
         let mut counted = replicas.filter(|(_, id)| !without.contains(id));
@@ -127,8 +127,7 @@ pub struct UpgradeNeeded {
 
 /// Names the set of replicas and keys whose votes make a header final.
 ///
-/// The voters cannot change yet, so every header has the first. A verifier refuses any but its
-/// roster's, and can thus never count votes against the wrong keys.
+/// Each [`Handover`](crate::Handover) ends one, and begins the next.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

@@ -98,7 +98,7 @@ fn a_replica_boots_on_every_disk_and_loses_nothing() -> Result<()> {
             id: files::REPLICA,
             incarnation: Incarnation(1),
             entropy: [0; 32],
-            signer: Box::new(|_| unreachable!("it only boots")),
+            signer: Box::new(|_, _| unreachable!("it only boots")),
             verifier: Arc::new(files::keys()),
             supported_rules: RulesSet::KNOWN,
             tuning: Tuning::default(),

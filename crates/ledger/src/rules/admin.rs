@@ -62,7 +62,7 @@ impl Rules<'_> {
     /// the same one, and only then stop.
     fn activate(&mut self, rules: RulesVersion, without: &[ReplicaId]) -> Verdict {
         require(rules > self.next_version, Refusal::RulesNotNewer)?;
-        require(self.support.allows(rules, without), Refusal::RulesUnsupported)?;
+        require(self.support.allows(rules, &self.seats(without)), Refusal::RulesUnsupported)?;
         self.next_version = rules;
         Ok(())
     }

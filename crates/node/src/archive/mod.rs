@@ -47,7 +47,8 @@ pub struct ArchiveWorker<D: Disk> {
 
 impl<D: Disk> ArchiveWorker<D> {
     /// The worker of one replica in the cluster that has these keys, which booted from this snapshot.
-    pub fn new(history: History<D>, verifier: Arc<dyn Verifier>, snapshot: Height) -> Self {
+    pub fn new(mut history: History<D>, verifier: Arc<dyn Verifier>, snapshot: Height) -> Self {
+        history.set_handovers(verifier.handovers());
         let (reader, backfill) = (history.reader(), Backfill::new(verifier));
         let (lent, waiting) = (None, Vec::new());
         Self { history, reader, backfill, snapshot, lent, waiting }
@@ -84,6 +85,10 @@ impl<D: Disk> ArchiveWorker<D> {
             }
             ArchiveJob::Message(route, bytes) => {
                 self.backfill.receive(&mut self.history, (route, &bytes), now, out)?;
+            }
+            ArchiveJob::Keys(verifier) => {
+                self.history.set_handovers(verifier.handovers());
+                self.backfill.verifier = verifier;
             }
             ArchiveJob::RaiseFloor(floor) => {
                 self.history.raise_floor(floor);

@@ -94,7 +94,7 @@ pub(super) fn choose_state<D: Disk>(
     };
     let newest = store.kept().next_back().and_then(|file| file.summary().anchor.finality());
     if let Some(Finality { header, certificate, .. }) = newest
-        && log.position(certificate.claim.block).is_some()
+        && log.claimed(&certificate.claim).is_some()
         && log.start().is_some_and(|start| lacks_any(history, start, header.height))
     {
         // The replay must get as far as the snapshot, even if the log lost its own copy of this.

@@ -10,7 +10,7 @@ use kestrel_store::{
     Disk, FOREIGN_DATA, HistoryOwner, Life, Lineage, Log, LogContents, Nonce, Owner, Salt,
     ScannedLog, left_out, snapshot,
 };
-use kestrel_types::{BlockId, DiskState, Header, Height, Timeline};
+use kestrel_types::{BlockId, DiskState, Header, Height, Timeline, Transition};
 
 use super::ANY_BLOCK;
 use crate::{Fatal, Options, snapshots::SnapshotStore};
@@ -20,6 +20,8 @@ pub(super) struct Inspected<D: Disk> {
     pub(super) store: SnapshotStore<D>,
     pub(super) scanned: ScannedLog,
     pub(super) life: Life,
+    /// The known handovers, which the verifier now knows too.
+    pub(super) transitions: Vec<Transition>,
     pub(super) history_owner: HistoryOwner,
     /// The highest block that a bad sector may cost the history without a second look.
     pub(super) replaces_through: BlockId,
@@ -28,7 +30,7 @@ pub(super) struct Inspected<D: Disk> {
 }
 
 pub(super) fn inspect<D: Disk>(
-    config: &Config,
+    config: &mut Config,
     options: &Options,
     (disk, boot_marker): (&D, &D),
     genesis: impl Fn() -> Result<Ledger, Fatal>,
@@ -45,6 +47,7 @@ pub(super) fn inspect<D: Disk>(
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
     let life = life(config, options, newest);
     let mut scanned = Log::scan(disk, &life)?;
+    let transitions = super::epochs::known(scanned.contents(), &mut config.verifier);
     let owner = life.owner;
     let newest = newest.or(founding.as_ref());
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
@@ -78,7 +81,15 @@ pub(super) fn inspect<D: Disk>(
         result => result?,
     }
     let history_owner = history_owner(config, options);
-    Ok(Inspected { store, scanned, life, history_owner, replaces_through, first_state })
+    Ok(Inspected {
+        store,
+        scanned,
+        life,
+        transitions,
+        history_owner,
+        replaces_through,
+        first_state,
+    })
 }
 
 pub(crate) fn require_own_genesis(genesis: Ledger, options: &Options) -> Result<Ledger, Fatal> {

@@ -23,6 +23,7 @@
 
 mod archived;
 mod decide;
+mod epochs;
 mod inspect;
 mod repair;
 mod replay;
@@ -30,7 +31,7 @@ mod replay;
 use std::cell::Cell;
 
 use kestrel_ledger::Ledger;
-use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Room};
+use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Room, StoredEpochs};
 use kestrel_store::{Disk, LogContents};
 use kestrel_types::{BlockId, Height, Term};
 
@@ -59,10 +60,11 @@ pub fn boot<D: Disk>(
     genesis: impl Fn() -> Result<Ledger, Fatal>,
     clock: Clock,
 ) -> Result<Node<D>, Fatal> {
+    let genesis = || require_own_genesis(genesis()?, &options);
+    let mut inspected = inspect(&mut config, &options, (&disk, &boot_marker), genesis)?;
+    let mut transitions = std::mem::take(&mut inspected.transitions);
     let (reporter, verifier) = (Reporter::new(disk.clone(), &options), config.verifier.clone());
     let (rules, judge) = (config.supported_rules, (&*verifier, &reporter));
-    let genesis = || require_own_genesis(genesis()?, &options);
-    let mut inspected = inspect(&config, &options, (&disk, &boot_marker), genesis)?;
     let first_state = Cell::new(inspected.first_state.take());
     let genesis = || first_state.take().map_or_else(&genesis, Ok);
 
@@ -75,6 +77,13 @@ pub fn boot<D: Disk>(
     start.require_rules(rules)?;
     let mut execution = ExecutionWorker::new(ledger, finality, rules, &options);
     let (replayed, save) = files.replay(&mut execution, &options, judge)?;
+    epochs::complete(
+        &mut transitions,
+        &mut config.verifier,
+        &execution,
+        (&mut files.log, &files.contents),
+    );
+    let verifier = config.verifier.clone();
 
     let verdict =
         Verdict::of(&replayed, &files.contents, files.log.disk_state(), config.id, &options);
@@ -86,7 +95,7 @@ pub fn boot<D: Disk>(
     let Files {
         mut store,
         log,
-        contents: LogContents { generations, timeline, withdrawn, .. },
+        contents: LogContents { entered, generations, timeline, withdrawn, .. },
         mut history,
     } = files;
     store.timeline = timeline.clone();
@@ -95,6 +104,7 @@ pub fn boot<D: Disk>(
     let recovered = Recovered {
         disk_state,
         clocks: log.saved_clocks()?,
+        epochs: StoredEpochs { transitions, entered: entered.epoch, tenure: log.tenure() },
         hard_state,
         generations,
         timeline,

@@ -17,7 +17,7 @@ use std::{
 use kestrel_ledger::Checkpoint;
 use kestrel_replica::Divergence;
 use kestrel_store::{Disk, History, Log, Logged};
-use kestrel_types::{Block, Claim, Executed, FinalBlock, Finality};
+use kestrel_types::{Block, Executed, FinalBlock, Finality};
 
 use crate::{ExecutionWorker, Fatal, SnapshotWork, divergence::Reporter, snapshots::is_costly};
 
@@ -107,7 +107,7 @@ fn run_length(log: &[Logged], execution: &ExecutionWorker) -> usize {
         }
         (parent, bytes) = (header, bytes + size_of::<Executed>() + logged.block_bytes());
         match &logged.certificate {
-            Some(certificate) if certificate.claim == Claim::of(&header) => length = nth + 1,
+            Some(certificate) if certificate.claim.certifies(&header) => length = nth + 1,
             Some(_) => break,
             None => {}
         }
@@ -150,7 +150,7 @@ fn check_all(
     executed: Vec<Arc<Executed>>,
 ) -> Result<Vec<FinalBlock>, Fatal> {
     let check = |(logged, executed): (&Logged, Arc<Executed>)| match logged.certificate.clone() {
-        Some(theirs) if theirs.claim != Claim::of(&executed.header) => {
+        Some(theirs) if !theirs.claim.certifies(&executed.header) => {
             let divergence = Divergence { ours: executed.header, theirs };
             Err(reporter.report(&divergence, &divergence))
         }

@@ -43,7 +43,7 @@ pub(super) struct Fetch<D: Disk> {
     /// The kind that it asks for now, and then those that are left. It is never empty.
     kinds: VecDeque<Kind>,
     options: SnapshotOptions,
-    verifier: Arc<dyn Verifier>,
+    pub(super) verifier: Arc<dyn Verifier>,
     supported_rules: RulesSet,
     ran_at: Duration,
     /// How long it has waited for peers. All its timers run on this clock.

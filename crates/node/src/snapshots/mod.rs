@@ -351,6 +351,10 @@ impl<D: Disk> Worker for SnapshotWorker<D> {
                         out(Work::Replica(Event::Room(room)));
                     }
                 }
+                SnapshotWork::Job(SnapshotJob::Keys(verifier)) => {
+                    self.fetch.iter_mut().for_each(|fetch| fetch.verifier = verifier.clone());
+                    self.verifier = verifier;
+                }
                 SnapshotWork::Job(SnapshotJob::Fetch(order)) => {
                     let (verifier, rules) = (self.verifier.clone(), self.supported_rules);
                     self.fetch = Some(Fetch::new(now, order, self.options, verifier, rules));

@@ -22,7 +22,7 @@ fn options() -> HistoryOptions {
 
 fn route(from: usize, to: usize) -> Route {
     let end = |id| Endpoint { replica: ReplicaId(id as u8), incarnation: Incarnation(0) };
-    Route { from: end(from), to: end(to), timeline: Default::default() }
+    Route { from: end(from), to: end(to), timeline: Default::default(), epoch: Default::default() }
 }
 
 pub(crate) struct Archive {

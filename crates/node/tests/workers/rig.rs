@@ -181,7 +181,7 @@ impl Host {
             incarnation: Incarnation(self.disk.operations()),
             entropy: [0; 32],
             supported_rules: Default::default(),
-            signer: Box::new(|_| Signature::from_bytes(&SIGNED)),
+            signer: Box::new(|_, _| Some(Signature::from_bytes(&SIGNED))),
             verifier: Arc::new(Credulous),
             tuning: Tuning::default(),
         };

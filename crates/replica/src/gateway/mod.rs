@@ -128,6 +128,18 @@ impl Gateway {
         }
     }
 
+    /// The replica has ceased to vote, and has answered all that its last epoch made final.
+    pub(crate) fn on_released(&mut self, cx: &mut Context<'_>) {
+        for batch in self.forwarder.take_batches() {
+            cx.reply(Reply::Retry(batch.call, Retry::Released));
+        }
+    }
+
+    /// A voter's reads wait for barriers and an observer's for surveys, so none outlives a change of role.
+    pub(crate) fn on_new_role(&mut self, cx: &mut Context<'_>) {
+        self.reads.refuse_unordered(cx);
+    }
+
     pub(crate) fn on_archived(&mut self, height: Height, cx: &mut Context<'_>) {
         while self.unarchived.pop_front_if(|(waiting, _)| *waiting <= height).is_some() {}
         self.reads.on_archived(height, cx);

@@ -76,6 +76,12 @@ impl Reads {
         }
     }
 
+    pub(super) fn refuse_unordered(&mut self, cx: &mut Context<'_>) {
+        for (_, call, _) in self.for_barrier.drain(..) {
+            cx.reply(Reply::Retry(call, Retry::Stalled));
+        }
+    }
+
     pub(super) fn expire(&mut self, cx: &mut Context<'_>) {
         let now = cx.now;
         while self.moved_at + TIMEOUT <= now

@@ -34,6 +34,11 @@ impl Gaps {
         Self { peers_needed: majority - 1, last_read: now, readings: BTreeMap::new(), open: None }
     }
 
+    pub(super) fn set_majority(&mut self, majority: usize) {
+        self.peers_needed = majority - 1;
+        self.open.take_if(|_| majority == 1);
+    }
+
     /// Whether the clock may have jumped. Nothing that it has counted may be used meanwhile.
     pub(super) fn is_open(&self) -> bool {
         self.open.is_some()

@@ -52,6 +52,10 @@ impl WallClocks {
         Self { readings: voters.map(|_| None) }
     }
 
+    pub(super) fn set_voters(&mut self, voters: ReplicaSet) {
+        self.readings = voters.map(|id| *self.readings.get(id)?);
+    }
+
     /// Takes what a replica's clock said at most `delay` ago, and whether it knows the date at first hand.
     pub(super) fn read(
         &mut self,

@@ -11,8 +11,8 @@ mod speculate;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Block, BlockId, Certificate, Executed, FinalBlock, Finality, HardState, Header, Height, Record,
-    ReplicaId, Term, Timeline,
+    Block, BlockId, Certificate, Epoch, EpochEntry, Executed, FinalBlock, Finality, HardState,
+    Header, Height, Record, ReplicaId, Term, Timeline,
 };
 
 pub(crate) use self::{earlier::EarlierHeaders, persist::Writer, speculate::Chain};
@@ -30,6 +30,11 @@ const WITHHELD: WriteId = WriteId(u64::MAX);
 pub(crate) struct Log {
     /// Its term is at least that of every block, and never falls within a timeline.
     hard_state: HardState,
+    /// The last that it has entered.
+    epoch: Epoch,
+    /// The height of the block that closes that epoch, once the handover has been written. The log takes
+    /// nothing from the next epoch until it has entered that.
+    pub(crate) closes_at: Option<Height>,
     chain: Chain,
     earlier: EarlierHeaders,
     /// Blocks that followed the chain's end, and that the replica withdrew as a leader that may have been
@@ -57,6 +62,8 @@ impl Log {
         let genesis = Some(chain.final_header().id()).filter(|_| !is_certified);
         Self {
             hard_state,
+            epoch: Epoch::FIRST,
+            closes_at: None,
             chain,
             earlier,
             withdrawn: VecDeque::new(),
@@ -74,6 +81,42 @@ impl Log {
             self.withdrawn = blocks.into();
         }
         self
+    }
+
+    pub(crate) fn in_epoch(self, epoch: Epoch) -> Self {
+        Self { epoch, ..self }
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Enters an epoch, in its first term unless the log is in a later one, and with no vote to give.
+    pub(crate) fn enter_epoch(
+        &mut self,
+        entry: EpochEntry,
+        first_term: Term,
+        cx: &mut Context<'_>,
+    ) {
+        if self.chain.truncate(entry.kept_through) > 0 {
+            cx.command(Command::Execute(ExecutionJob::Rollback(entry.kept_through)));
+        }
+        self.chain.set_closing(None);
+        self.earlier.truncate(entry.kept_through);
+        self.withdrawn.clear();
+        self.epoch = entry.epoch;
+        self.writer.write(Record::Epoch(entry));
+        self.set_hard_state(HardState {
+            term: first_term.max(self.term()),
+            voted_for: Some(cx.id()),
+        });
+    }
+
+    /// A closing block becomes final only once its handover is on disk. So whatever the history and the
+    /// snapshots hold, the next start knows the keys for it and who votes after it.
+    pub(crate) fn may_finalize(&self, height: Height) -> bool {
+        self.chain.closing().is_none_or(|it| it.header.height != height)
+            || self.closes_at == Some(height) && self.writer.is_timeline_synced()
     }
 
     pub(crate) fn has_withdrawn(&self) -> bool {
@@ -193,7 +236,13 @@ impl Log {
             if self.earlier.disputed() == Some(executed.header.height) {
                 cx.notice(Notice::Disputed { height: executed.header.height });
             }
+            let Header { epoch, height, .. } = executed.header;
+            let closing =
+                (epoch >= self.epoch && executed.next_roster().is_some()).then(|| executed.clone());
             self.chain.on_executed(executed, write, cx.now);
+            if self.chain.set_closing(closing) {
+                cx.command(Command::Execute(ExecutionJob::Rollback(height)));
+            }
         }
     }
 
@@ -280,6 +329,7 @@ impl Log {
     /// before its term is on disk, and after a crash could win that term again.
     pub(crate) fn has_room(&self, tuning: &Tuning) -> bool {
         self.writer.is_hard_state_synced()
+            && self.chain.closing().is_none()
             && self.chain.blocks() < tuning.window_blocks()
             && self.chain.bytes() < tuning.window_bytes_max
             && !self.is_backlogged(tuning)

@@ -28,7 +28,7 @@ pub(crate) struct Writer {
     unsynced_bytes: usize,
     /// The write that holds the last hard state.
     hard_state: WriteId,
-    /// The write that holds the last timeline.
+    /// The write that holds the last timeline, handover or entry into an epoch.
     timeline: WriteId,
     /// The last write that holds anything which Raft knows of.
     order: WriteId,
@@ -42,7 +42,9 @@ impl Writer {
         let write = self.next();
         match &record {
             Record::HardState(_) => (self.hard_state, self.order) = (write, write),
-            Record::Timeline(_) => self.timeline = write,
+            Record::Timeline(_) | Record::Transitions(_) | Record::Epoch(_) => {
+                self.timeline = write
+            }
             Record::Block(block) => {
                 self.order = write;
                 self.pending_bytes += block.bytes.len();

@@ -34,6 +34,8 @@ pub(crate) struct Chain {
     durable: Height,
     /// Offered for a vote.
     offered: Height,
+    /// The executed block that closes the replica's epoch. Blocks above it are ordered, but never executed.
+    closing: Option<Arc<Executed>>,
     /// When a block last arrived.
     grown_at: Duration,
     execution: Meter,
@@ -77,6 +79,7 @@ impl Chain {
             executed: height,
             durable: height,
             offered: height,
+            closing: None,
             grown_at: now,
             execution: Meter::default(),
             latencies: Latencies::default(),
@@ -157,10 +160,24 @@ impl Chain {
         last.require_rules(self.supported_rules).err()
     }
 
+    pub(crate) fn closing(&self) -> Option<&Arc<Executed>> {
+        self.closing.as_ref()
+    }
+
+    /// Stops execution at this block, which is the last executed, or lets it go on. Returns whether
+    /// execution has been given later ones.
+    pub(super) fn set_closing(&mut self, closing: Option<Arc<Executed>>) -> bool {
+        self.closing = closing;
+        self.closing.is_some()
+            && std::mem::replace(&mut self.dispatched, self.executed) > self.executed
+    }
+
     /// The results of its blocks, once none is left that it can execute. It has signed no others.
     pub(crate) fn results(&self) -> Option<Vec<Arc<Executed>>> {
         let results = self.slots.iter().flat_map(|slot| &slot.result);
-        let is_done = self.executed == self.end().height || self.missing_rules().is_some();
+        let is_done = self.executed == self.end().height
+            || self.missing_rules().is_some()
+            || self.closing.is_some();
         is_done.then(|| results.map(|it| it.0.clone()).collect())
     }
 
@@ -225,6 +242,7 @@ impl Chain {
         while let Some(slot) = self.slots.pop_back_if(|slot| slot.block.id.height > height) {
             self.bytes -= slot.block.bytes.len();
         }
+        self.closing.take_if(|it| it.header.height > height);
         let undone = self.dispatched.above(height);
         for mark in [&mut self.dispatched, &mut self.executed, &mut self.durable, &mut self.offered]
         {
@@ -245,7 +263,7 @@ impl Chain {
 
     /// The next block up to `height` that execution has not been given.
     pub(super) fn dispatch(&mut self, height: Height, now: Duration) -> Option<Block> {
-        if self.missing_rules().is_some() {
+        if self.missing_rules().is_some() || self.closing.is_some() {
             return None;
         }
         let slot = self.slots.get_mut(self.dispatched.above(self.final_header.height) as usize);

@@ -18,6 +18,7 @@ use kestrel_types::{Height, ReplicaId};
 pub(crate) use self::surveyors::Surveyors;
 use crate::{
     context::Context,
+    interface::WriteId,
     log::Chain,
     message::{Heartbeat, Survey},
 };
@@ -48,6 +49,8 @@ pub(crate) struct Observer {
     wants_seal: Option<Height>,
     /// How many surveys go to the source alone before the next goes to all.
     until_round: u32,
+    /// The write from which on its disk has a boot marker.
+    pub(crate) marked: Option<WriteId>,
 }
 
 impl Observer {
@@ -72,7 +75,7 @@ impl Observer {
         let is_round = self.until_round == 0;
         self.until_round = if is_round { SURVEYS_PER_ROUND } else { self.until_round } - 1;
         let (wants_block_above, wants_seal) = (self.wants_block_above, self.wants_seal.take());
-        (Survey { sent: now, wants_block_above, wants_seal }, is_round)
+        (Survey { sent: now, wants_block_above, wants_seal, ready: None }, is_round)
     }
 
     /// Takes note of the survey that a heartbeat confirms. Returns when that was sent, and how far a read

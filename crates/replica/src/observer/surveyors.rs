@@ -2,12 +2,14 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Incarnation, REPLICA_IDS, ReplicaMap};
+use kestrel_types::{Incarnation, REPLICA_IDS, Ready, ReplicaId, ReplicaMap};
 
 use crate::message::Endpoint;
 
 /// The most surveys of one observer that wait for their confirmation.
 const SURVEYS_MAX: usize = 128;
+/// An observer is in touch for this long after a survey.
+const IN_TOUCH_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Surveyors(ReplicaMap<Surveyor>);
@@ -16,9 +18,29 @@ struct Surveyor {
     incarnation: Incarnation,
     /// Each survey's `sent`, and when it arrived, in the order of arrival.
     waiting: VecDeque<(Duration, Duration)>,
+    /// When its last survey of this epoch arrived, and whether it was ready to vote.
+    heard: Option<(Duration, Option<Ready>)>,
 }
 
 impl Surveyors {
+    /// Notes what a survey has said that was just given to [`confirm`](Self::confirm).
+    pub(crate) fn note(&mut self, from: ReplicaId, ready: Option<Ready>, now: Duration) {
+        if let Some(surveyor) = self.0.get_mut(from) {
+            surveyor.heard = Some((now, ready));
+        }
+    }
+
+    /// The observers that are in touch, and whether each is ready to vote.
+    pub(crate) fn in_touch(
+        &self,
+        now: Duration,
+    ) -> impl Iterator<Item = (Endpoint, Option<&Ready>)> {
+        self.0.iter().filter_map(move |(replica, Surveyor { incarnation, heard, .. })| {
+            let (_, ready) = heard.as_ref().filter(|(at, _)| now < *at + IN_TOUCH_FOR)?;
+            Some((Endpoint { replica, incarnation: *incarnation }, ready.as_ref()))
+        })
+    }
+
     /// Takes a survey that has arrived `now`. Returns the last that arrived before this replica was
     /// `current_at`, unless that has been confirmed before.
     pub(crate) fn confirm(
@@ -31,7 +53,7 @@ impl Surveyors {
         if replica.index() < REPLICA_IDS
             && self.0.get(replica).is_none_or(|known| known.incarnation != incarnation)
         {
-            self.0.insert(replica, Surveyor { incarnation, waiting: VecDeque::new() });
+            self.0.insert(replica, Surveyor { incarnation, waiting: VecDeque::new(), heard: None });
         }
         let waiting = &mut self.0.get_mut(replica)?.waiting;
         // The oldest stay, or none would ever be confirmed while that takes long.
@@ -44,7 +66,6 @@ impl Surveyors {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_types::ReplicaId;
 
     use super::*;
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kestrel_types::{BlockId, DiskState, Generations, Record};
+use kestrel_types::{BlockId, DiskState, EpochEntry, Generations, Record, ReplicaSet};
 
 use super::protocol::{Local, Protocol};
 use crate::{
@@ -63,8 +63,8 @@ impl Disks {
 
     fn local(&self, log: &Log, cx: &Context<'_>) -> Local {
         Local {
-            id: cx.id(),
-            voters: cx.peers.voters(),
+            id: cx.peers.seat(cx.id()),
+            voters: ReplicaSet::first(cx.peers.voters().len()),
             disk_state: self.disk_state,
             generations: self.generations,
             has_generation: self.has_generation,
@@ -117,6 +117,31 @@ impl Disks {
     pub(crate) fn clear_generations(&mut self, log: &mut Log) {
         *self = Self::new(self.disk_state, Generations::default(), self.last_block);
         log.writer.write(Record::Generations(self.generations));
+    }
+
+    /// The replica leaves its epoch as a trusted one, so whatever its disk had lost has been made good.
+    pub(crate) fn forget_loss(&mut self) {
+        if self.disk_state == DiskState::Stale {
+            self.disk_state = DiskState::Unknown;
+        }
+    }
+
+    /// Makes it count as rebooted, unless it counts as lost.
+    pub(crate) fn void_boot_marker(&mut self, cx: &mut Context<'_>) {
+        cx.command(Command::Log(LogJob::VoidBootMarker));
+        if self.disk_state == DiskState::Current {
+            self.disk_state = DiskState::Unknown;
+        }
+    }
+
+    /// The log has entered an epoch.
+    pub(crate) fn begin_epoch(&mut self, entry: &EpochEntry) {
+        let last_block = Some(self.last_block).filter(|it| *it > entry.generation);
+        *self = Self::new(
+            self.disk_state,
+            Generations::all(entry.generation),
+            last_block.unwrap_or_default(),
+        );
     }
 
     pub(crate) fn on_synced(&mut self, synced: WriteId) {

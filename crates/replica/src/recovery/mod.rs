@@ -4,6 +4,8 @@
 //! can break Raft. So every replica starts out recovering. [`protocol`] has the rules that decide
 //! when that is over. This module sends and receives their messages, and chooses when to begin a
 //! recovery round. A round has no deadline, since it must wait for the slowest disk in any case.
+//!
+//! The rules know each voter by its seat, and run afresh in each epoch.
 
 mod disk;
 pub mod protocol;
@@ -130,6 +132,7 @@ impl Recovery {
         let recovering = if is_checked { recovering(heartbeat) } else { Some(DiskState::Unknown) };
         let heartbeat = PeerState { recovering, generations, term, log_end };
         let awaited = self.awaited();
+        let from = cx.peers.seat(from);
         disks.apply(log, cx, |local| self.protocol.on_heartbeat(from, &heartbeat, local));
         if self.awaited() > awaited {
             self.progress.1 = cx.now;
@@ -178,6 +181,7 @@ impl Recovery {
         log: &mut Log,
         cx: &mut Context<'_>,
     ) {
+        let peer = cx.peers.seat(peer);
         disks.apply(log, cx, |local| self.protocol.on_restart(peer, local));
     }
 
@@ -194,6 +198,7 @@ impl Recovery {
         log: &mut Log,
         cx: &mut Context<'_>,
     ) -> bool {
+        let from = cx.peers.seat(from);
         match answer {
             RecoveryRound::Term { call, term } if call == self.round => {
                 self.protocol.on_term(from, term)
@@ -277,14 +282,17 @@ impl Recovery {
         }
         self.ask_due = cx.now + ASK_INTERVAL;
         let call = self.round;
-        for id in cx.peers.others().filter(|id| !self.protocol.answered.contains(*id)) {
+        let peers = cx.peers;
+        for id in peers.others().filter(|id| !self.protocol.answered.contains(peers.seat(*id))) {
             let question = match self.protocol.stage {
                 Stage::Asking { .. } => RecoveryRound::AskTerm { call },
                 Stage::Raising { above, .. } => RecoveryRound::Raise { call, above },
-                Stage::Copying { survey, .. } if survey.owner == id => RecoveryRound::AskTail {
-                    call,
-                    after: log.chain().final_height().max(self.copied),
-                },
+                Stage::Copying { survey, .. } if survey.owner == peers.seat(id) => {
+                    RecoveryRound::AskTail {
+                        call,
+                        after: log.chain().final_height().max(self.copied),
+                    }
+                }
                 _ => continue,
             };
             cx.send(id, Message::RecoveryRound(question));

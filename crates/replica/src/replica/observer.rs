@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{DateStatus, ReplicaId, ReplicaRole};
+use kestrel_types::{DateStatus, DiskState, ReplicaId, ReplicaRole};
 
 use super::Replica;
 use crate::{
@@ -31,17 +31,17 @@ impl Replica {
     /// Takes a message that has an observer at one end.
     pub(super) fn on_observer_message(&mut self, envelope: Envelope) {
         let (route, peers) = (envelope.route, &self.shell.peers);
-        let back =
-            Route { from: peers.me(), to: route.from, timeline: peers.timeline().first_term };
+        let back = peers.route_to(route.from);
+        let is_for_this_life = (route.to, route.timeline) == (back.from, back.timeline);
         let is_synced = self.log.writer.is_timeline_synced();
         if !peers.contains(route.from.replica) {
             match envelope.message {
                 Message::Hello(challenge) => {
                     self.to_observers.push(back.carry(Message::Welcome(challenge)));
                 }
-                Message::Survey(survey) => self.on_survey(back, survey),
+
                 message @ (Message::Pull(..) | Message::Archive(_) | Message::Snapshot(_))
-                    if route.reversed() == back && is_synced =>
+                    if is_for_this_life && is_synced =>
                 {
                     self.dispatch(route, message);
                 }
@@ -52,7 +52,9 @@ impl Replica {
         match self.shell.peers.screen(envelope, &mut self.shell.commands) {
             Screened::Current(Envelope { message, .. }) if is_synced => match message {
                 Message::Heartbeat(heartbeat) => self.on_answer(route.from.replica, *heartbeat),
-                message if message.is_bulk() => self.dispatch(route, message),
+                message if message.is_bulk() || matches!(message, Message::Pull(..)) => {
+                    self.dispatch(route, message)
+                }
                 _ => {}
             },
             Screened::Foreign(Envelope { message: Message::Heartbeat(heartbeat), .. })
@@ -60,16 +62,20 @@ impl Replica {
             {
                 self.follow_timeline(*heartbeat);
             }
+            Screened::NewIncarnation(peer) => self.on_new_incarnation(peer),
             _ => {}
         }
     }
 
-    fn on_survey(&mut self, back: Route, Survey { sent, wants_block_above, wants_seal }: Survey) {
+    pub(super) fn on_survey(&mut self, route: Route, survey: Survey) {
+        let Survey { sent, wants_block_above, wants_seal, ready } = survey;
+        let back = self.shell.peers.route_to(route.from);
         wants_seal.into_iter().for_each(|at_least| self.on_want_seal(at_least));
         let (now, header) = (self.shell.clock.monotonic, self.log.chain().final_header());
         let Some(heartbeat) = &self.last_heartbeat else { return };
         let (current_at, is_serving) = (self.current_at(), self.is_serving(now));
         let heartbeat = Heartbeat {
+            is_answer: true,
             timeline: self.shell.peers.timeline().clone(),
             sent: now,
             echo: Some(sent),
@@ -80,6 +86,9 @@ impl Replica {
             ..heartbeat.clone()
         };
         self.to_observers.push(back.carry(Message::Heartbeat(Box::new(heartbeat))));
+        if route.reversed() == back {
+            self.surveyors.note(route.from.replica, ready.map(|it| *it), now);
+        }
         match (wants_block_above, &mut self.mode) {
             (Some(height), Mode::Observing(observer, _)) => observer.want_block_above(height),
             (Some(height), Mode::Voting(_))
@@ -93,16 +102,20 @@ impl Replica {
 
     fn on_answer(&mut self, from: ReplicaId, heartbeat: Heartbeat) {
         let now = self.shell.clock.monotonic;
-        if let Mode::Observing(observer, _) = &mut self.mode
+        if heartbeat.is_answer
+            && !self.is_between_epochs()
+            && let Mode::Observing(observer, _) = &mut self.mode
             && let Some((sent, height)) = observer.on_heartbeat(&heartbeat)
         {
             self.gateway.on_surveyed(survey_number(sent), height, &mut self.shell.context());
         }
-        self.shell.peers.on_heartbeat(from, heartbeat, now);
+        self.shell.peers.on_heartbeat(from, Heartbeat { is_answer: true, ..heartbeat }, now);
     }
 
     /// An observer goes where the members are served, if that timeline has kept all that it holds.
     fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat) {
+        // A voter's blank disk is needed before that timeline can serve.
+        let is_serving = is_serving || self.is_blank();
         let cx = &mut self.shell.context();
         let is_later = timeline.first_term > self.log.term() || self.log.is_at_genesis();
         let is_own_served = observer::choose_source(cx).is_some();
@@ -118,6 +131,7 @@ impl Replica {
         self.log.enter(timeline.clone(), cx.id());
         self.shell.peers.enter(timeline);
         self.mode = Mode::Observing(Observer::default(), CatchUp::default());
+        self.void_handovers();
     }
 
     pub(super) fn read_after_survey(&mut self, call: CallId) {
@@ -134,14 +148,27 @@ impl Replica {
         let (chain, cx) = (self.log.chain(), &mut self.shell.context());
         // Reads find only what is archived, which may be far less than is final.
         observer.review(self.gateway.archived());
-        if self.log.writer.is_timeline_synced()
-            && observer::should_pull(chain, self.certifier.certified().height, cx)
-        {
+        let should_pull =
+            match self.epochs.closing(self.log.epoch()).map(|it| it.handover.header.id()) {
+                // A lost disk may hold the last copies of blocks, until some peer is known to have them all.
+                Some(closing) => {
+                    let is_supplied =
+                        cx.peers.live(cx.now).any(|(_, it)| it.final_height >= closing.height);
+                    !chain.contains(closing)
+                        && (is_supplied || self.disks.disk_state() != DiskState::Stale)
+                }
+                None => observer::should_pull(chain, self.certifier.certified().height, cx),
+            };
+        if self.log.writer.is_timeline_synced() && should_pull {
             catch_up.advance(false, &self.log, cx);
         }
-        // It has promised nothing, so a disk that has caught up is as good as any.
-        if observer.current_at().is_some() {
+        // It has been current in an epoch in which it promises nothing, so its disk is as good as any.
+        if observer.current_at().is_some()
+            && observer.marked.is_none()
+            && self.log.closes_at.is_none()
+        {
             self.disks.accept(&mut self.log, cx);
+            observer.marked = Some(self.log.writer.trust(cx));
         }
     }
 
@@ -154,6 +181,7 @@ impl Replica {
         self.gateway.expire_reads(cx);
         self.review_storage();
         self.last_heartbeat = Some(self.heartbeat(None));
+        let ready = self.ready().map(Box::new);
         let (Mode::Observing(observer, _), peers) = (&mut self.mode, &mut self.shell.peers) else {
             return;
         };
@@ -161,9 +189,11 @@ impl Replica {
         peers.set_source(source);
         let (survey, is_for_all) = observer.survey(now);
         for peer in peers.others().filter(|id| is_for_all || source == Some(*id)) {
-            let plain = Survey { sent: now, wants_block_above: None, wants_seal: None };
-            let survey = Message::Survey(if source == Some(peer) { survey } else { plain });
-            self.shell.commands.push(peers.send_or_challenge(peer, |_| survey));
+            let mut survey = Survey { ready: ready.clone(), ..survey };
+            if source != Some(peer) {
+                (survey.wants_block_above, survey.wants_seal) = (None, None);
+            }
+            self.shell.commands.push(peers.send_or_challenge(peer, |_| Message::Survey(survey)));
         }
     }
 
@@ -174,7 +204,9 @@ impl Replica {
 
     /// Corrects what a status says of voting, if this is an observer's.
     pub(super) fn in_role(&self, status: Status) -> Status {
-        let Some(observer) = self.mode.observer() else { return status };
+        let Some(observer) = self.mode.observer().filter(|_| !self.is_voter()) else {
+            return status;
+        };
         let peers = &self.shell.peers;
         Status {
             role: ReplicaRole::Observer,

@@ -48,7 +48,8 @@ impl Replica {
             ),
             None => self.disks.learn(theirs, &mut self.log),
         }
-        if theirs[cx.id()] > before[cx.id()] {
+        let me = cx.peers.seat(cx.id());
+        if theirs[me] > before[me] {
             self.gateway.void_barriers();
         }
         self.heed_generations(theirs);
@@ -57,7 +58,7 @@ impl Replica {
     /// Whether a message counts, now that the generations that came with it are known.
     pub(super) fn believes(&mut self, envelope: &Envelope) -> bool {
         if let Some(theirs) = &envelope.generations {
-            let me = self.shell.peers.me().replica;
+            let me = self.shell.peers.seat(self.shell.peers.me().replica);
             if theirs[me] > self.disks.generations()[me] {
                 return false;
             }
@@ -69,7 +70,8 @@ impl Replica {
     /// What a peer's earlier process has said must not join what the others say from now on.
     fn heed_generations(&mut self, theirs: &Generations) {
         let before = self.shell.peers.learn_generations(theirs);
-        for peer in self.shell.peers.others().filter(|id| theirs[*id] > before[*id]) {
+        let peers = &self.shell.peers;
+        for peer in peers.others().filter(|id| theirs[peers.seat(*id)] > before[peers.seat(*id)]) {
             self.certifier.forget(peer);
             if let Some(voter) = self.mode.voter_mut() {
                 voter.forget_election_vote(peer);
@@ -109,7 +111,9 @@ impl Replica {
         let (now, peers) = (self.shell.clock.monotonic, &self.shell.peers);
         let me = peers.me();
         let is_stuck = !self.is_majority_trusted(now) || self.log.disputed().is_some();
-        if !is_stuck || order.incarnations.get(me.replica.index()) != Some(&me.incarnation) {
+        if !is_stuck
+            || order.incarnations.get(peers.seat(me.replica).index()) != Some(&me.incarnation)
+        {
             return;
         }
         if order.timeline != *peers.timeline() {
@@ -134,7 +138,7 @@ impl Replica {
 
     fn is_majority_trusted(&self, now: Duration) -> bool {
         let peers = &self.shell.peers;
-        peers.trusted(now) + usize::from(!self.mode.is_recovering()) >= peers.voters().quorum()
+        peers.trusted(now) + usize::from(self.mode.is_trusted()) >= peers.voters().quorum()
     }
 
     /// See [`Status::stalled_blocks`](crate::Status::stalled_blocks).
@@ -197,7 +201,8 @@ impl Replica {
     /// Whether its disk was empty, and still holds no block.
     pub(super) fn is_blank(&self) -> bool {
         self.disks.disk_state() == DiskState::Stale
-            && self.mode.is_recovering()
+            && self.is_voter()
+            && !self.mode.is_trusted()
             && self.log.is_at_genesis()
             && self.disks.stranded(&self.log).is_none()
     }
@@ -214,6 +219,7 @@ impl Replica {
         self.log.enter(timeline.clone(), self.shell.peers.me().replica);
         self.shell.peers.enter(timeline);
         self.shell.peers.others().for_each(|peer| self.memory.forget(peer));
+        self.void_handovers();
         self.heartbeat_soon();
     }
 }

@@ -3,13 +3,20 @@
 use kestrel_types::ReplicaId;
 
 use super::Replica;
-use crate::message::{Envelope, Forward};
+use crate::message::{Envelope, Forward, Message};
 
 impl Replica {
     /// Takes a message from the network. An append goes on only once it is whole.
     pub(super) fn receive(&mut self, envelope: Envelope) {
+        let Some(envelope) = self.screen_epoch(envelope) else { return };
+        if let Message::Survey(survey) = envelope.message {
+            return self.on_survey(envelope.route, survey);
+        }
         if self.is_observer_link(envelope.route.from.replica) {
             return self.on_observer_message(envelope);
+        }
+        if matches!(&envelope.message, Message::Heartbeat(it) if it.is_answer) {
+            return;
         }
         if let Some(envelope) = self.assembler.intercept(envelope, &mut self.shell.context()) {
             self.on_message(envelope);

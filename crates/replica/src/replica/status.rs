@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_types::{BlockId, Height, ReplicaRole};
+use kestrel_types::{BlockId, Height, Readiness, ReplicaRole};
 
-use super::Replica;
+use super::{Replica, epochs::ready_replicas};
 use crate::{
     interface::Clock,
     message::Standing,
@@ -40,10 +40,17 @@ impl Replica {
         let disk = Some(self.disks.disk_state()).filter(|_| self.mode.is_recovering());
         let (certified, latest_generation) =
             (self.certifier.certified(), self.disks.generations().latest());
+        let Readiness { voters, ready, .. } =
+            ready_replicas(self.ready(), &self.epochs, &self.surveyors, peers, now);
+        let key_of = |id| ready[id].next_key.as_ref().or(voters.get(id)).cloned();
         self.in_role(Status {
             id,
             role: ReplicaRole::Voter,
             source: None,
+            epoch: self.log.epoch(),
+            newest_epoch: self.epochs.newest(),
+            voters: peers.voters(),
+            ready: ready.ids().iter().filter_map(|id| Some((id, key_of(id)?))).collect(),
             at: now,
             standing: self.standing(),
             incarnation: peers.me().incarnation,
@@ -76,12 +83,12 @@ impl Replica {
             sync_wait: self.log.writer.lag(now),
             admission: self.admission(),
             leaderless: self.health.is_leaderless(now),
-            gateways: peers.voters().span().map(floor).collect(),
+            gateways: peers.voters().iter().map(floor).collect(),
             holds_batches: self.gateway.holds_batches(),
             window_bytes: chain.bytes(),
             waiting_for: peers.absent(now).filter(|_| disk.is_some()).collect(),
             support: peers.support(now),
-            bootstrapped: self.disks.is_bootstrapped(),
+            bootstrapped: self.disks.is_bootstrapped() || self.is_between_epochs(),
             is_blank: self.is_blank(),
             stranded: self.disks.stranded(&self.log),
             disputed: self.log.disputed(),
@@ -97,7 +104,7 @@ impl Replica {
         if let Some(observer) = self.mode.observer() {
             return self.standing() == Standing::Active
                 && !self.is_halted
-                && observer.is_abreast(now);
+                && (observer.is_abreast(now) || self.serves_while_entering(now));
         }
         self.standing() == Standing::Active
             && !self.is_halted

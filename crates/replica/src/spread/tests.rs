@@ -23,7 +23,13 @@ struct Pair {
 }
 
 fn from_leader(message: Message) -> Envelope {
-    Route { from: LEADER, to: FOLLOWER, timeline: Timeline::default().first_term }.carry(message)
+    Route {
+        from: LEADER,
+        to: FOLLOWER,
+        timeline: Timeline::default().first_term,
+        epoch: Default::default(),
+    }
+    .carry(message)
 }
 
 impl Pair {

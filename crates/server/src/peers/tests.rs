@@ -89,7 +89,8 @@ impl Rig {
 
 fn envelope(from: u8, to: u8, message: Message) -> Envelope {
     let end = |id| Endpoint { replica: ReplicaId(id), incarnation: Incarnation(1) };
-    Route { from: end(from), to: end(to), timeline: Default::default() }.carry(message)
+    Route { from: end(from), to: end(to), timeline: Default::default(), epoch: Default::default() }
+        .carry(message)
 }
 
 fn frame(number: u64, envelope: &Envelope) -> Vec<u8> {

@@ -66,7 +66,9 @@ impl Calls {
                 done(Ended::Known(Ok(answers)));
             }
             (Caller::Submitter(.., done), Reply::Retry(_, retry)) => done(match retry {
-                Retry::Abandoned | Retry::Recovered => Ended::Unknown(turned_away(retry)),
+                Retry::Abandoned | Retry::Recovered | Retry::Released => {
+                    Ended::Unknown(turned_away(retry))
+                }
                 _ => Ended::Known(Err(turned_away(retry))),
             }),
             (Caller::Reader(sender), Reply::Readable(_, height)) => _ = sender.send(Ok(height)),

@@ -160,6 +160,7 @@ impl Metrics {
             Retry::Abandoned => "abandoned",
             Retry::Observer => "observer",
             Retry::Recovered => "recovered",
+            Retry::Released => "released",
         };
         self.retries.get_or_create(&[("reason", reason)]).inc();
     }

@@ -143,7 +143,7 @@ impl World {
             id,
             incarnation: Incarnation(self.rng.any()),
             entropy: self.rng.bytes(),
-            signer: Box::new(|claim| panic!("an observer signed {claim:?}")),
+            signer: Box::new(|claim, _| panic!("an observer signed {claim:?}")),
             verifier: self.keys.clone(),
             supported_rules: RulesSet::KNOWN,
             tuning: Tuning {

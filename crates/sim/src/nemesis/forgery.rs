@@ -37,7 +37,10 @@ impl World {
         let senders = self.nemesis.senders.iter();
         let senders = senders.map(|(&replica, &incarnation)| Endpoint { replica, incarnation });
         senders
-            .map(|from| Route { from, to, timeline: Default::default() }.carry(Message::Vote(vote)))
+            .map(|from| {
+                Route { from, to, timeline: Default::default(), epoch: Default::default() }
+                    .carry(Message::Vote(vote))
+            })
             .collect()
     }
 

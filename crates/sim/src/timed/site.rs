@@ -102,11 +102,12 @@ impl Site {
             incarnation: Incarnation(100 + u64::from(id)),
             entropy: [id; 32],
             supported_rules: Default::default(),
-            signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
+            signer: Box::new(|_, _| Some(Signature::from_bytes(&[0; 64]))),
             verifier: Arc::new(Credulous(replicas)),
             tuning: tuning.clone(),
         };
         let recovered = Recovered {
+            epochs: Default::default(),
             disk_state: DiskState::Unknown,
             clocks: None,
             withdrawn: Vec::new(),

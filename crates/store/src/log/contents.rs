@@ -1,7 +1,8 @@
 //! What a log's records add up to.
 
 use kestrel_types::{
-    Block, BlockId, Certificate, Generations, HardState, Header, Height, Record, Timeline,
+    Block, BlockId, Certificate, Claim, EpochEntry, Generations, HardState, Header, Height, Record,
+    Timeline, Transition,
 };
 
 use super::bodies::Unloaded;
@@ -15,6 +16,10 @@ pub struct LogContents {
     pub generations: Generations,
     /// The last timeline.
     pub timeline: Timeline,
+    /// The known handovers.
+    pub transitions: Vec<Transition>,
+    /// The last epoch that the disk has entered.
+    pub entered: EpochEntry,
     /// The last blocks of what was cut off for damage, for as long as those files are kept. They
     /// continue any log that ends with one of them.
     pub cut_off: Vec<Logged>,
@@ -64,6 +69,12 @@ impl LogContents {
             Record::HardState(hard_state) => self.hard_state = hard_state,
             Record::Generations(generations) => self.generations = generations,
             Record::Timeline(timeline) => self.timeline = timeline,
+            Record::Transitions(transitions) => self.transitions = transitions,
+            Record::Epoch(entry) => {
+                self.blocks.retain(|it| it.block.id.height <= entry.kept_through);
+                self.withdrawn.clear();
+                (self.entered, self.generations) = (entry, Generations::all(entry.generation));
+            }
             Record::Block(block) => {
                 let parent = block.id.height.0.checked_sub(1).map(Height);
                 match parent.and_then(|parent| self.count_through(parent)) {
@@ -83,7 +94,7 @@ impl LogContents {
                 }
             }
             Record::Certificate(certificate) => {
-                if let Some(index) = self.position(certificate.claim.block) {
+                if let Some(index) = self.claimed(&certificate.claim) {
                     self.blocks[index].certificate = Some(certificate);
                 }
             }
@@ -116,6 +127,13 @@ impl LogContents {
     pub fn position(&self, id: BlockId) -> Option<usize> {
         let index = self.count_through(id.height)?.checked_sub(1)?;
         (self.blocks[index].block.id == id).then_some(index)
+    }
+
+    /// The index of the block that a claim is about. A closing vote names a later term than its block's.
+    pub fn claimed(&self, claim: &Claim) -> Option<usize> {
+        let mut closings = self.transitions.iter().map(|it| &it.handover.header);
+        self.position(claim.block)
+            .or_else(|| self.position(closings.find(|it| claim.certifies(it))?.id()))
     }
 
     /// How many blocks lie at or below `height`, if the log reaches it at all.

@@ -18,7 +18,9 @@ use std::{collections::VecDeque, io};
 
 use boot_marker::BootMarker;
 pub use contents::{LogContents, Logged};
-use kestrel_types::{ClusterId, DiskState, Height, Record, ReplicaId, Timeline};
+use kestrel_types::{
+    ClusterId, DiskState, Handover, Height, Record, ReplicaId, Tenure, Timeline, Transition,
+};
 pub(crate) use recovery::unused_name;
 pub use segment::Nonce;
 use segment::{Carried, Entry, Head, Mark, Segment, Stamp};
@@ -34,6 +36,9 @@ const WENT_BACK: &str = "went-back";
 /// Further copies of the timeline. A damaged log that forgot it would pass for one that was left out.
 const TIMELINES: [&str; 2] = ["timeline", "copy-of-timeline"];
 const TIMELINE_FORMAT: Format = Format { kind: *b"KSTL-TML", version: 2 };
+/// Further copies of the handovers. Without them, nothing on the disk from a later epoch can be verified.
+const EPOCHS: [&str; 2] = ["epochs", "copy-of-epochs"];
+const EPOCHS_FORMAT: Format = Format { kind: *b"KSTL-EPO", version: 1 };
 /// In how many steps a [`segment`]'s file grows: by default, 64 KiB each.
 const STRIDES_A_SEGMENT: u64 = 256;
 
@@ -142,6 +147,8 @@ pub struct Log<D: Disk> {
     pending: Vec<u8>,
     /// The timeline that the next write enters.
     entered: Option<Timeline>,
+    /// Whether the next write changes the handovers.
+    has_new_handovers: bool,
 }
 
 impl<D: Disk> Log<D> {
@@ -168,6 +175,14 @@ impl<D: Disk> Log<D> {
     /// The timeline that a disk has last entered, as far as that can be told without reading its log.
     pub fn timeline(disk: &D, owner: Owner) -> io::Result<Timeline> {
         Ok(recovery::copy_of_timeline(disk, owner)?.unwrap_or_default())
+    }
+
+    /// The handovers that a disk knows, as far as that can be told without reading its log. A later
+    /// timeline may have given up the last of them.
+    pub fn handovers(disk: &D, owner: Owner) -> io::Result<Vec<Handover>> {
+        let copy: Option<Vec<Transition>> =
+            recovery::first_sound_copy(disk, owner, &EPOCHS_FORMAT, EPOCHS)?;
+        Ok(copy.into_iter().flatten().map(|it| it.handover).collect())
     }
 
     /// The half that writes. The final blocks that it returns lack their bytes: see [`Log::load`].
@@ -202,7 +217,12 @@ impl<D: Disk> Log<D> {
             }
         };
         let recovery::Scan { segments, carried, mut contents, .. } = scan;
-        let (stamp, pending) = (Stamp { nonce: life.nonce, inherited }, Vec::new());
+        let tenure = if inherited.is_some() {
+            carried.stamp.tenure
+        } else {
+            Tenure((life.nonce.0 >> 64) as u64)
+        };
+        let (stamp, pending) = (Stamp { nonce: life.nonce, inherited, tenure }, Vec::new());
         let mut log = Self {
             disk,
             options,
@@ -214,6 +234,7 @@ impl<D: Disk> Log<D> {
             carried,
             pending,
             entered: None,
+            has_new_handovers: false,
         };
         contents.withdrawn = log.load(&contents.withdrawn)?;
         log.push(&Entry::Stamp(stamp));
@@ -229,12 +250,24 @@ impl<D: Disk> Log<D> {
         {
             log.append(Record::Timeline(contents.timeline.clone()));
         }
+        let differs = |name| {
+            let found = log.life.owner.read::<Vec<Transition>>(&log.disk, &EPOCHS_FORMAT, name);
+            !found.is_ok_and(|it| it.unwrap_or_default() == contents.transitions)
+        };
+        if EPOCHS.into_iter().any(differs) || log.carried.transitions != contents.transitions {
+            log.append(Record::Transitions(contents.transitions.clone()));
+        }
         Ok((log, contents))
     }
 
     /// What is known of the disk.
     pub fn disk_state(&self) -> DiskState {
         self.disk_state
+    }
+
+    /// That of this life.
+    pub fn tenure(&self) -> Tenure {
+        self.carried.stamp.tenure
     }
 
     /// Remembers, until [`Log::trust`], that the disk has lost something for this reason.
@@ -291,6 +324,7 @@ impl<D: Disk> Log<D> {
         if let Record::Timeline(timeline) = &record {
             self.entered = Some(timeline.clone());
         }
+        self.has_new_handovers |= matches!(record, Record::Transitions(_));
         self.push(&Entry::Record(record));
     }
 
@@ -307,6 +341,10 @@ impl<D: Disk> Log<D> {
         if let Some(timeline) = self.entered.take() {
             let bytes = TIMELINE_FORMAT.encode(&(self.life.owner, timeline));
             TIMELINES.iter().try_for_each(|name| self.disk.replace(name, &bytes))?;
+        }
+        if std::mem::take(&mut self.has_new_handovers) {
+            let bytes = EPOCHS_FORMAT.encode(&(self.life.owner, &self.carried.transitions));
+            EPOCHS.iter().try_for_each(|name| self.disk.replace(name, &bytes))?;
         }
         self.carried.writes += 1;
         let segment = self.segments.back_mut().expect("there is always a segment");

@@ -15,9 +15,10 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_types::{Digest, Height, Record, Timeline, codec};
+use serde::de::DeserializeOwned;
 
 use super::{
-    Life, LogContents, Logged, Owner, TIMELINE_FORMAT, TIMELINES,
+    EPOCHS, EPOCHS_FORMAT, Life, LogContents, Logged, Owner, TIMELINE_FORMAT, TIMELINES,
     bodies::WriteLocation,
     segment::{Carried, Entry, FORMAT, Head, Segment},
 };
@@ -83,6 +84,11 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     scan.contents.generations = scan.carried.generations;
     let copy = copy_of_timeline(disk, life.owner)?.filter(|_| scan.loss.is_some());
     scan.contents.timeline = copy.unwrap_or_else(|| scan.carried.timeline.clone());
+    scan.contents.entered = scan.carried.entered;
+    // The copies are written before the log, so one that merely lacks its last handovers has been put back.
+    let copy: Option<Vec<_>> = first_sound_copy(disk, life.owner, &EPOCHS_FORMAT, EPOCHS)?;
+    let copy = copy.filter(|copy| !scan.carried.transitions.starts_with(copy));
+    scan.contents.transitions = copy.unwrap_or_else(|| scan.carried.transitions.clone());
     let mut cut_off = replayed(read_cut_end(disk, life.owner)?);
     if scan.is_broken {
         let mut names = Vec::from_iter(scan.segments.back().map(|last| &last.name));
@@ -96,9 +102,18 @@ pub(super) fn scan(disk: &impl Disk, life: &Life) -> io::Result<Scan> {
     Ok(scan)
 }
 
-/// The first that is sound. They are written in this order, so it is also the newest.
 pub(super) fn copy_of_timeline(disk: &impl Disk, owner: Owner) -> io::Result<Option<Timeline>> {
-    match TIMELINES.map(|name| owner.read(disk, &TIMELINE_FORMAT, name)) {
+    first_sound_copy(disk, owner, &TIMELINE_FORMAT, TIMELINES)
+}
+
+/// They are written in this order, so it is also the newest.
+pub(super) fn first_sound_copy<T: DeserializeOwned>(
+    disk: &impl Disk,
+    owner: Owner,
+    format: &Format,
+    names: [&str; 2],
+) -> io::Result<Option<T>> {
+    match names.map(|name| owner.read(disk, format, name)) {
         [Ok(Some(sound)), Err(error)] | [Err(error), Ok(Some(sound))]
             if error.kind() != io::ErrorKind::Unsupported =>
         {
@@ -167,6 +182,7 @@ impl Scan {
         let mut offset = bytes.len() - rest.len();
         let mut segment = Segment::new(name.into(), &head, offset);
         (self.carried, self.last_write) = (head.carried, None);
+        self.contents.transitions.clone_from(&self.carried.transitions);
         let shared_name = Arc::<str>::from(name);
         while let Some((entries, end)) =
             segment.read(bytes, offset, |number| number == self.carried.writes + 1)
@@ -198,7 +214,7 @@ impl Scan {
         match &record {
             Record::Block(block) => _ = self.loaded.insert(block.id.height, write),
             Record::Certificate(certificate) => {
-                let count = self.contents.after(certificate.claim.block).unwrap_or(0);
+                let count = self.contents.claimed(&certificate.claim).map_or(0, |it| it + 1);
                 for logged in self.contents.blocks[..count].iter_mut().rev() {
                     let Some(write) = self.loaded.remove(&logged.block.id.height) else { break };
                     logged.unload(write);

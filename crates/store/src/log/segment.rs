@@ -16,7 +16,8 @@
 use std::io;
 
 use kestrel_types::{
-    BlockId, DiskState, Generations, HardState, Height, Record, ReplicaId, Timeline, codec,
+    BlockId, DiskState, EpochEntry, Generations, HardState, Height, Record, ReplicaId, Tenure,
+    Timeline, Transition, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -46,11 +47,15 @@ pub(super) struct Stamp {
     pub(super) nonce: Nonce,
     /// The mark that the disk bore out, which the marker still holds after a crash right here.
     pub(super) inherited: Option<Mark>,
+    /// That of the last life if there is such a mark, and otherwise new.
+    pub(super) tenure: Tenure,
 }
 
 impl Mark {
     pub(super) fn of(log: &Carried, replica: ReplicaId) -> Self {
-        Self { nonce: log.stamp.nonce, writes: log.writes, generation: log.generations.of(replica) }
+        let seat = log.entered.voters.map_or(replica, |voters| voters.seat(replica));
+        let generation = log.generations.of(seat).max(log.entered.generation);
+        Self { nonce: log.stamp.nonce, writes: log.writes, generation }
     }
 
     /// What this mark proves of a log. One that another life wrote last may be older than the mark,
@@ -84,6 +89,8 @@ pub(super) struct Carried {
     pub(super) hard_state: HardState,
     pub(super) generations: Generations,
     pub(super) timeline: Timeline,
+    pub(super) transitions: Vec<Transition>,
+    pub(super) entered: EpochEntry,
     /// That of the last life that wrote anything.
     pub(super) stamp: Stamp,
 }
@@ -123,6 +130,10 @@ impl Carried {
             Entry::Record(Record::HardState(hard_state)) => self.hard_state = *hard_state,
             Entry::Record(Record::Generations(generations)) => self.generations = *generations,
             Entry::Record(Record::Timeline(timeline)) => self.timeline = timeline.clone(),
+            Entry::Record(Record::Transitions(known)) => self.transitions.clone_from(known),
+            Entry::Record(Record::Epoch(entry)) => {
+                (self.entered, self.generations) = (*entry, Generations::all(entry.generation));
+            }
             Entry::Stamp(stamp) => self.stamp = *stamp,
             Entry::Record(_) => {}
         }

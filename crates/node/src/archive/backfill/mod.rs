@@ -60,7 +60,7 @@ impl Note {
 }
 
 pub(super) struct Backfill {
-    verifier: Arc<dyn Verifier>,
+    pub(super) verifier: Arc<dyn Verifier>,
     /// Over the highest gap that is not `postponed`.
     window: Option<Window>,
     sources: Sources,

@@ -26,7 +26,7 @@ fn config(replicas: usize, id: u8, incarnation: Incarnation) -> Config {
         id: ReplicaId(id),
         incarnation,
         entropy: [id; 32],
-        signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
+        signer: Box::new(|_, _| Some(Signature::from_bytes(&[0; 64]))),
         verifier: Arc::new(Credulous(replicas)),
         supported_rules: RulesSet::RELEASED,
         tuning: Tuning::default(),
@@ -229,6 +229,7 @@ pub(super) fn disk(disk_state: DiskState) -> Recovered {
     let (hard_state, generations, timeline, final_header, certificate, blocks) = Default::default();
     let (headers, last_block) = Default::default();
     Recovered {
+        epochs: Default::default(),
         disk_state,
         clocks: None,
         withdrawn: Vec::new(),
@@ -421,7 +422,7 @@ fn no_message_of_a_timeline_reaches_a_worker_until_that_timeline_is_on_disk() {
     cluster.tell(0, order(&timeline));
     let [to, from] = [0, 1]
         .map(|id| Endpoint { replica: ReplicaId(id), incarnation: Incarnation(u64::from(id) + 1) });
-    let route = Route { from, to, timeline: timeline.first_term };
+    let route = Route { from, to, timeline: timeline.first_term, epoch: Default::default() };
     for (wait, expected) in [(SECOND / 2, 0), (3 * SECOND, 2)] {
         cluster.run(wait);
         for message in [Message::Archive(Default::default()), Message::Snapshot(Default::default())]
@@ -675,7 +676,7 @@ impl Election {
         });
         let kind = RaftKind::ElectionVote(ElectionVote { candidate: to.replica, end });
         let election_vote = Message::Raft(RaftMessage { term: self.term, kind });
-        let route = Route { from, to, timeline: Term(0) };
+        let route = Route { from, to, timeline: Term(0), epoch: Default::default() };
         self.cluster.tell(self.candidate, Event::Message(route.carry(election_vote)));
     }
 

@@ -275,8 +275,13 @@ fn no_election_joins_the_old_process_to_a_peer_that_knows_of_the_new_one() {
     let kind = RaftKind::ElectionVote(ElectionVote { candidate: ReplicaId(4), end });
     let message = Message::Raft(RaftMessage { term: term.next(), kind });
     let election_vote = |from, to| {
-        Route { from: first_life(from), to: first_life(to), timeline: Term(0) }
-            .carry(message.clone())
+        Route {
+            from: first_life(from),
+            to: first_life(to),
+            timeline: Term(0),
+            epoch: Default::default(),
+        }
+        .carry(message.clone())
     };
     // A replica that hears of an election vote casts the same one.
     cluster.tell(3, election_vote(1, 3));

@@ -18,7 +18,7 @@ use std::{
     thread,
 };
 
-use kestrel_types::{Digest, Executed, FinalBlock, Finality, Height, Verifier};
+use kestrel_types::{Digest, Executed, FinalBlock, Finality, Handover, Height, Verifier};
 
 use super::tails::{FORMAT, PREFIX, hashes, read};
 use crate::{
@@ -55,6 +55,13 @@ impl<D: Disk> History<D> {
     pub fn skip_to_snapshot(&mut self, snapshot: &Finality) {
         self.skip_to(snapshot.header);
         self.tails.certificate = Some(snapshot.certificate.clone());
+    }
+
+    /// Notes the certificates of closing blocks. No descendant proves such a block, so one that comes out of a
+    /// tail needs its own.
+    pub fn set_handovers(&mut self, handovers: &[Handover]) {
+        self.tails.closing_certificates =
+            handovers.iter().map(|it| it.certificate.clone()).collect();
     }
 
     /// Adds blocks to the top of a gap, highest first, for as long as each is the parent of the one
@@ -126,9 +133,9 @@ impl<D: Disk> History<D> {
                 blocks.retain(|block| block.header.height <= top);
                 blocks.reverse();
                 for block in &mut blocks {
-                    let snapshots = self.tails.certificate.as_ref();
-                    block.certificate =
-                        snapshots.filter(|it| it.claim.block == block.header.id()).cloned();
+                    let mut known =
+                        self.tails.certificate.iter().chain(&self.tails.closing_certificates);
+                    block.certificate = known.find(|it| it.claim.certifies(&block.header)).cloned();
                 }
                 self.fill(&blocks)?;
             }

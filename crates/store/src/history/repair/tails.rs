@@ -17,6 +17,8 @@ pub(in crate::history) struct Tails {
     pub(super) files: BTreeMap<String, BTreeMap<Height, Digest>>,
     /// That of the newest snapshot. Tails hold none, and no later block may exist to prove them.
     pub(super) certificate: Option<Certificate>,
+    /// Those of the known handovers.
+    pub(super) closing_certificates: Vec<Certificate>,
     /// The highest height in a file that could not be read. It is left for the next start.
     pub(in crate::history) unread_through: Height,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_types::{Block, Certificate, Claim, Digest, Executed, FinalBlock, Header, codec};
+use kestrel_types::{Block, Certificate, Digest, Executed, FinalBlock, Header, codec};
 use serde::{Deserialize, Serialize};
 
 use super::results;
@@ -51,9 +51,9 @@ impl StoredBlock {
     /// Decodes a block from elsewhere, if its header has this hash and commits to its requests,
     /// effects and openings, and if any certificate is for that header. Signatures are not checked.
     pub fn check(&self, hash: Digest) -> Option<FinalBlock> {
-        let claim = Claim::of(&self.header);
-        let is_claimed = self.certificate.as_ref().is_none_or(|one| one.claim == claim);
-        let block = self.decode().filter(|_| claim.header == hash && is_claimed)?;
+        let is_claimed =
+            self.certificate.as_ref().is_none_or(|one| one.claim.certifies(&self.header));
+        let block = self.decode().filter(|_| self.header.hash() == hash && is_claimed)?;
         (block.executed.request_tree().root() == self.header.requests_root).then_some(block)
     }
 
