@@ -5,9 +5,10 @@ use std::num::NonZero;
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Limits};
 use kestrel_types::{
     AccountId, Admin, Amount, Batch, Block, BlockId, BlockTime, ClientId, ClusterId, Confirm,
-    Currency, Digest, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange, MemberId,
-    MemberKey, MemberLimits, Operation, Parcel, PaymentId, Query, ReplicaId, Request, RulesSet,
-    RulesVersion, Seq, Support, Term, Ticket, TimelineId, Timestamp, Transfer, Withdrawal, codec,
+    Currency, Digest, Epoch, Height, Hold, HoldId, Identity, Incarnation, KeyId, LimitsChange,
+    MemberId, MemberKey, MemberLimits, Operation, Parcel, PaymentId, Query, Readiness, Ready,
+    ReplicaId, ReplicaRole, Request, Roster, RosterEntry, RulesSet, RulesVersion, Seq, Support,
+    Term, Ticket, TimelineId, Timestamp, Transfer, Withdrawal, codec,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -41,6 +42,32 @@ pub fn attested_block(
     let salt = blake3::hash(&height.0.to_le_bytes()).into();
     let bytes = Block::pack_with(time, &salt, support, &[parcel]);
     Block { id: BlockId { term: Term(1), height }, bytes }
+}
+
+/// Likewise, with the leader's word that the voters are 0 to 2 and that these replicas are `ready`.
+pub fn closing_block(height: Height, time: Timestamp, ready: &[u8], batches: &[Batch]) -> Block {
+    let one = |id: &u8| {
+        let (incarnation, tenure) = Default::default();
+        (ReplicaId(*id), Ready { incarnation, tenure, next_key: [*id; 32].into() })
+    };
+    let voters = (0..3).map(|id| (ReplicaId(id), [id; 32].into())).collect();
+    let readiness =
+        Readiness { voters, ready: ready.iter().map(one).collect(), successors: Vec::new() };
+    let Block { id, bytes } = attested_block(height, time, &Support::default(), batches);
+    let attested = codec::encode(&(Support::default(), readiness));
+    Block { id, bytes: [&bytes[..], &attested].concat().into() }
+}
+
+/// A roster of these voters, with the keys that a [`closing_block`] attests.
+pub fn next_roster(epoch: Epoch, previous: Digest, voters: &[u8]) -> Roster {
+    let voter = |id: &u8| {
+        let (key, (peer_address, client_address)) = ([*id; 32].into(), Default::default());
+        (
+            ReplicaId(*id),
+            RosterEntry { role: ReplicaRole::Voter, key, peer_address, client_address },
+        )
+    };
+    Roster { epoch, previous, replicas: voters.iter().map(voter).collect() }
 }
 
 /// How large and how varied some traffic is.
@@ -203,7 +230,7 @@ impl Traffic {
 
     /// One of a fixed succession, so that some settle. A few name an id or an epoch that they may not.
     fn set_roster(&mut self) -> Admin {
-        use kestrel_types::{ReplicaId, ReplicaRole::Observer, Roster, RosterEntry};
+        use ReplicaRole::Observer;
         let mut roster = Roster::default();
         for nth in 0..self.random.random_range(1..4u8) {
             roster.previous = if nth == 0 { Digest::default() } else { roster.hash() };

@@ -152,8 +152,12 @@ impl Epochs {
     }
 
     /// What this process tells the leader while it is ready.
-    pub(crate) fn ready(&self, me: Endpoint) -> Ready {
-        Ready { incarnation: me.incarnation, tenure: self.tenure, next_key: self.next_key.clone() }
+    pub(crate) fn ready(&self, me: Endpoint) -> Option<Ready> {
+        Some(Ready {
+            incarnation: me.incarnation,
+            tenure: self.tenure,
+            next_key: self.next_key.clone()?,
+        })
     }
 
     pub(crate) fn named(&self, me: Endpoint, readiness: &Readiness) -> Named {

@@ -19,8 +19,8 @@ pub struct Ready {
     pub incarnation: Incarnation,
     /// Its hold on its disk.
     pub tenure: Tenure,
-    /// A key that it can sign with, besides any that it votes with now.
-    pub next_key: Option<ReplicaKey>,
+    /// The newest key that it can sign with.
+    pub next_key: ReplicaKey,
 }
 
 /// What a leader writes into a block that may close the epoch. Like the time, it is part of the block so

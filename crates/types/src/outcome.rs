@@ -150,6 +150,8 @@ refusals! {
     OfferRejected "offer_rejected" None, "The offer has already been rejected.";
     UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";
     OrderStopped "order_stopped" None, "An earlier command of the order was refused, or its number was already used.";
+    VoterNotReady "voter_not_ready" None, "A replica that is to begin voting, or to change its key, is not caught up and in touch with that key.";
+    NoReadyMajority "no_ready_majority" None, "Fewer than a majority of the next voters are caught up and in touch.";
 }
 
 impl fmt::Display for Outcome {

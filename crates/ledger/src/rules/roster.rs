@@ -73,8 +73,7 @@ fn require_ready(
         Refusal::InvalidRoster,
     )?;
     let can_sign = |(id, key)| {
-        voters.get(id) == Some(key)
-            || ready.get(id).is_some_and(|it| it.next_key.as_ref() == Some(key))
+        voters.get(id) == Some(key) || ready.get(id).is_some_and(|it| it.next_key == *key)
     };
     require(next.iter().all(can_sign), Refusal::VoterNotReady)?;
     let named = next.ids().iter().filter(|id| ready.ids().contains(*id));

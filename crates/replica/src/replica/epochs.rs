@@ -51,7 +51,7 @@ impl Replica {
                 && observer.marked.is_some_and(|write| write <= self.log.writer.synced())
         });
         (is_abreast && self.epochs.entering.is_none() && self.standing() == Standing::Active)
-            .then(|| self.epochs.ready(self.shell.peers.me()))
+            .then(|| self.epochs.ready(self.shell.peers.me()))?
     }
 
     /// The ways to the former voters that are in touch. They may hold history that no present one has yet.
@@ -350,7 +350,7 @@ pub(super) fn readiness(
     cx: &Context<'_>,
 ) -> Readiness {
     let mut readiness =
-        ready_replicas(Some(epochs.ready(cx.peers.me())), epochs, surveyors, cx.peers, cx.now);
+        ready_replicas(epochs.ready(cx.peers.me()), epochs, surveyors, cx.peers, cx.now);
     // The next epoch's terms would belong to another timeline. That takes about 4,000 epochs.
     if Term(term.0.saturating_add(2 * EPOCH_TERMS)).timeline() != term.timeline() {
         readiness.ready = Default::default();

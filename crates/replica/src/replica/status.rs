@@ -40,9 +40,9 @@ impl Replica {
         let disk = Some(self.disks.disk_state()).filter(|_| self.mode.is_recovering());
         let (certified, latest_generation) =
             (self.certifier.certified(), self.disks.generations().latest());
-        let Readiness { voters, ready, .. } =
+        let Readiness { ready, .. } =
             ready_replicas(self.ready(), &self.epochs, &self.surveyors, peers, now);
-        let key_of = |id| ready[id].next_key.as_ref().or(voters.get(id)).cloned();
+
         self.in_role(Status {
             id,
             role: ReplicaRole::Voter,
@@ -50,7 +50,7 @@ impl Replica {
             epoch: self.log.epoch(),
             newest_epoch: self.epochs.newest(),
             voters: peers.voters(),
-            ready: ready.ids().iter().filter_map(|id| Some((id, key_of(id)?))).collect(),
+            ready: ready.ids().map(|id| ready[id].next_key.clone()),
             at: now,
             standing: self.standing(),
             incarnation: peers.me().incarnation,

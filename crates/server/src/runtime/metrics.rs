@@ -261,6 +261,8 @@ fn describe(notice: Notice) -> (&'static str, String) {
              nothing, and see `kestrel status`"
                 .into(),
         ),
+        Notice::EpochClosed(epoch) => tracing::info!(epoch = epoch.0, "the epoch has ended"),
+        Notice::EnteredEpoch(epoch) => tracing::info!(epoch = epoch.0, "entered the epoch"),
         Notice::EnteredTimeline(timeline) => {
             ("timeline", format!("entered the timeline that begins at term {}", timeline))
         }
@@ -271,6 +273,7 @@ fn describe(notice: Notice) -> (&'static str, String) {
                 }
                 TrustedBy::Barrier => "the others certified its barrier",
                 TrustedBy::RecoveryRound => "every replica answered its roll call",
+                TrustedBy::ClosingBlock => "closing_block",
                 TrustedBy::Operator => "the operator vouched for its disk",
             };
             ("trusted", format!("trusted: {why}"))
