@@ -261,8 +261,8 @@ fn describe(notice: Notice) -> (&'static str, String) {
              nothing, and see `kestrel status`"
                 .into(),
         ),
-        Notice::EpochClosed(epoch) => tracing::info!(epoch = epoch.0, "the epoch has ended"),
-        Notice::EnteredEpoch(epoch) => tracing::info!(epoch = epoch.0, "entered the epoch"),
+        Notice::EpochClosed(epoch) => ("epoch_closed", format!("epoch {} has ended", epoch.0)),
+        Notice::EnteredEpoch(epoch) => ("epoch_entered", format!("entered epoch {}", epoch.0)),
         Notice::EnteredTimeline(timeline) => {
             ("timeline", format!("entered the timeline that begins at term {}", timeline))
         }
@@ -273,7 +273,9 @@ fn describe(notice: Notice) -> (&'static str, String) {
                 }
                 TrustedBy::Barrier => "the others certified its barrier",
                 TrustedBy::RecoveryRound => "every replica answered its roll call",
-                TrustedBy::ClosingBlock => "closing_block",
+                TrustedBy::ClosingBlock => {
+                    "the block that closed the last epoch named this process"
+                }
                 TrustedBy::Operator => "the operator vouched for its disk",
             };
             ("trusted", format!("trusted: {why}"))
