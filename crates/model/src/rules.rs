@@ -263,18 +263,7 @@ impl Model {
                 self.member(member)?;
                 self.position(member, currency).cap = cap;
             }
-            Admin::SetRoster { ref roster } => {
-                let in_force = self.roster.as_ref().map(|it| it.hash()).unwrap_or_default();
-                let is_voter =
-                    |(id, entry): (kestrel_types::ReplicaId, &kestrel_types::RosterEntry)| {
-                        id.0 < 7 || entry.role == kestrel_types::ReplicaRole::Voter
-                    };
-                refuse_if([
-                    (roster.previous != in_force, RosterOutdated),
-                    (roster.epoch.0 != 0 || roster.replicas.iter().any(is_voter), InvalidRoster),
-                ])?;
-                (self.globals.roster.hash, self.roster) = (roster.hash(), Some(roster.clone()));
-            }
+            Admin::SetRoster { ref roster } => self.set_roster(roster)?,
             Admin::SetFloor { height, .. } => {
                 refuse_if([
                     (height.0 < 2 || height <= self.globals.floor, FloorNotHigher),
@@ -284,7 +273,7 @@ impl Model {
             }
             Admin::ActivateRules { rules, ref without } => {
                 let mut counted = self.support.clone();
-                let mut ids = 0..;
+                let mut ids = self.voters.iter().copied().chain(0..);
                 counted
                     .retain(|_| ids.next().is_some_and(|id| without.iter().all(|it| it.0 != id)));
                 refuse_if([
