@@ -40,7 +40,7 @@ pub fn currency(code: &str) -> Result<Currency, Invalid> {
 
 fn replicas(ids: &[u32]) -> Result<Box<[ReplicaId]>, Invalid> {
     if ids.len() > REPLICAS_MAX || ids.iter().any(|id| *id as usize >= kestrel_types::REPLICA_IDS) {
-        return Err(Invalid("there are at most 7 replicas, numbered from 0"));
+        return Err(Invalid("there are at most 7 voters, with ids below 32"));
     }
     Ok(ids.iter().map(|id| ReplicaId(*id as u8)).collect())
 }

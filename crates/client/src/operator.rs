@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kestrel_api::{Invalid, pb};
 use kestrel_types::{
-    AccountId, Balance, ClientId, DateStatus, Effect, Height, KeyId, Request, RulesSet,
-    RulesVersion, Support, TimelineId, Timestamp,
+    AccountId, Balance, ClientId, DateStatus, Effect, Height, KeyId, ReplicaKey, ReplicaMap,
+    Request, Roster, RulesSet, RulesVersion, Support, TimelineId, Timestamp,
 };
 
 use crate::{Client, Error, Freshness, call::operator};
@@ -135,6 +135,20 @@ impl Client {
         let date = self.replica_status().await?.date.ok_or(Invalid("the status has no date"))?;
         let (ledger, clocks) = (Timestamp(date.ledger_us), date.clocks_us.map(Timestamp));
         Ok(DateStatus { ledger, clocks, is_known: date.is_known })
+    }
+
+    /// The replicas that could vote in a next epoch, each with the newest key that it holds, as far as the
+    /// replica that answers knows.
+    pub async fn ready_replicas(&self) -> Result<ReplicaMap<ReplicaKey>, Error> {
+        let replicas = self.replica_status().await?.ready;
+        let ready =
+            Roster::try_from(pb::Roster { replicas, ..(&Roster::default()).into() })?.replicas;
+        Ok(ready.ids().map(|id| ready[id].key.clone()))
+    }
+
+    /// Whether the replica that answers has its whole history.
+    pub async fn has_whole_history(&self) -> Result<bool, Error> {
+        Ok(self.replica_status().await?.history_missing_blocks == 0)
     }
 
     async fn replica_status(&self) -> Result<pb::ReplicaStatus, Error> {

@@ -12,9 +12,9 @@ from google.protobuf.message import Message
 
 from . import errors, model
 from .continuity import Continuity, height_of
-from .driver import ROUND_PAUSE_S, Driver
+from .driver import ROUND_PAUSE_S, Driver, M
 from .events import FeedPage, FoundPayments, feed_page
-from .finality import M, epoch_of
+from .finality import epoch_of
 from .model import (
     Accept,
     Account,

@@ -52,8 +52,9 @@ pub(super) async fn run(Args { command, options }: Args, json: bool) -> Result<E
         }
         Command::Remove { id } => {
             ensure!(
-                profile.voters().get(id).is_none(),
-                "replica {id} is no observer, but a voter: see `kestrel roster`"
+                profile.voters().get(id).is_none()
+                    && roster.key(id).is_none_or(|key| !profile.keys().has_voted(id, key)),
+                "replica {id} is or was a voter: see `kestrel roster`"
             );
             let is_known =
                 roster.replicas.remove(id).is_some() || profile.observers.get(id).is_some();

@@ -57,14 +57,28 @@ pub(crate) fn policy(Policy { requires_signatures, approvals }: Policy) -> Strin
     }
 }
 
-fn roster(Roster { previous, epoch: Epoch(epoch), replicas }: &Roster) -> String {
-    let entries = replicas.iter().map(|(id, RosterEntry { role, key, peer_address, client_address })| {
-        let key = hex::encode(key.to_bytes());
-        format!(" {role:?} {id} has the key {key}, and is at {peer_address:?} and {client_address:?}.")
-    });
+fn roster(roster: &Roster) -> String {
+    let Roster { previous, epoch: Epoch(epoch), replicas } = roster;
+    let entries =
+        replicas.iter().map(|(id, RosterEntry { role, key, peer_address, client_address })| {
+            let place = match peer_address.is_empty() && client_address.is_empty() {
+                true => "where the settings and the profile say".into(),
+                false => format!("at {peer_address:?} and {client_address:?}"),
+            };
+            format!(" {role:?} {id} has the key {}, and is {place}.", hex::encode(key.to_bytes()))
+        });
+    let powers = match Vec::from_iter(roster.voters().iter()) {
+        voters if voters.is_empty() => "These observers".into(),
+        voters => format!(
+            "The voters are {}, and any {} of their keys can SETTLE ANYTHING AND SIGN ANY RECEIPT. \
+             Check each new key with whoever made it. These replicas",
+            kestrel_server::name_replicas(&voters),
+            roster.voters().quorum()
+        ),
+    };
     format!(
-        "Replace the roster with the hash {previous}, in epoch {epoch}. These observers, and no \
-         others, can READ THE WHOLE LEDGER.{}",
+        "Replace the roster with the hash {previous}, in epoch {epoch}. {powers}, and no others, can \
+         READ THE WHOLE LEDGER.{}",
         String::from_iter(entries)
     )
 }

@@ -10,7 +10,9 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use kestrel_api::{json, pb};
-use kestrel_types::{BalanceProof, ClusterKeys, Finality, Header, Place, PublicKey, Receipt};
+use kestrel_types::{
+    BalanceProof, ClusterKeys, Finality, Header, Invalid, Place, PublicKey, Receipt, Unproven,
+};
 use serde_json::{Value, json};
 
 use super::{
@@ -65,7 +67,16 @@ pub(super) async fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode>
         Some(path) => Box::new(File::open(path).with_context(|| path.display().to_string())?),
         None => Box::new(io::stdin()),
     };
-    let mut checked = check(&io::read_to_string(input.take(PROOF_BYTES_MAX))?, &keys);
+    let text = io::read_to_string(input.take(PROOF_BYTES_MAX))?;
+    let mut checked = check(&text, &keys);
+    if args.online && checked.as_ref().is_err_and(needs_handovers) {
+        let session = args.connection.open(FIRST_MEMBER, false)?;
+        let (newest, _) = session.wait("the header", session.client.header(None)).await?;
+        checked = check(&text, &*session.client.keys_through(newest.epoch).await?);
+    } else if checked.as_ref().is_err_and(needs_handovers) {
+        checked =
+            checked.context("if the voters have changed, use a newer profile, or add --online");
+    }
     if let (Some(key), Ok((json, ..))) = (args.signed_by, &checked)
         && json["signed_by"]["public_key"] != json!(key)
     {
@@ -96,6 +107,10 @@ pub(super) async fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode>
             Ok(ExitCode::FAILURE)
         }
     }
+}
+
+fn needs_handovers(error: &anyhow::Error) -> bool {
+    error.downcast_ref() == Some(&Invalid::from(Unproven::UnknownEpoch))
 }
 
 /// Whether the present ledger has this header. The first read is linearizable, so a replica that a

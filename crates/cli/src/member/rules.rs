@@ -55,7 +55,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     if submitted.result.as_ref().is_ok_and(|decision| decision.outcome == unsupported)
         && let Ok(support) = session.wait("the replicas' rules", session.client.support()).await
     {
-        note(describe(&support));
+        note(describe(&session, &support));
     }
     submitted.report(&session, &[])
 }
@@ -63,14 +63,15 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
 async fn show(session: &Session) -> Result<ExitCode> {
     let (header, _) = session.wait("the newest header", session.client.header(None)).await?;
     let (rules, support) = (header.next_rules, session.client.support().await?);
-    let text = format!("rules version {rules} is in force\n{}", describe(&support));
+    let text = format!("rules version {rules} is in force\n{}", describe(session, &support));
     session.show(&json!({ "rules": rules, "supported_rules": support }), text)
 }
 
-fn describe(support: &Support) -> String {
-    let lines = support.0.iter().enumerate().map(|(id, set)| match set {
-        Some(set) => format!("  replica {id} can run these versions: {set}"),
-        None => format!("  replica {id} has not been heard from lately"),
-    });
+fn describe(session: &Session, support: &Support) -> String {
+    let lines =
+        session.client.profile().voters().ids().iter().zip(&support.0).map(|(id, set)| match set {
+            Some(set) => format!("  replica {id} can run these versions: {set}"),
+            None => format!("  replica {id} has not been heard from lately"),
+        });
     Vec::from_iter(lines).join("\n")
 }

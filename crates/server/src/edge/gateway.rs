@@ -130,6 +130,9 @@ impl Gateway {
     pub(crate) fn must_vote(&self) -> Result<(), Problem> {
         match self.dispatcher.status.borrow().role {
             ReplicaRole::Voter => Ok(()),
+            ReplicaRole::Observer if self.identity().is_released() => {
+                Err(turned_away(Retry::Released))
+            }
             ReplicaRole::Observer => Err(turned_away(Retry::Observer)),
         }
     }

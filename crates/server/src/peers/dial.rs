@@ -80,6 +80,10 @@ impl Peers {
             };
             let known = self.identity.membership();
             if topology::outgoing(&known, self.id, id).is_none_or(|(wanted, _)| wanted != kind) {
+                if traffic_class == TrafficClass::Urgent && matches!(broken, Broken::Removed) {
+                    let (address, why) = (self.address_of(id), broken.to_string());
+                    tracing::info!(peer = id.0, address, ?kind, why, "link closed");
+                }
                 continue;
             }
             self.note_trouble(id, traffic_class, Some(broken.to_string()));

@@ -226,11 +226,16 @@ impl Dispatcher {
 
     /// Watchers, of whom there is one for each stream, wake only for what they must act on.
     pub(crate) fn publish(&self, mut status: Status) {
-        self.peers.identity.set_timeline(&status.timeline);
         // A client that takes it for a voter must go elsewhere, whether it follows handovers or not.
         status.serving &= !self.peers.identity.is_released();
         let gist = |status: &Status| {
-            (status.serving_set(), status.standing, status.leader, status.drained)
+            (
+                status.serving_set(),
+                status.newest_epoch,
+                status.standing,
+                status.leader,
+                status.drained,
+            )
         };
         let status = Arc::new(status);
         self.admission.lock().on_status(status.clone());

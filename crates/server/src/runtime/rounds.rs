@@ -6,7 +6,7 @@ use std::{
 };
 
 use kestrel_node::{Work, Worker};
-use kestrel_replica::{Event, Replica};
+use kestrel_replica::{Clock, Event, Replica, Status};
 use prometheus_client::metrics::histogram::Histogram;
 
 use super::dispatcher::Dispatcher;
@@ -18,6 +18,8 @@ use crate::{
 
 /// The least time between two looks at the replica's status.
 const STATUS_INTERVAL: Duration = Duration::from_millis(5);
+/// A handover from a peer also says whom the closing block has named. Without that, a new voter must recover.
+const PEERS_HANDOVER_WAIT: Duration = Duration::from_secs(1);
 
 /// A round handles all that has arrived before it polls, so that under load each round does more.
 pub(super) fn of_protocol(
@@ -26,6 +28,7 @@ pub(super) fn of_protocol(
     dispatcher: Arc<Dispatcher>,
 ) -> Round {
     let mut status_due = Duration::ZERO;
+    let mut level_at = Duration::ZERO;
     Box::new(move |letters| {
         let clock = dispatcher.process_clock.clock();
         // After the events are collected, so that none that arrived after a restore is handled.
@@ -38,7 +41,7 @@ pub(super) fn of_protocol(
         let clock = dispatcher.process_clock.clock();
         dispatcher.route_all(replica.poll(clock).into_iter().map(Work::from));
         if clock.monotonic >= status_due {
-            dispatcher.publish(replica.status(clock));
+            dispatcher.publish(share_handovers(&replica, clock, &dispatcher, &mut level_at));
             *dispatcher.parcel_interval.lock() = replica.parcel_interval();
             dispatcher.wake_overdue();
             status_due = clock.monotonic + STATUS_INTERVAL;
@@ -46,6 +49,30 @@ pub(super) fn of_protocol(
         let until = dispatcher.process_clock.instant(replica.deadline());
         Rest { until, filter: replica.wake_filter() }
     })
+}
+
+/// Gives the links the handovers that the replica knows, and the replica those that it has lacked since
+/// `level_at`. Returns the replica's status.
+fn share_handovers(
+    replica: &Replica,
+    clock: Clock,
+    dispatcher: &Dispatcher,
+    level_at: &mut Duration,
+) -> Status {
+    let (status, identity) = (replica.status(clock), &dispatcher.peers.identity);
+    identity.set_timeline(&status.timeline);
+    let known = identity.membership();
+    if known.epoch() < status.newest_epoch {
+        identity.learn(replica.handovers());
+    }
+    if known.epoch() <= status.newest_epoch {
+        *level_at = clock.monotonic;
+    } else if clock.monotonic >= *level_at + PEERS_HANDOVER_WAIT {
+        *level_at = clock.monotonic;
+        dispatcher
+            .tell_replica(Event::Handovers(known.keys.handovers_after(status.newest_epoch).into()));
+    }
+    status
 }
 
 /// A worker, and the record of how long its rounds take.

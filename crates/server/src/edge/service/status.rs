@@ -123,6 +123,7 @@ impl Service {
         Ok(pb::ReplicaStatus {
             floor: extent.oldest.0,
             history_bytes: extent.bytes,
+            history_missing_blocks: extent.missing_blocks,
             retention_days: storage.retention_days.map(Into::into),
             retention_mib: storage.retention_mib.map(Into::into),
             ..describe(&self.gateway.current_status(), &self.gateway.admission())
@@ -171,6 +172,11 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
         credit: admission.share(),
         waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
         peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
+        ready: Vec::from_iter(status.ready.iter().map(|(id, key)| pb::RosterEntry {
+            replica: id.0.into(),
+            public_key: key.to_bytes().into(),
+            ..Default::default()
+        })),
         release,
         rules_max: supported_rules.newest.0,
         trial_rules: supported_rules.has_trial,

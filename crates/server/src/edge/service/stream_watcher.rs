@@ -10,7 +10,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use kestrel_admission::SignatureCheck;
 use kestrel_api::Problem;
 use kestrel_ledger::FinalState;
-use kestrel_types::{Digest, Height, HelloToken, Identity, MemberKey, ReplicaId};
+use kestrel_types::{Digest, Epoch, Height, HelloToken, Identity, MemberKey, ReplicaId};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
@@ -33,7 +33,7 @@ pub(super) struct StreamWatcher {
     serving: watch::Receiver<bool>,
     knows_date: watch::Receiver<bool>,
     /// The replicas that serve. Members must hear of a change at once.
-    routing: watch::Receiver<u16>,
+    routing: watch::Receiver<(Epoch, u16)>,
     archived: watch::Receiver<Height>,
     /// The height up to which every stream that is not marked as revoked may see the history.
     cleared: watch::Receiver<Height>,
@@ -124,7 +124,7 @@ impl Service {
 impl StreamWatcher {
     pub(super) fn start(gateway: &Gateway, keys: KeysInUse) -> Arc<Self> {
         let (serving, cleared) = (watch::Sender::new(false), watch::Sender::new(Height(0)));
-        let (routing, knows_date) = (watch::Sender::new(0), watch::Sender::new(false));
+        let (routing, knows_date) = (watch::Sender::default(), watch::Sender::new(false));
         let stream_watcher = Arc::new(Self {
             routing: routing.subscribe(),
             serving: serving.subscribe(),
@@ -146,7 +146,7 @@ impl StreamWatcher {
         self.knows_date.clone()
     }
 
-    pub(super) fn routing(&self) -> watch::Receiver<u16> {
+    pub(super) fn routing(&self) -> watch::Receiver<(Epoch, u16)> {
         let mut routing = self.routing.clone();
         routing.mark_unchanged();
         routing
@@ -199,7 +199,7 @@ async fn follow_status(
     gateway: Gateway,
     serving: watch::Sender<bool>,
     knows_date: watch::Sender<bool>,
-    routing: watch::Sender<u16>,
+    routing: watch::Sender<(Epoch, u16)>,
 ) {
     let mut status = gateway.status();
     loop {
@@ -207,7 +207,7 @@ async fn follow_status(
         for (flag, value) in [(&serving, now.serving), (&knows_date, now.date.is_known)] {
             flag.send_if_modified(|before| std::mem::replace(before, value) != value);
         }
-        let set = now.serving_set();
+        let set = (now.newest_epoch, now.serving_set());
         routing.send_if_modified(|before| std::mem::replace(before, set) != set);
         if status.changed().await.is_err() {
             return;
