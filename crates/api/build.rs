@@ -22,6 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .boxed(".kestrel.v1.Request.operation.offer")
         .boxed(".kestrel.v1.Request.operation.reject")
         .boxed(".kestrel.v1.Request.operation.admin")
+        .boxed(".kestrel.v1.Request.operation.return_payment")
         .boxed(".kestrel.v1.Batch.columns")
         .compile_fds_with_config(descriptors, config)?;
     Ok(())

@@ -45,7 +45,9 @@ impl Cost {
                 accounts += u64::from(matches!(**admin, Admin::OpenAccount { .. }));
             }
             bytes += match request.operation.inner() {
-                Operation::Admin(_) | Operation::Withdraw(_) => COMMAND_BYTES,
+                Operation::Admin(_) | Operation::Withdraw(_) | Operation::Return(_) => {
+                    COMMAND_BYTES
+                }
                 Operation::Offer { transfer, .. } => {
                     OFFER_END_BYTES + transfer.reference.as_deref().map_or(0, str::len)
                 }

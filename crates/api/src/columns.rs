@@ -31,7 +31,7 @@ pub fn fits(operation: &Operation) -> bool {
         transfer.reference.as_ref().is_none_or(|it| (1..=TEXT_BYTES_MAX).contains(&it.len()))
     };
     id != Some(PaymentId::default())
-        && match operation.inner() {
+        && match operation.without_id() {
             Operation::Transfer(transfer) => is_short(transfer),
             Operation::Offer { transfer, .. } => id.is_some() && is_short(transfer),
             Operation::Accept { id: offer, .. } => id.is_none() && *offer != PaymentId::default(),

@@ -6,8 +6,8 @@
 use kestrel_types::{
     AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId,
     Identified, InvalidPaymentId, InvalidReason, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation,
-    PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request, RulesVersion, Seq, TEXT_BYTES_MAX,
-    Timestamp, Transfer, Withdrawal,
+    PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request, Return, ReturnOf, RulesVersion, Seq,
+    TEXT_BYTES_MAX, Timestamp, Transfer, Withdrawal,
 };
 
 use crate::{
@@ -23,7 +23,18 @@ pub fn requests(requests: Vec<pb::Request>) -> Result<Vec<Request>, Invalid> {
     if !(1..=BATCH_REQUESTS_MAX).contains(&requests.len()) {
         return Err(REQUEST_COUNT);
     }
-    requests.into_iter().map(Request::try_from).collect()
+    requests.into_iter().map(|it| it.try_into().and_then(require_iso_4217)).collect()
+}
+
+/// Only a new request is held to this, since the history may have accounts from before the check.
+fn require_iso_4217(request: Request) -> Result<Request, Invalid> {
+    if let Operation::Admin(admin) = &request.operation
+        && let Admin::OpenAccount { currency, .. } = **admin
+        && !currency.is_iso_4217()
+    {
+        return Err(Invalid(Currency::ISO_4217));
+    }
+    Ok(request)
 }
 
 pub(crate) fn text(text: String) -> Result<Box<str>, Invalid> {
@@ -46,7 +57,9 @@ fn replicas(ids: &[u32]) -> Result<Box<[ReplicaId]>, Invalid> {
 }
 
 fn required(transfer: Option<pb::Transfer>) -> Result<Transfer, Invalid> {
-    transfer.ok_or(Invalid("an offer, a hold or its confirmation needs a transfer"))?.try_into()
+    transfer
+        .ok_or(Invalid("an offer, a return, a hold or its confirmation needs a transfer"))?
+        .try_into()
 }
 
 impl From<&Transfer> for pb::Transfer {
@@ -68,6 +81,20 @@ impl TryFrom<pb::Transfer> for Transfer {
     ) -> Result<Self, Invalid> {
         let reference = if reference.is_empty() { None } else { Some(text(reference)?) };
         Ok(Self { from: AccountId(from), to: AccountId(to), amount: Amount(amount), reference })
+    }
+}
+
+impl From<ReturnOf> for pb::ReturnOf {
+    fn from(of: ReturnOf) -> Self {
+        Self { payment_id: of.payment_id.to_string(), reason: of.reason.to_string() }
+    }
+}
+
+impl TryFrom<pb::ReturnOf> for ReturnOf {
+    type Error = Invalid;
+
+    fn try_from(of: pb::ReturnOf) -> Result<Self, Invalid> {
+        Ok(Self { payment_id: payment_id(&of.payment_id)?, reason: reason(&of.reason)? })
     }
 }
 
@@ -106,14 +133,21 @@ impl From<&Request> for pb::Request {
             })),
             Operation::Release(id) => Wire::Release(pb::Release { id: id.0 }),
             Operation::Admin(admin) => Wire::Admin(Box::new(admin.as_ref().into())),
-            // An id inside an id has no form on the wire, and a request with no operation is invalid.
-            Operation::Identified(_) => return Self::default(),
+            Operation::Return(it) => Wire::ReturnPayment(Box::new(pb::Return {
+                transfer: Some((&it.transfer).into()),
+                payer: it.payer.0,
+                payment_id: it.of.payment_id.to_string(),
+                reason: it.of.reason.to_string(),
+            })),
+            // A wrapper inside itself has no form on the wire, and a request with no operation is invalid.
+            Operation::Identified(_) | Operation::InCurrency(_) => return Self::default(),
         };
         let identified = request.operation.identified();
         Self {
             seq: request.seq.0,
             payment_id: identified.map(|it| it.id.to_string()),
             created_s: identified.map(|it| it.created_s).filter(|created_s| *created_s != 0),
+            currency: request.operation.stated_currency().map(|it| it.to_string()),
             operation: Some(operation),
         }
     }
@@ -149,6 +183,14 @@ impl TryFrom<pb::Request> for Request {
             Wire::Offer(_) if request.payment_id.is_none() => {
                 return Err(Invalid("an offer needs a `payment_id`"));
             }
+            Wire::ReturnPayment(_) if request.payment_id.is_none() => {
+                return Err(Invalid("a return needs a `payment_id` of its own"));
+            }
+            Wire::ReturnPayment(it) => Operation::from(Return {
+                transfer: required(it.transfer)?,
+                payer: MemberId(it.payer),
+                of: pb::ReturnOf { payment_id: it.payment_id, reason: it.reason }.try_into()?,
+            }),
             Wire::Offer(it) => {
                 Operation::Offer { transfer: required(it.transfer)?, lifetime_ms: it.lifetime_ms }
             }
@@ -162,6 +204,13 @@ impl TryFrom<pb::Request> for Request {
             },
             Wire::Release(release) => Operation::Release(HoldId(release.id)),
             Wire::Admin(admin) => Operation::Admin(Box::new((*admin).try_into()?)),
+        };
+        let operation = match request.currency {
+            None => operation,
+            Some(code) if operation.takes_currency() => operation.in_currency(currency(&code)?),
+            Some(_) => {
+                return Err(Invalid("only a transfer, an offer or a return states a `currency`"));
+            }
         };
         let id = request.payment_id.as_deref().map(payment_id).transpose()?;
         Ok(Self { seq: Seq(request.seq), operation: identify(operation, id, request.created_s)? })
@@ -400,6 +449,14 @@ mod tests {
             Operation::Linked([transfer("a"), transfer("b")].into()),
             Operation::Hold(Box::new(Hold { id, transfer: transfer("c"), lifetime_ms: 6 })),
             Operation::Confirm(Box::new(Confirm { id, transfer: transfer("d") })),
+            Operation::Transfer(transfer("e")).in_currency(currency),
+            Operation::from(Return {
+                transfer: transfer("f"),
+                payer: member,
+                of: ReturnOf { payment_id: PaymentId([1; 16]), reason: "AC04".parse().unwrap() },
+            })
+            .in_currency(currency)
+            .with_id(PaymentId([2; 16])),
             Operation::Release(id),
         ];
         for operation in commands.map(Box::new).map(Operation::Admin).into_iter().chain(payments) {

@@ -176,7 +176,7 @@ impl TryFrom<pb::Receipt> for Receipt {
         let identified = request.as_ref().and_then(|it| it.operation.identified());
         let payment_id = identified.map(|it| (it.id, it.created_s));
         let content =
-            match (request.map(|request| request.operation.inner().clone()), &stated.event) {
+            match (request.map(|request| request.operation.without_id().clone()), &stated.event) {
                 (Some(Operation::Linked(shown)), _) => Content::Link(legs(&stated.legs, shown)?),
                 (Some(operation), _) => {
                     Content::Whole(operation, optional_currency(&stated.currency)?)

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kestrel_api::{Cursor, Invalid, pb};
 use kestrel_types::{
-    AccountId, Amount, ClientId, Effect, Height, LedgerEvent, Outcome, PaymentId, Place, Request,
-    Timestamp,
+    AccountId, Amount, ClientId, Effect, Height, LedgerEvent, MemberId, Outcome, PaymentId, Place,
+    Request, ReturnOf, Timestamp,
 };
 use serde::Serialize;
 use tonic::{Response, Status, Streaming};
@@ -57,6 +57,12 @@ pub struct Credit {
     /// The payer's id for the payment.
     #[serde(serialize_with = "id_as_text", skip_serializing_if = "Option::is_none")]
     pub payment_id: Option<PaymentId>,
+    /// The member that paid, if the payment has an id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payer: Option<MemberId>,
+    /// The payment that it gives back, if it is a return.
+    #[serde(serialize_with = "crate::returns::as_json", skip_serializing_if = "Option::is_none")]
+    pub returns: Option<ReturnOf>,
 }
 
 /// An event that concerns the member.
@@ -216,6 +222,8 @@ pub(crate) fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
     let credit = |credit: pb::Credit| {
         Ok(Credit {
             payment_id: credit.payment_id.as_deref().map(kestrel_api::payment_id).transpose()?,
+            payer: credit.payer.map(MemberId),
+            returns: credit.returns.map(TryInto::try_into).transpose()?,
             leg: credit.leg,
             from: credit.from.map(AccountId),
             to: AccountId(credit.to),

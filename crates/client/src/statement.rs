@@ -1,7 +1,7 @@
 //! An account's entries, page by page.
 
 use kestrel_api::{Cursor, currency, pb};
-use kestrel_types::{AccountId, Balance, Currency, Height, PaymentId, Place, Timestamp};
+use kestrel_types::{AccountId, Balance, Currency, Height, PaymentId, Place, ReturnOf, Timestamp};
 use serde::Serialize;
 
 use crate::{
@@ -72,6 +72,9 @@ pub struct Entry {
     /// The payer's id for the payment.
     #[serde(serialize_with = "id_as_text", skip_serializing_if = "Option::is_none")]
     pub payment_id: Option<PaymentId>,
+    /// The payment that it gives back, if it is a return.
+    #[serde(serialize_with = "crate::returns::as_json", skip_serializing_if = "Option::is_none")]
+    pub returns: Option<ReturnOf>,
 }
 
 impl From<&Entry> for pb::StatementEntry {
@@ -86,6 +89,7 @@ impl From<&Entry> for pb::StatementEntry {
             balance: entry.balance.0,
             reference: entry.reference.clone().unwrap_or_default(),
             payment_id: entry.payment_id.map(|id| id.to_string()),
+            returns: entry.returns.map(Into::into),
         }
     }
 }
@@ -114,6 +118,7 @@ impl Client {
             .await?;
         let entry = |entry: pb::StatementEntry| {
             Ok(Entry {
+                returns: entry.returns.map(TryInto::try_into).transpose()?,
                 payment_id: entry.payment_id.as_deref().map(kestrel_api::payment_id).transpose()?,
                 place: Place { height: Height(entry.height), index: entry.index },
                 leg: entry.leg,

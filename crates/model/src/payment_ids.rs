@@ -20,10 +20,15 @@ impl Model {
     }
 
     /// Why a payment that is no known repeat cannot be recorded, if that is so.
-    pub(crate) fn doubt(&self, batch: &Batch, payment: &Identified) -> Option<Effect> {
+    pub(crate) fn doubt(
+        &self,
+        batch: &Batch,
+        payment: &Identified,
+        has_number: bool,
+    ) -> Option<Effect> {
         let (window, created) = (self.globals.payment_ids, u64::from(payment.created_s) * SECOND);
         let is_mistimed = match payment.created_s {
-            0 => batch.annex.signature.is_some(),
+            0 => batch.annex.signature.is_some() && !(has_number && batch.annex.approval.is_some()),
             _ => {
                 created + 45 * SECOND < self.header.time.0
                     || created > self.header.time.0.saturating_add(15 * SECOND)

@@ -29,7 +29,12 @@ fn unreserved(account: &Account) -> i128 {
 
 impl Model {
     pub(crate) fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
+        if let Some(stated) = operation.stated_currency() {
+            let payer = self.own(sender, operation.transfers()[0].from);
+            refuse_if([(payer.is_some_and(|it| it.currency != stated), WrongCurrency)])?;
+        }
         match operation.inner() {
+            Operation::Return(it) => self.return_payment(sender, it, self.original),
             Operation::Transfer(one) => {
                 self.may_pay(sender, one)?;
                 refuse_if([(!self.is_payable(one), UnknownPayee)]).map(|()| self.pay(one))
@@ -51,7 +56,9 @@ impl Model {
             Operation::Withdraw(withdrawal) => self.withdraw(sender, withdrawal),
             Operation::Admin(admin) if sender.0 != 0 => self.manage_own_keys(sender, admin),
             Operation::Admin(admin) => self.administer(admin),
-            Operation::Identified(_) => unreachable!("an id inside an id does not decode"),
+            Operation::Identified(_) | Operation::InCurrency(_) => {
+                unreachable!("a wrapper inside itself does not decode")
+            }
             Operation::Offer { transfer, lifetime_ms } => {
                 self.offer(sender, operation.payment_id(), transfer, *lifetime_ms)
             }

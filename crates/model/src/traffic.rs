@@ -12,10 +12,10 @@ use kestrel_types::{
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use crate::signed_traffic::SignedTraffic;
+use crate::{return_traffic, signed_traffic::SignedTraffic};
 
 /// Members at genesis, the operator among them. Account `n` belongs to member `n % MEMBERS`.
-const MEMBERS: u64 = 4;
+pub(crate) const MEMBERS: u64 = 4;
 const CLIENTS: usize = 3;
 
 /// The secret of a member's key.
@@ -127,8 +127,14 @@ impl Traffic {
         };
         let batches = self.random.random_range(0..=self.shape.batches_max);
         let queries = self.queries(height);
-        let batches: Vec<_> =
-            (0..batches).map(|_| self.batch()).chain(queries).chain(signed).collect();
+        let returns = return_traffic::batch(self.now ^ height.0 << 32, Timestamp(time))
+            .filter(|_| self.shape.others_share > 0.0);
+        let batches: Vec<_> = (0..batches)
+            .map(|_| self.batch())
+            .chain(returns)
+            .chain(queries)
+            .chain(signed)
+            .collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,
             draw => draw % 3 * 1000,

@@ -86,6 +86,10 @@ function describe({ request, event, legs, currency }) {
     return [`${count(amount)}${units(currency)} from account ${account} ${quote(reference)}`];
   }
   if (transfer) return [payment(transfer, currency)];
+  if (request.return_payment) {
+    const { payment_id, reason, transfer } = request.return_payment;
+    return [`return of ${payment_id} for ${reason}: ${payment(transfer, currency)}`];
+  }
   if (request.offer) return [`offer for ${count(request.offer.lifetime_ms)} ms: ${payment(request.offer.transfer, currency)}`];
   if (linked) return linked.transfers.map((one, leg) => payment(one, legs[leg].currency));
   if (hold) return [`hold ${hold.id}, for ${count(hold.lifetime_ms)} ms: ${payment(hold.transfer, currency)}`];

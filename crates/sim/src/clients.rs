@@ -152,6 +152,7 @@ impl World {
         if self.rng.chance(OFFER_CHANCE) {
             self.make_or_answer_offer();
         }
+        self.return_payment();
         let real = self.rng.index(self.real_clients.count());
         if self.rng.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
             self.begin_real_batch(real);

@@ -10,7 +10,7 @@
 //!
 //! The first timeline and an empty annex take no room, so batches of rules 1 decode unchanged.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -18,7 +18,7 @@ use serde::{
     ser::{self, SerializeTuple},
 };
 
-use crate::{Batch, Height, KeyId, Query, Signature, TimelineId, Timestamp};
+use crate::{Batch, Height, KeyId, Original, Query, Signature, TimelineId, Timestamp};
 
 const COUNT_BITS: u32 = 20;
 const COUNT_MAX: u32 = (1 << COUNT_BITS) - 1;
@@ -27,6 +27,7 @@ const HAS_ABSENT_THROUGH: u32 = 2;
 const HAS_APPROVAL: u32 = 4;
 const HAS_REPEATS: u32 = 8;
 const HAS_QUERY: u32 = 16;
+const HAS_ORIGINALS: u32 = 32;
 
 /// What a batch may carry besides its requests.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,6 +42,8 @@ pub struct Annex {
     pub repeats: Box<[u16]>,
     /// What its gateway asks of the block. A batch with a query holds no request.
     pub query: Option<Query>,
+    /// What the gateway found of the payment that each return names, by the return's position.
+    pub originals: BTreeMap<u16, Option<Original>>,
 }
 
 /// The last second of the ledger's date in which a signature holds, counted from the Unix epoch.
@@ -87,6 +90,7 @@ impl Annex {
             | flag(self.approval.is_some(), HAS_APPROVAL)
             | flag(!self.repeats.is_empty(), HAS_REPEATS)
             | flag(self.query.is_some(), HAS_QUERY)
+            | flag(!self.originals.is_empty(), HAS_ORIGINALS)
     }
 }
 
@@ -110,6 +114,9 @@ impl Serialize for Batch {
             parts.serialize_element(&annex.repeats)?;
         }
         annex.query.iter().try_for_each(|it| parts.serialize_element(it))?;
+        if !annex.originals.is_empty() {
+            parts.serialize_element(&annex.originals)?;
+        }
         parts.end()
     }
 }
@@ -145,6 +152,7 @@ impl<'de> de::Visitor<'de> for BatchVisitor {
             approval: has(HAS_APPROVAL).then(|| next(&mut parts)).transpose()?,
             repeats: if has(HAS_REPEATS) { next(&mut parts)? } else { Box::default() },
             query: has(HAS_QUERY).then(|| next(&mut parts)).transpose()?,
+            originals: if has(HAS_ORIGINALS) { next(&mut parts)? } else { BTreeMap::new() },
         };
         if annex.flags() != flags {
             return Err(de::Error::custom("the annex has an unknown part"));
@@ -180,7 +188,7 @@ mod tests {
     #[test]
     fn every_set_of_parts_survives_and_an_unknown_part_is_malformed() {
         let (expires, signature) = (Expiry(1_800_000_000), Signature::from_bytes(&[9; 64]));
-        for flags in 0..32 {
+        for flags in 0..64 {
             let signatures = vec![(KeyId(2), signature)];
             let sent = batch(Annex {
                 signature: (flags & 1 != 0).then(|| BatchSignature { expires, signature }.into()),
@@ -188,6 +196,7 @@ mod tests {
                 approval: (flags & 4 != 0).then(|| Approval { expires, signatures }.into()),
                 repeats: vec![0; flags as usize / 8 % 2].into(),
                 query: (flags & 16 != 0).then_some(Query::Seal { at_least: Height(9) }),
+                originals: (flags & 32 != 0).then_some((0, None)).into_iter().collect(),
             });
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
         }

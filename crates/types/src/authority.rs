@@ -180,6 +180,7 @@ impl Need {
         let admin = match operation {
             Operation::Admin(admin) => admin,
             Operation::Identified(it) => return Self::of(&it.operation, sender),
+            Operation::InCurrency(it) => return Self::of(&it.operation, sender),
             Operation::Transfer(_)
             | Operation::Linked(_)
             | Operation::Hold(_)
@@ -188,6 +189,7 @@ impl Need {
             | Operation::Accept { .. }
             | Operation::Reject { .. }
             | Operation::Withdraw(_)
+            | Operation::Return(_)
             | Operation::Release(_) => return if is_operator { Self::Full } else { Self::Daily },
         };
         match **admin {

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, Annex, ClientId, Credential, Currency, Digest, Height, HoldId, Identified,
-    KeyId, LimitsChange, MemberId, PaymentId, Policy, Reason, ReplicaId, Roster, RulesVersion, Seq,
-    TimelineId, Timestamp,
+    InCurrency, KeyId, LimitsChange, MemberId, PaymentId, Policy, Reason, ReplicaId, Return,
+    Roster, RulesVersion, Seq, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -98,6 +98,10 @@ pub enum Operation {
         /// What the payer is told.
         reason: Reason,
     },
+    /// Gives back all or part of a payment. It needs a payment id of its own.
+    Return(Box<Return>),
+    /// Another operation, which states its currency. [`Operation::inner`] sees through this too.
+    InCurrency(Box<InCurrency>),
 }
 
 /// A reservation of money.
@@ -291,7 +295,7 @@ impl Operation {
             Self::Withdraw(_) | Self::Offer { .. } | Self::Accept { .. } | Self::Reject { .. } => {
                 RulesVersion::V2
             }
-            Self::Identified(_) => RulesVersion::V2,
+            Self::Identified(_) | Self::Return(_) | Self::InCurrency(_) => RulesVersion::V2,
         }
     }
 
@@ -310,7 +314,9 @@ impl Operation {
             Self::Transfer(transfer) => std::slice::from_ref(transfer),
             Self::Linked(transfers) => transfers,
             Self::Confirm(confirm) => std::slice::from_ref(&confirm.transfer),
+            Self::Return(it) => std::slice::from_ref(&it.transfer),
             Self::Hold(_)
+            | Self::InCurrency(_)
             | Self::Release(_)
             | Self::Admin(_)
             | Self::Identified(_)

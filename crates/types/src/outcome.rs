@@ -150,6 +150,11 @@ refusals! {
     OfferRejected "offer_rejected" None, "The offer has already been rejected.";
     UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";
     OrderStopped "order_stopped" None, "An earlier command of the order was refused, or its number was already used.";
+    UnknownPayment "unknown_payment" Some("NOOR"), "The retained history has no payment of that payer and id between those accounts.";
+    ExceedsPayment "exceeds_payment" Some("AM09"), "Together with its earlier returns, this is more than the payment.";
+    ReturnTooLate "return_too_late" Some("TM01"), "The payment is more than 90 days old.";
+    TooManyReturns "too_many_returns" None, "The member has returned too many payments of the last 90 days.";
+    WrongCurrency "wrong_currency" Some("AM03"), "The paying account does not hold the currency that the request states.";
 }
 
 impl fmt::Display for Outcome {

@@ -157,8 +157,17 @@ impl Operation {
 
     /// The operation without its payment id.
     #[inline]
-    pub fn inner(&self) -> &Self {
+    pub fn without_id(&self) -> &Self {
         self.identified().map_or(self, |identified| &identified.operation)
+    }
+
+    /// What the operation does, without its payment id and the currency that it states.
+    #[inline]
+    pub fn inner(&self) -> &Self {
+        match self.without_id() {
+            Self::InCurrency(stated) => &stated.operation,
+            other => other,
+        }
     }
 
     /// Whether it may be given a payment id.
@@ -180,6 +189,8 @@ impl Operation {
             | Self::Release(_)
             | Self::Withdraw(_)
             | Self::Offer { .. }
+            | Self::Return(_)
+            | Self::InCurrency(_)
             | Self::Admin(_) => Dedup::Number,
             Self::Accept { .. } | Self::Reject { .. } => Dedup::None,
             Self::Identified(_) => Dedup::Id,
@@ -190,7 +201,7 @@ impl Operation {
     /// under the first one's number may leave its id out.
     pub fn repeats(&self, first: &Self) -> bool {
         self.payment_id().is_none_or(|id| Some(id) == first.payment_id())
-            && self.inner() == first.inner()
+            && self.without_id() == first.without_id()
     }
 }
 
@@ -208,24 +219,44 @@ impl Request {
 
 /// The position of [`Operation::Identified`] among the variants.
 const IDENTIFIED_VARIANT: u32 = 6;
+/// That of [`Operation::InCurrency`].
+const IN_CURRENCY_VARIANT: u32 = 12;
 
-/// Looks at the variant before it decodes the rest, or deeply nested ids would overflow the stack.
 fn decode_inner<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Error> {
-    struct Inner;
+    decode_wrapped(from, &[IDENTIFIED_VARIANT], Operation::takes_id)
+}
+
+pub(crate) fn decode_in_currency<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Operation, D::Error> {
+    decode_wrapped(from, &[IDENTIFIED_VARIANT, IN_CURRENCY_VARIANT], Operation::takes_currency)
+}
+
+/// Looks at the variant before it decodes the rest, or deeply nested wrappers would overflow the stack.
+#[inline]
+fn decode_wrapped<'de, D: Deserializer<'de>>(
+    from: D,
+    barred: &'static [u32],
+    fits: impl Fn(&Operation) -> bool,
+) -> Result<Operation, D::Error> {
+    struct Inner<F> {
+        barred: &'static [u32],
+        fits: F,
+    }
     struct Peeked<V>(u32, V);
 
-    impl<'de> de::Visitor<'de> for Inner {
+    impl<'de, F: Fn(&Operation) -> bool> de::Visitor<'de> for Inner<F> {
         type Value = Operation;
 
         fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            f.write_str("an operation that takes a payment id")
+            f.write_str("an operation that its wrapper can hold")
         }
 
         fn visit_enum<A: de::EnumAccess<'de>>(self, data: A) -> Result<Operation, A::Error> {
             let (variant, fields) = data.variant()?;
             let rest = EnumAccessDeserializer::new(Peeked(variant, fields));
-            let decoded = (variant != IDENTIFIED_VARIANT).then(|| Operation::deserialize(rest));
-            let operation = decoded.transpose()?.filter(Operation::takes_id);
+            let decoded = (!self.barred.contains(&variant)).then(|| Operation::deserialize(rest));
+            let operation = decoded.transpose()?.filter(&self.fits);
             operation.ok_or_else(|| de::Error::invalid_value(de::Unexpected::Enum, &self))
         }
     }
@@ -242,7 +273,7 @@ fn decode_inner<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Erro
         }
     }
 
-    from.deserialize_enum("Operation", &[], Inner)
+    from.deserialize_enum("Operation", &[], Inner { barred, fits })
 }
 
 #[cfg(test)]

@@ -130,7 +130,7 @@ impl Receipt {
             Leg::Shown(transfer.clone(), currency(leg), leg_blind(salt, nth, leg))
         };
         let ending = block.event(index).filter(|event| event.kind.is_ending());
-        let content = match (request.operation.inner(), ending) {
+        let content = match (request.operation.without_id(), ending) {
             (_, Some(event)) => Content::Event(*event),
             (Operation::Linked(link), _) => {
                 Content::Link(link.iter().enumerate().map(shown).collect())
@@ -281,7 +281,8 @@ impl Fact {
                     hidden => Self::PartlyHidden { shown, hidden },
                 }
             }
-            (Outcome::Settled, Content::Whole(operation, currency)) => match operation {
+            (Outcome::Settled, Content::Whole(operation, currency)) => match operation.inner() {
+                Operation::Return(it) => Self::Settled(vec![payment(&it.transfer, currency)?]),
                 Operation::Transfer(transfer) => Self::Settled(vec![payment(transfer, currency)?]),
                 Operation::Confirm(it) => Self::Settled(vec![payment(&it.transfer, currency)?]),
                 Operation::Hold(hold) => Self::Held {
@@ -299,6 +300,7 @@ impl Fact {
                 Operation::Accept { .. }
                 | Operation::Reject { .. }
                 | Operation::Linked(_)
+                | Operation::InCurrency(_)
                 | Operation::Identified(_) => return None,
             },
         })

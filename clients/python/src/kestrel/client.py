@@ -5,6 +5,7 @@ import threading
 import uuid
 import weakref
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import Any, Literal, Self
 
 from google.protobuf.message import Message
@@ -17,6 +18,7 @@ from .model import (
     Accept,
     Account,
     BalancePage,
+    Credit,
     Decision,
     FeedEntry,
     LogEntry,
@@ -238,6 +240,19 @@ class Client:
     ) -> list[Decision | errors.KestrelError]:
         """Answers up to 1,024 offers in one round trip, and gives each one's result."""
         return self._send(0, [model.wire_request(0, answer) for answer in answers], None)
+
+    def received(self, payment_id: str | uuid.UUID, payer: int | None = None) -> Credit:
+        """The one payment of this id that the member has received, from the member `payer` or any.
+
+        To give it back, `pay` its `returning(...)` under an id of the return's own.
+        """
+        found = self.find_payments(payment_id, payer=payer, freshness="linearizable")
+        legs = [it for entry in found.entries for it in entry.received if not it.returns]
+        if not legs:
+            raise errors.NotFound(f"this member has received no payment with the id {payment_id}")
+        if len({(it.payer, it.payee) for it in legs}) > 1:
+            raise errors.Invalid(f"several payments have the id {payment_id}: use `find_payments`")
+        return replace(legs[0], amount=sum(it.amount for it in legs))
 
     def _answer(self, answer: Accept | Reject) -> Decision:
         [result] = self.answer_batch([answer])

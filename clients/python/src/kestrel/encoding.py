@@ -14,10 +14,12 @@ from .model import (
     Accept,
     Confirm,
     Hold,
+    InCurrency,
     Linked,
     Offer,
     Reject,
     Release,
+    Return,
     Transfer,
     Withdraw,
 )
@@ -59,6 +61,9 @@ def transfer_bytes(transfer: Transfer) -> bytes:
 def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
     """A request as it is signed, and as its leaf holds it. A link has the hashes of its `legs`."""
     operation, leaf = model.operation(request), _payment_id(request)
+    if isinstance(operation, InCurrency):
+        leaf += bytes([111]) + currency_bytes(operation.currency)
+        operation = operation.operation
     match operation:
         case Transfer():
             leaf += b"\0" + transfer_bytes(operation)
@@ -76,6 +81,10 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
             leaf += bytes([57]) + u64(payer) + uuid.UUID(payment_id).bytes
         case Reject(payer, payment_id, reason):
             leaf += bytes([58]) + u64(payer) + uuid.UUID(payment_id).bytes + reason.encode()
+        case Return(transfer, payer, payment_id, reason):
+            require(re.fullmatch(UUID, payment_id), "a payment id is a UUID in lower case")
+            leaf += bytes([110]) + u64(payer) + uuid.UUID(payment_id).bytes
+            leaf += sized(reason.encode(), 4) + transfer_bytes(transfer)
         case Withdraw(account, amount, reference):
             leaf += bytes([62]) + u64(account, amount) + _text(reference)
         case _:

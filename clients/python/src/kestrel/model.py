@@ -98,6 +98,35 @@ class Reject:
     reason: str
 
 
+@dataclass(frozen=True)
+class Return:
+    """Gives back all or part of the payment that the member `payer` made under `payment_id`.
+
+    `transfer` runs from the account that was paid. `reason` is an ISO 20022 code, such as `AC04`.
+    It is sent under a payment id of its own.
+    """
+
+    transfer: Transfer
+    payer: int
+    payment_id: str
+    reason: str
+
+
+@dataclass(frozen=True)
+class InCurrency:
+    """Has `operation` refused unless its paying account holds `currency`."""
+
+    currency: str
+    operation: Transfer | Offer | Return
+
+
+class ReturnOf(NamedTuple):
+    """The payment that a return gives back, and why."""
+
+    payment_id: str
+    reason: str
+
+
 # The operator's commands are the contract's own messages.
 Operation = (
     Transfer
@@ -109,6 +138,8 @@ Operation = (
     | Offer
     | Accept
     | Reject
+    | Return
+    | InCurrency
     | operation_pb2.Admin
 )
 
@@ -229,6 +260,7 @@ class Entry:
     balance: int
     reference: str
     payment_id: str | None = None
+    returns: ReturnOf | None = None
 
 
 @dataclass(frozen=True)
@@ -259,6 +291,18 @@ class Credit:
     amount: int
     reference: str
     payment_id: str | None = None
+    returns: ReturnOf | None = None
+    # The owner of the account `payer`, if the payment has an id.
+    paying_member: int | None = None
+
+    def returning(self, reason: str, amount: int | None = None, reference: str = "") -> Return:
+        """The return of `amount` of this payment, or of all of it."""
+        if self.returns or not (self.payment_id and self.payer) or self.paying_member is None:
+            raise Invalid("only a payment that has an id, and is no return, can be returned")
+        back = Transfer(
+            self.payee, self.payer, self.amount if amount is None else amount, reference
+        )
+        return Return(back, self.paying_member, self.payment_id, reason)
 
 
 @dataclass(frozen=True)
@@ -337,6 +381,13 @@ def wire_request(seq: int, operation: Operation) -> operation_pb2.Request:
         case Reject(payer, payment_id, reason):
             request.reject.payer, request.reject.payment_id = whole(payer), payment_id
             request.reject.reason = reason
+        case Return(transfer, payer, payment_id, reason):
+            it = request.return_payment
+            it.payer, it.payment_id, it.reason = whole(payer), str(uuid.UUID(payment_id)), reason
+            it.transfer.CopyFrom(_wire_transfer(transfer))
+        case InCurrency(currency, inner):
+            request = wire_request(seq, inner)
+            request.currency = currency
         case Withdraw(account, amount, reference):
             request.withdraw.account, request.withdraw.amount = whole(account), whole(amount)
             request.withdraw.reference = reference
@@ -352,6 +403,15 @@ def wire_payment(id: str | uuid.UUID, operation: Operation, seq: int = 0) -> ope
 
 
 def operation(request: operation_pb2.Request) -> Operation:
+    inner = _unstated(request)
+    if not request.HasField("currency"):
+        return inner
+    if not isinstance(inner, Transfer | Offer | Return):
+        raise Invalid("only a transfer, an offer or a return states a currency")
+    return InCurrency(request.currency, inner)
+
+
+def _unstated(request: operation_pb2.Request) -> Operation:
     match request.WhichOneof("operation"):
         case "transfer":
             return read_transfer(request.transfer)
@@ -371,6 +431,9 @@ def operation(request: operation_pb2.Request) -> Operation:
             return Accept(request.accept.payer, request.accept.payment_id)
         case "reject":
             return Reject(request.reject.payer, request.reject.payment_id, request.reject.reason)
+        case "return_payment":
+            back = request.return_payment
+            return Return(read_transfer(back.transfer), back.payer, back.payment_id, back.reason)
         case "withdraw":
             it = request.withdraw
             return Withdraw(it.account, it.amount, it.reference)
@@ -414,11 +477,30 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
     )
 
 
+def _returns(wire: ledger_pb2.StatementEntry | ledger_pb2.Credit) -> ReturnOf | None:
+    of = wire.returns
+    return ReturnOf(of.payment_id, of.reason) if wire.HasField("returns") else None
+
+
+def _credit(it: ledger_pb2.Credit) -> Credit:
+    moved = getattr(it, "from") or None, it.to, it.amount, it.reference
+    member = it.payer if it.HasField("payer") else None
+    return Credit(it.leg, *moved, it.payment_id or None, _returns(it), member)
+
+
 def statement(page: ledger_pb2.GetStatementResponse, interim: bool) -> Statement:
     def entry(e: ledger_pb2.StatementEntry) -> Entry:
         place, other = Place(e.height, e.index), e.counterparty or None
         return Entry(
-            place, e.leg, e.time_us, other, e.change, e.balance, e.reference, e.payment_id or None
+            place,
+            e.leg,
+            e.time_us,
+            other,
+            e.change,
+            e.balance,
+            e.reference,
+            e.payment_id or None,
+            _returns(e),
         )
 
     following = Place(page.next.height, page.next.index) if page.HasField("next") else None
@@ -450,8 +532,5 @@ def log_entries(block: ledger_pb2.LogBlock) -> list[LogEntry]:
 def feed_entry(wire: ledger_pb2.FeedEntry) -> FeedEntry:
     place = Place(wire.height, wire.index)
     sent = _recorded(place, wire.sent) if wire.HasField("sent") else None
-    received = [
-        Credit(c.leg, getattr(c, "from") or None, c.to, c.amount, c.reference, c.payment_id or None)
-        for c in wire.received
-    ]
+    received = [_credit(it) for it in wire.received]
     return FeedEntry(place, wire.time_us, sent, received)

@@ -41,12 +41,14 @@ from .model import (
     Accept,
     Confirm,
     Hold,
+    InCurrency,
     Linked,
     Offer,
     Operation,
     Place,
     Reject,
     Release,
+    Return,
     Transfer,
     Withdraw,
 )
@@ -161,7 +163,9 @@ def _fact(wire: proof_pb2.Receipt, operation: Operation) -> Fact:
     match operation:
         case Transfer() as transfer:
             return Settled((Payment(transfer, wire.currency),))
-        case Confirm(_, transfer):
+        case InCurrency(_, inner):
+            return _fact(wire, inner)
+        case Confirm(_, transfer) | Return(transfer):
             return Settled((Payment(transfer, wire.currency),))
         case Linked(transfers):
             currencies = (leg.currency for leg in wire.legs if leg.HasField("blind"))

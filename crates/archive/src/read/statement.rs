@@ -141,7 +141,7 @@ fn add_entries(
     for ((index, (_, request)), _) in
         requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled))
     {
-        for Movement { leg, from, to, amount, reference, payment_id } in
+        for Movement { leg, from, to, amount, reference, payment_id, returns } in
             Movement::at(block, index, &request.operation)
         {
             let (counterparty, change) = if to == account {
@@ -166,6 +166,7 @@ fn add_entries(
                 balance,
                 reference,
                 payment_id,
+                returns,
             });
         }
     }

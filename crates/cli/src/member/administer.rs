@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use kestrel_client::{Freshness, Member, Position};
-use kestrel_types::{AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId};
+use kestrel_types::{AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, PaymentId};
 use serde_json::json;
 
 use super::{
@@ -38,7 +38,7 @@ enum AccountCommand {
         #[arg(long, value_name = "MEMBER")]
         owner: MemberId,
         /// An ISO 4217 code.
-        #[arg(long, default_value = "EUR")]
+        #[arg(long, default_value = "EUR", value_parser = super::pay::iso_4217)]
         currency: Currency,
     },
     /// Create money in an account.
@@ -47,7 +47,8 @@ enum AccountCommand {
         /// In minor units, such as cents.
         #[arg(long)]
         amount: Amount,
-        /// A reference for the statement, such as that of the central bank's credit.
+        /// A reference for the statement, such as that of the central bank's credit. The account is funded
+        /// only once under it, unless you give an --id.
         #[arg(long, value_name = "TEXT")]
         reference: Option<Box<str>>,
     },
@@ -97,7 +98,11 @@ pub(super) async fn account(args: AccountArgs, json: bool) -> Result<ExitCode> {
         AccountCommand::Unfreeze { account } => Admin::SetFrozen { account, frozen: false },
         AccountCommand::Close { account } => Admin::CloseAccount { account },
     };
-    args.proposal.or_submit(&session, &args.numbering, admin).await
+    let funding = admin
+        .issue()
+        .and_then(|(account, _, reference)| Some(format!("issue {account} {}", reference?)));
+    let numbering = args.numbering.or_id(funding.as_deref().map(PaymentId::from_name));
+    args.proposal.or_submit(&session, &numbering, admin).await
 }
 
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@ use kestrel_api::pb;
 use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent};
 use kestrel_types::{
     Account, AccountStatus, Authorisation, Content, EventKind, Fact, Height, LedgerEvent, Leg,
-    Numbers, OfferEnd, Operation, Payment, Place, Receipt, Request, Timestamp, Transfer,
+    Numbers, OfferEnd, Operation, Payment, Place, Receipt, Request, ReturnOf, Timestamp, Transfer,
     Withdrawal,
 };
 use serde_json::{Value, json};
@@ -82,6 +82,12 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
     if let Content::Event(event) = &receipt.content {
         json["event"] = kestrel_api::json::encode(&pb::Event::from(event));
         lines.extend((!paid.is_empty()).then(|| describe_kind(event)));
+    }
+    if let Content::Whole(operation, _) = &receipt.content
+        && let Some(returned) = operation.as_return().filter(|_| !paid.is_empty())
+    {
+        json["returns"] = kestrel_api::json::encode(&pb::ReturnOf::from(returned.of));
+        lines.push(describe_return(Some(returned.of)).trim().into());
     }
     json["payments"] = paid.iter().map(as_json).collect();
 
@@ -178,6 +184,12 @@ fn describe_operation(operation: &Operation) -> String {
         Operation::Identified(it) => {
             format!("{} with id {}", describe_operation(&it.operation), it.id)
         }
+        Operation::InCurrency(it) => {
+            format!("{} in {}", describe_operation(&it.operation), it.currency)
+        }
+        Operation::Return(it) => {
+            format!("{}{}", describe_transfer(&it.transfer), describe_return(Some(it.of)))
+        }
         Operation::Offer { transfer, .. } => format!("offer {}", describe_transfer(transfer)),
         Operation::Accept { payer, id } => format!("accept offer {id} of member {payer}"),
         Operation::Reject { payer, id, reason } => {
@@ -188,6 +200,11 @@ fn describe_operation(operation: &Operation) -> String {
             kestrel_api::json::encode(&pb::Admin::from(&**admin)).to_string()
         }
     }
+}
+
+/// What follows the description of a payment, if that is a return.
+pub(super) fn describe_return(of: Option<ReturnOf>) -> String {
+    of.map(|it| format!(" returning {} for {}", it.payment_id, it.reason)).unwrap_or_default()
 }
 
 pub(super) fn describe_transfer(transfer: &Transfer) -> String {
@@ -216,7 +233,8 @@ pub(super) fn describe_entry(entry: &FeedEntry) -> (Value, String) {
         let from = credit.from.map_or("the issuer".into(), |account| account.to_string());
         let reference = credit.reference.as_ref().map(|text| format!(" {text:?}"));
         let reference = reference.unwrap_or_default();
-        format!("received {} from {from} in {}{reference}", credit.amount, credit.to)
+        let returns = describe_return(credit.returns);
+        format!("received {} from {from} in {}{reference}{returns}", credit.amount, credit.to)
     }));
     (json, format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; ")))
 }

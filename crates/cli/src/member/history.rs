@@ -9,7 +9,7 @@ use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
 use serde_json::json;
 
 use super::{
-    describe::{describe_entry, describe_event, place_text, time},
+    describe::{describe_entry, describe_event, describe_return, place_text, time},
     session::{Connection, FIRST_MEMBER},
 };
 use crate::output::note;
@@ -112,7 +112,9 @@ fn row(entry: &Entry) -> [String; COLUMNS.len()] {
         entry.change.to_string(),
         entry.balance.to_string(),
         match (entry.payment_id, entry.reference.as_deref().unwrap_or_default()) {
-            (Some(id), reference) => format!("{reference:<36} {id}"),
+            (Some(id), reference) => {
+                format!("{reference:<36} {id}{}", describe_return(entry.returns))
+            }
             (None, reference) => reference.into(),
         },
     ]

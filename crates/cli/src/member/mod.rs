@@ -23,6 +23,7 @@ mod plain_words;
 mod policy;
 mod proof;
 mod read;
+mod returns;
 mod rules;
 pub(crate) mod session;
 mod withdraw;
@@ -48,6 +49,8 @@ pub(crate) enum Command {
     Hold(pay::HoldArgs),
     /// Offer a payment that settles only if the payee accepts it, or answer an offer.
     Offer(offer::Args),
+    /// Give back all or part of a payment that you received.
+    Return(returns::Args),
     /// Take money out of the ledger, for the operator to pay out.
     Withdraw(withdraw::Args),
     /// Show an account's balance.
@@ -87,6 +90,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Transfer(args) => pay::transfer(args, json).await,
         Command::Hold(args) => pay::hold(args, json).await,
         Command::Offer(args) => offer::run(args, json).await,
+        Command::Return(args) => returns::run(args, json).await,
         Command::Withdraw(args) => withdraw::run(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,
         Command::Request(args) => read::request(args, json).await,

@@ -21,7 +21,7 @@ use crate::output::note;
 /// The client numbers of later steps lie from here to twice this, as those of orders do.
 const STEP_CLIENTS: u64 = kestrel_types::ORDER_CLIENTS.start;
 
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Numbering")]
 pub(super) struct Numbering {
     /// Your id for the payment, such as a UETR. It is paid at most once, so the command is safe to
@@ -79,6 +79,11 @@ impl Numbering {
         Some(Key { client, seq, id: self.id })
     }
 
+    /// Takes `id` as if it had been given, unless the user has chosen an id or a number.
+    pub(super) fn or_id(self, id: Option<PaymentId>) -> Self {
+        if self.given().is_some() { self } else { Self { id, ..self } }
+    }
+
     fn ended(&self, session: &Session, key: Key, result: Result<Decision, Error>) -> Submitted {
         let timeline = self.timeline.unwrap_or_else(|| session.client.timeline());
         Submitted { key, timeline, result }
@@ -99,7 +104,7 @@ impl Numbering {
             }
         };
         let first = session.wait("the request", status).await?;
-        Ok(first.map(|it| Recorded { operation: it.operation.inner().clone(), ..it }))
+        Ok(first.map(|it| Recorded { operation: it.operation.without_id().clone(), ..it }))
     }
 
     /// Ends a command that has found its [first use](Self::first_use) to be about something else, or
@@ -258,11 +263,15 @@ impl Submitted {
     }
 
     /// Like [`Self::report`], for a request whose numbers are in an order's file.
-    pub(super) fn report_order(self, session: &Session) -> Result<ExitCode> {
+    pub(super) fn report_order(
+        self,
+        session: &Session,
+        otherwise: Option<(&str, String)>,
+    ) -> Result<ExitCode> {
         let note =
             ("note", "the order's file holds those options, so just submit it again".to_owned());
         let note = matches!(self.result, Err(Error::Unknown(_))).then_some(note);
-        self.report(session, note.as_slice())
+        self.report(session, note.or(otherwise).as_slice())
     }
 
     /// Shows how the request ended, with `more` fields, and gives the exit code.

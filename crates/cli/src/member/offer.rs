@@ -5,12 +5,12 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use kestrel_client::Error;
-use kestrel_types::{MemberId, Operation, Outcome, PaymentId, Reason};
+use kestrel_types::{Currency, MemberId, Operation, Outcome, PaymentId, Reason};
 use serde_json::json;
 
 use super::{
     number::{Numbering, describe},
-    pay::Payment,
+    pay::{Payment, iso_4217},
     session::{Connection, FIRST_MEMBER, Session},
 };
 use crate::output::note;
@@ -32,6 +32,9 @@ enum Command {
         /// How long the payee has, up to an hour.
         #[arg(long, default_value_t = 60_000, value_name = "MS")]
         lifetime_ms: u32,
+        /// Have it refused unless the paying account holds this currency.
+        #[arg(long, value_name = "CODE", value_parser = iso_4217)]
+        currency: Option<Currency>,
         #[command(flatten)]
         numbering: Numbering,
     },
@@ -59,8 +62,9 @@ struct Name {
 pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(FIRST_MEMBER, json)?;
     match args.command {
-        Command::Make { payment, lifetime_ms, numbering } => {
+        Command::Make { payment, lifetime_ms, currency, numbering } => {
             let offer = Operation::Offer { transfer: payment.into(), lifetime_ms };
+            let offer = currency.into_iter().fold(offer, Operation::in_currency);
             let made = numbering.submit(&session, offer).await?;
             let note = made.key.id.filter(|_| made.is_settled()).map(|id| {
                 (

@@ -13,7 +13,7 @@ use ed25519_dalek::Signer;
 use kestrel_client::{Freshness, Member};
 use kestrel_types::{
     Admin, Approval, Expiry, Identity, MemberId, MemberKey, ORDER_CLIENTS, Operation, Outcome,
-    Request, Role, Seq,
+    PaymentId, Place, Request, Role, Seq,
 };
 use serde_json::json;
 
@@ -54,7 +54,7 @@ enum Command {
 #[command(next_help_heading = "Approval")]
 pub(crate) struct Proposal {
     /// Send nothing, but write an order to this new file, for `kestrel order approve`.
-    #[arg(long, global = true, value_name = "FILE", conflicts_with_all = ["seq", "payment_id", "timeline"])]
+    #[arg(long, global = true, value_name = "FILE", conflicts_with_all = ["seq", "timeline"])]
     propose: Option<PathBuf>,
     /// For how many hours the order can be submitted.
     #[arg(long, global = true, default_value_t = 72, value_name = "HOURS")]
@@ -146,11 +146,12 @@ async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
         let first = session.wait("the order", first).await?.filter(|it| it.operation == *operation);
         decisions.extend(first.map(|it| it.decision));
     }
-    let mut result = Ok(decisions);
+    let (mut result, mut earlier) = (Ok(decisions), None);
     if result.as_ref().is_ok_and(|known| known.len() < requests.len()) {
         let (has, needs) = (approval.signatures.len(), operator.policy.approvals);
         ensure!(has >= needs.into(), "nothing was sent: the order has {has} of {needs} approvals");
         ensure!(approval.expires >= expiry(0), "nothing was sent: the order has expired");
+        earlier = earlier_funding(session, requests[0].operation.payment_id()).await;
         session.catch_signals().context("nothing was sent")?;
         let sent = session.client.submit_order(timeline, client, &requests, &approval);
         result = session.wait("the answer to the order", sent).await;
@@ -158,8 +159,22 @@ async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
     let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
     let result = result.map(|all| all[nth]);
-    Submitted { key: Key { client, seq: requests[nth].seq, id: None }, timeline, result }
-        .report_order(session)
+    let key = Key { client, seq: requests[nth].seq, id: requests[nth].operation.payment_id() };
+    Submitted { key, timeline, result }.report_order(session, earlier)
+}
+
+/// A note for an issue of money whose id is already used, since its answer will be that of the first.
+async fn earlier_funding(
+    session: &Session,
+    id: Option<PaymentId>,
+) -> Option<(&'static str, String)> {
+    let first = session.client.payment(id?, Freshness::Linearizable);
+    let Place { height, index } = session.wait("the funding", first).await.ok()??.decision.place;
+    let text = format!(
+        "this funding was already decided at {height}:{index}, so this issues no more money. \
+ Another funding needs its own --reference or --id"
+    );
+    Some(("note", text))
 }
 
 async fn operator(session: &Session) -> Result<Member> {
@@ -186,13 +201,24 @@ impl Proposal {
         numbering: &Numbering,
         admin: Admin,
     ) -> Result<ExitCode> {
+        let earlier = earlier_funding(session, numbering.given().and_then(|it| it.id)).await;
+        let more = earlier.as_slice();
         let Identity { member, key } = session.client.identity();
         if self.is_wanted() {
-            return self.write(session, vec![admin], &[]).await;
+            let (command, id) =
+                (Operation::Admin(admin.into()), numbering.given().and_then(|it| it.id));
+            ensure!(id.is_none() || command.takes_id(), "this command takes no --id");
+            return self
+                .write_operations(
+                    session,
+                    vec![id.into_iter().fold(command, Operation::with_id)],
+                    more,
+                )
+                .await;
         } else if admin.needs_approval() && admin != (Admin::RevokeKey { member, key }) {
             Self::ensure_needless(session).await?;
         }
-        numbering.submit(session, Operation::Admin(admin.into())).await?.report(session, &[])
+        numbering.submit(session, Operation::Admin(admin.into())).await?.report(session, more)
     }
 
     /// Fails if the operator is about to send alone what the ledger is known to take only as an order.
@@ -215,13 +241,20 @@ impl Proposal {
         commands: Vec<Admin>,
         more: &[(&str, String)],
     ) -> Result<ExitCode> {
+        let operations = commands.into_iter().map(|it| Operation::Admin(it.into()));
+        self.write_operations(session, operations.collect(), more).await
+    }
+
+    async fn write_operations(
+        &self,
+        session: &Session,
+        commands: Vec<Operation>,
+        more: &[(&str, String)],
+    ) -> Result<ExitCode> {
         let path = self.propose.as_ref().expect("a proposal is wanted");
         ensure!(!path.exists(), "{} exists: name a new file", path.display());
         let needed = operator(session).await?.policy.approvals;
-        let request = |(seq, it): (u64, Admin)| Request {
-            seq: Seq(seq),
-            operation: Operation::Admin(it.into()),
-        };
+        let request = |(seq, operation)| Request { seq: Seq(seq), operation };
         let file = OrderFile {
             cluster: session.client.cluster(),
             timeline: session.client.timeline(),

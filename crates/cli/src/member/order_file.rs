@@ -72,14 +72,20 @@ impl OrderFile {
     }
 
     fn commands(&self) -> impl Iterator<Item = &Admin> {
-        self.requests.iter().filter_map(|request| match &request.operation {
+        self.requests.iter().filter_map(|request| match request.operation.without_id() {
             Operation::Admin(admin) => Some(&**admin),
             _ => None,
         })
     }
 
     pub(super) fn in_words(&self) -> String {
-        let commands = self.commands().map(|it| format!("\n  {}", plain_words::command(it)));
+        let commands = self.commands().zip(&self.requests).map(|(command, request)| {
+            let id = request
+                .operation
+                .payment_id()
+                .map(|id| format!(" (once, under the payment id {id})"));
+            format!("\n  {}{}", plain_words::command(command), id.unwrap_or_default())
+        });
         let approvers = Vec::from_iter(self.approval.signatures.iter().map(|(key, _)| key.0));
         format!(
             "An order to cluster {}, in timeline {}:\n{}\n\nIt takes effect at most once, and not after {}. \

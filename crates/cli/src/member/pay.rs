@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use clap::Subcommand;
 use kestrel_client::{Error, Freshness, OpenHold, Read, Recorded};
 use kestrel_types::{
-    AccountId, Amount, Confirm, Hold, HoldId, Operation, Outcome, Place, Transfer,
+    AccountId, Amount, Confirm, Currency, Hold, HoldId, Operation, Outcome, Place, Transfer,
 };
 use serde_json::json;
 
@@ -38,6 +38,11 @@ impl From<Payment> for Transfer {
     }
 }
 
+/// Reads a currency that is given on the command line.
+pub(super) fn iso_4217(code: &str) -> Result<Currency, &'static str> {
+    Currency::from_iso_4217(code).ok_or(Currency::ISO_4217)
+}
+
 #[derive(clap::Args)]
 pub(crate) struct TransferArgs {
     #[command(flatten)]
@@ -45,6 +50,9 @@ pub(crate) struct TransferArgs {
     /// A further transfer, such as a fee. All settle, or none. May be repeated.
     #[arg(long, value_name = "FROM:TO:AMOUNT", value_parser = leg)]
     leg: Vec<Transfer>,
+    /// Have it refused unless the paying account holds this currency.
+    #[arg(long, value_name = "CODE", value_parser = iso_4217, conflicts_with = "leg")]
+    currency: Option<Currency>,
     #[command(flatten)]
     numbering: Numbering,
     #[command(flatten)]
@@ -65,6 +73,7 @@ pub(super) async fn transfer(args: TransferArgs, json: bool) -> Result<ExitCode>
     } else {
         Operation::Linked(iter::once(args.payment.into()).chain(args.leg).collect())
     };
+    let operation = args.currency.into_iter().fold(operation, Operation::in_currency);
     args.numbering.submit(&session, operation).await?.report(&session, &[])
 }
 

@@ -27,6 +27,7 @@ async fn send_long_links(member: &Caller) {
         seq,
         operation: Some(link.clone()),
         created_s: None,
+        currency: None,
         payment_id: None,
     });
     let batches = vec![pb::Batch {

@@ -180,7 +180,13 @@ pub(crate) fn batch(seq: u64, from: u64, to: u64, amount: u64) -> pb::Batch {
     pb::Batch {
         id: seq,
         client: 2,
-        requests: vec![pb::Request { seq, operation, created_s: None, payment_id: None }],
+        requests: vec![pb::Request {
+            seq,
+            operation,
+            created_s: None,
+            currency: None,
+            payment_id: None,
+        }],
         timeline: None,
         after_height: 0,
         signature: None,

@@ -78,8 +78,13 @@ impl Bulk {
 fn bulk_batch(client: u64, id: u64, reference: &str) -> pb::Batch {
     let transfer = pb::Transfer { from: 10, to: 20, amount: 1, reference: reference.into() };
     let operation = Some(pb::request::Operation::Transfer(transfer));
-    let request =
-        |seq| pb::Request { seq, operation: operation.clone(), created_s: None, payment_id: None };
+    let request = |seq| pb::Request {
+        seq,
+        operation: operation.clone(),
+        created_s: None,
+        currency: None,
+        payment_id: None,
+    };
     pb::Batch {
         id,
         client,

@@ -13,6 +13,7 @@ mod offers;
 mod payment_ids;
 mod reading;
 mod repeats;
+mod returns;
 mod sessions;
 mod verify;
 

@@ -218,7 +218,7 @@ impl Book {
                 if found.operation.payment_id() == operation.payment_id()
                     || self.is_old_payment(*seq, &found).await? =>
             {
-                let is_same = operation.inner() == found.operation.inner();
+                let is_same = operation.without_id() == found.operation.without_id();
                 is_same.then_some(found.decision).ok_or(Error::Conflict)
             }
             Ok(None) | Err(Error::Retired) => refusal.ok_or_else(|| LogbookError::Behind.into()),

@@ -30,7 +30,7 @@ cases! {
         Operation::Transfer(_), Operation::Linked(_), Operation::Hold(_), Operation::Confirm(_),
         Operation::Release(_),
     ]
-    V2: [Operation::Identified(_) | Operation::Offer { .. }, Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }];
+    V2: [Operation::Identified(_) | Operation::Offer { .. } | Operation::Return(_), Operation::Withdraw(_), Operation::Accept { .. }, Operation::Reject { .. }, Operation::InCurrency(_)];
     Operation::Admin(admin) => command_case(admin)
 }
 
@@ -61,9 +61,9 @@ cases! {
         UnknownAccount, AccountExists, AccountNotEmpty, SupplyExceeded, OverdraftInUse,
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
-    V2: [InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy, OrderStopped];
-    LedgerFull | OfferExpired | OfferAccepted | OfferRejected | UnknownOffer =>
-        "what needs more rows than a golden file can hold, or is told only by a gateway"
+    V2: [InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy, OrderStopped, UnknownPayment, ExceedsPayment, WrongCurrency];
+    LedgerFull | TooManyReturns | ReturnTooLate | OfferExpired | OfferAccepted | OfferRejected | UnknownOffer =>
+        "what needs more rows or time than a golden file can hold, or is told only by a gateway"
 }
 
 /// The case that a request shows: its operation if it settled, and otherwise its effect.

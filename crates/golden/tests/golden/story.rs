@@ -6,7 +6,7 @@ use kestrel_ledger::{Genesis, Ledger, Options};
 use kestrel_model::{Shape, Traffic, attested_block, block};
 use kestrel_server::Transcript;
 use kestrel_types::*;
-use kestrel_types::{Epoch, Roster};
+use kestrel_types::{Epoch, Original, Return, ReturnOf, Roster};
 
 use crate::{cases, files, release::Files};
 
@@ -146,7 +146,21 @@ fn bounds(height: Height) -> Block {
         operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));
     }
     let late = Batch { timeline: TimelineId(1), ..operators_batch(0, operations[..1].to_vec()) };
-    block(height, Timestamp(0), &[late, operators_batch(0, operations)])
+    block(height, Timestamp(0), &[late, operators_batch(0, operations), returns(transfer)])
+}
+
+/// Returns of a payment of 1: one that fits, one too many, one of no payment, and one with no evidence.
+fn returns(transfer: Transfer) -> Batch {
+    let of = ReturnOf { payment_id: PaymentId([1; 16]), reason: "AC04".parse().unwrap() };
+    let sent =
+        Operation::from(Return { transfer: transfer.clone(), payer: MemberId::OPERATOR, of });
+    let stated = ["EUR", "USD"]
+        .map(|it| Operation::Transfer(transfer.clone()).in_currency(it.parse().unwrap()));
+    let operations = (20..24).map(|nth| sent.clone().with_id(PaymentId([nth; 16])));
+    let mut batch = operators_batch(100, stated.into_iter().chain(operations).collect());
+    let original = Some(Original { amount: Amount(1), date: Timestamp(0) });
+    batch.annex.originals = [(2, original), (3, original), (4, None)].into();
+    batch
 }
 
 /// More holds that expire together than a block releases, of two members in turn; and more holds

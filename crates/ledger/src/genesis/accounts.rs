@@ -27,7 +27,7 @@ impl GenesisAccount {
             let id = AccountId(row.required("account", whole_number, ID_ADVICE)?);
             let owner = MemberId(row.required("member", whole_number, ID_ADVICE)?);
             let balance = Amount(row.required("balance", whole_number, BALANCE_ADVICE)?);
-            let currency = row.optional("currency", iso_4217, CURRENCY_ADVICE)?;
+            let currency = row.optional("currency", Currency::from_iso_4217, CURRENCY_ADVICE)?;
             if currency.is_none() {
                 first_blank_line.get_or_insert(row.line);
             }
@@ -40,10 +40,4 @@ impl GenesisAccount {
             None => Ok(accounts),
         }
     }
-}
-
-fn iso_4217(text: &str) -> Option<Currency> {
-    let letters = <[u8; 3]>::try_from(text.as_bytes()).ok()?.map(|it| it.to_ascii_uppercase());
-    iso_currency::Currency::from_code(str::from_utf8(&letters).ok()?)?;
-    letters.try_into().ok()
 }

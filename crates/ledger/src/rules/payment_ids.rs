@@ -35,10 +35,14 @@ impl Rules<'_> {
             return Err(Effect::Duplicate);
         } else if let Some(effect) = barred {
             return Err(effect);
-        } else if !self.is_timely(batch, payment) {
+        } else if !self.is_timely(batch, request, payment) {
             return Err(Effect::Mistimed);
         } else if batch.annex.absent_through < self.globals.payment_ids.forgotten_through {
             return Err(Effect::OverBound);
+        }
+        if operation.as_return().is_some() {
+            // The gateway's history may lag. It looks again once it has this block, as it does for a repeat.
+            self.original = batch.annex.original(at).ok_or(Effect::Duplicate)?;
         }
         if let Some(seq) = request.number() {
             self.use_number(batch.client, seq, &batch.requests[at + 1..], highest)?;
@@ -53,9 +57,11 @@ impl Rules<'_> {
     }
 
     /// A signed payment must be dated, or a gateway could replay it once the table had forgotten it.
-    fn is_timely(&self, batch: &Batch, payment: &Identified) -> bool {
+    /// An order takes days to approve, so it cannot be dated, and its number prevents that instead.
+    fn is_timely(&self, batch: &Batch, request: &Request, payment: &Identified) -> bool {
         if payment.created_s == 0 {
-            return batch.annex.signature.is_none();
+            return batch.annex.signature.is_none()
+                || batch.annex.approval.is_some() && request.number().is_some();
         }
         let (age, lead) = (PAYMENT_AGE_MAX.as_micros() as u64, PAYMENT_LEAD_MAX.as_micros() as u64);
         let (created, now) = (u64::from(payment.created_s) * 1_000_000, self.now.0);

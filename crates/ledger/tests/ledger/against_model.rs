@@ -95,11 +95,13 @@ fn the_traffic_meets_every_rule() {
             seen.extend(&executed.effects);
         }
     }
-    // These need 2^30 rows, the first rules or a mass expiry (see `offers`), or are only told by gateways.
+    // These need millions of rows, 90 days (see `returns`), the first rules or a mass expiry (see `offers`), or are only told by gateways.
     let refusals = Refusal::ALL.iter().filter(|it| {
         !matches!(
             it,
             Refusal::LedgerFull
+                | Refusal::TooManyReturns
+                | Refusal::ReturnTooLate
                 | Refusal::OverdraftInUse
                 | Refusal::OfferAccepted
                 | Refusal::OfferRejected

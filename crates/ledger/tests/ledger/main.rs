@@ -10,6 +10,7 @@ mod payment_ids;
 mod privacy;
 mod proofs;
 mod redo;
+mod returns;
 mod rollback;
 mod rules;
 mod seals;

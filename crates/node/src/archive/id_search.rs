@@ -1,7 +1,8 @@
 //! A gateway's search of its history for the payment ids of a batch, before the batch is ordered.
 //!
 //! Filters in memory rule out nearly every new id at once, on the caller's thread. A batch with any
-//! other id goes to the [`Resolver`](super::Resolver), which may wait for the disk.
+//! other id goes to the [`Resolver`](super::Resolver), which may wait for the disk. So does one with a
+//! return, whose payment must be read.
 
 use kestrel_replica::{Event, Reply, Retry, Submission};
 use kestrel_store::{
@@ -22,6 +23,8 @@ pub struct IdSearch {
     doubtful: Vec<(u16, PaymentId)>,
     /// The positions of the requests whose ids were found.
     found: Vec<u16>,
+    /// The positions of the returns whose payments are yet to be searched for, the last first.
+    returns: Vec<u16>,
     /// Whether the history lacks a block that may have one of the ids.
     has_failed: bool,
 }
@@ -37,7 +40,10 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, submission: Submission) -> Wo
     let screening = history.screen_ids(batch.client.member, ids.iter().map(|(_, id)| *id));
     batch.annex.absent_through = screening.absent_through;
     let doubtful = screening.doubtful.iter().rev().map(|nth| ids[*nth]).collect();
-    let search = IdSearch { submission, batch, doubtful, found: Vec::new(), has_failed: false };
+    let is_return = |at: &u16| batch.requests[usize::from(*at)].operation.as_return().is_some();
+    let returns = ids.iter().rev().map(|(at, _)| *at).filter(is_return).collect();
+    let search =
+        IdSearch { submission, batch, doubtful, returns, found: Vec::new(), has_failed: false };
     if search.is_done() {
         search.finish(history)
     } else {
@@ -55,13 +61,15 @@ impl IdSearch {
     }
 
     pub(super) fn is_done(&self) -> bool {
-        self.doubtful.is_empty() || self.has_failed || self.submission.is_abandoned()
+        self.doubtful.is_empty() && self.returns.is_empty()
+            || self.has_failed
+            || self.submission.is_abandoned()
     }
 
-    /// Searches for one more id.
+    /// Searches for one more id, or one more payment.
     pub(super) fn step<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
         let Some((at, id)) = self.doubtful.pop_if(|_| !self.submission.is_abandoned()) else {
-            return;
+            return self.find_original(finder);
         };
         match finder.find_id(self.batch.client.member, id) {
             Ok(attempt) => self.found.extend(attempt.map(|_| at)),
@@ -71,9 +79,20 @@ impl IdSearch {
         }
     }
 
+    /// This history may lag, so a payment that it lacks is not yet said to be absent. The resolver looks
+    /// again once the batch is final.
+    fn find_original<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
+        if let Some(at) = self.returns.pop_if(|_| !self.submission.is_abandoned())
+            && let Some(sent) = self.batch.requests[usize::from(at)].operation.as_return()
+            && let Ok(found @ Some(_)) = finder.find_original(self.batch.client.member, sent)
+        {
+            self.batch.annex.originals.insert(at, found);
+        }
+    }
+
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
     pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
-        let Self { submission, mut batch, doubtful, found, has_failed } = self;
+        let Self { submission, mut batch, doubtful, found, has_failed, .. } = self;
         if has_failed || !doubtful.is_empty() {
             let why =
                 if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };

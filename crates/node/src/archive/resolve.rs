@@ -1,6 +1,9 @@
 //! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict. It also
 //! [searches](super::id_search) for the payment ids that memory could not rule out.
 //!
+//! A return whose payment its gateway did not find is a `Duplicate` too. By now the history has all that was
+//! final before the return was sent, so a second search is conclusive, and the batch is ordered again with its result.
+//!
 //! This may wait for the disk, so it is a worker of its own, and no number of repeats can hold up
 //! the history. Members take turns of equal work (round-robin fair queuing), so one that replays
 //! last year's traffic delays the retries of another by one turn. Nothing is looked up for a batch
@@ -11,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_replica::{Event, Reply, Retry, Unresolved};
+use kestrel_replica::{Event, Reply, Retry, Submission, Unresolved};
 use kestrel_store::{
     Disk, HistoryReader,
     history::{Attempt, Finder, Unavailable},
@@ -68,6 +71,8 @@ struct Pending {
     unresolved: Unresolved,
     batch: Batch,
     answers: Vec<Answer>,
+    /// Whether the annex has gained evidence, with which the batch must be ordered again.
+    has_new_evidence: bool,
 }
 
 impl<D: Disk> Resolver<D> {
@@ -80,7 +85,12 @@ impl<D: Disk> Resolver<D> {
         let job = match work {
             ResolveWork::Repeats(unresolved) => {
                 let batch = codec::decode(&unresolved.batch).expect("this replica encoded it");
-                Job::Repeats(Pending { unresolved, batch, answers: Vec::new() })
+                Job::Repeats(Pending {
+                    unresolved,
+                    batch,
+                    answers: Vec::new(),
+                    has_new_evidence: false,
+                })
             }
             ResolveWork::Ids(search) => Job::Ids(*search),
         };
@@ -229,13 +239,24 @@ impl Pending {
         }
         let request = &self.batch.requests[self.answers.len()];
         let effect = self.unresolved.effects[self.answers.len()];
-        self.answers.push(
-            match look_up(finder, self.batch.client, request, (effect, self.next_place())) {
-                Ok(answer) => answer,
-                Err(Unavailable::Expired { .. }) => Answer::TooOld,
-                Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
-            },
-        );
+        let (at, client, annex) = (self.answers.len() as u16, self.batch.client, &self.batch.annex);
+        let lacks_evidence = effect == Effect::Duplicate
+            && request.operation.identified().is_some()
+            && !annex.originals.contains_key(&at)
+            && !annex.repeats.contains(&at);
+        let answer = match request.operation.as_return().filter(|_| lacks_evidence) {
+            Some(sent) => finder.find_original(client.member, sent).map(|found| {
+                self.batch.annex.originals.insert(at, found);
+                self.has_new_evidence = true;
+                Answer::OverBound
+            }),
+            None => look_up(finder, client, request, (effect, self.next_place())),
+        };
+        self.answers.push(match answer {
+            Ok(answer) => answer,
+            Err(Unavailable::Expired { .. }) => Answer::TooOld,
+            Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
+        });
     }
 
     /// Where the first request that has no answer yet stands in the log.
@@ -269,6 +290,13 @@ impl Pending {
     }
 
     fn reply(self, out: &mut dyn FnMut(Work)) {
+        if self.has_new_evidence {
+            let Unresolved { call, first, interest, .. } = self.unresolved;
+            let again =
+                Submission::new(call, &self.batch).after(first.height).while_wanted(interest);
+            out(Work::Replica(Event::Resolved(call)));
+            return out(Work::Replica(Event::Submit(again)));
+        }
         out(Work::Reply(Reply::Answered(self.unresolved.call, self.answers)));
         out(Work::Replica(Event::Resolved(self.unresolved.call)));
     }

@@ -86,6 +86,7 @@ pub(crate) struct Chain {
     fates: BTreeMap<(ClientId, Seq), Fate>,
     pub(crate) payment_ids: super::payment_ids::PaymentIds,
     pub(crate) offers: super::offers::Offers,
+    pub(crate) returns: super::returns::Returns,
     retired: BTreeSet<ClientId>,
 }
 
@@ -102,6 +103,7 @@ impl Chain {
             fates,
             payment_ids: Default::default(),
             offers: Default::default(),
+            returns: Default::default(),
             retired,
         }
     }
@@ -277,6 +279,7 @@ impl Chain {
     fn record_requests(&mut self, executed: &Executed) -> Checked<Vec<i64>> {
         check_timelines(executed)?;
         self.payment_ids.record(executed, self.floor())?;
+        self.returns.record(executed, self.floor())?;
         let mut balances = self.tip().balances();
         let mut credit = |account: AccountId, amount| balances[account.0 as usize - 1] += amount;
         for payment in

@@ -27,6 +27,11 @@ fn entries(block: &Executed, member: MemberId) -> impl Iterator<Item = FeedEntry
             place,
             time,
             sent,
+            payer: received
+                .iter()
+                .find(|it| it.payment_id.is_some())
+                .and_then(|it| it.from)
+                .map(workload::owner),
             received,
         })
     })
@@ -56,6 +61,7 @@ fn movements(operation: &Operation, event: Option<&LedgerEvent>) -> Vec<Movement
             amount,
             reference: reference.map(Box::from),
             payment_id,
+            returns: None,
         }];
     }
     let accepted =
@@ -69,6 +75,7 @@ fn movements(operation: &Operation, event: Option<&LedgerEvent>) -> Vec<Movement
         amount: it.amount,
         reference: it.reference,
         payment_id,
+        returns: operation.as_return().map(|it| it.of),
     };
     payments.map(movement).collect()
 }
@@ -186,7 +193,7 @@ impl World {
                     Numbers::Sealed(_) => request.operation.answer().is_some(),
                 }
                 && it.payment_id == request.operation.identified().map(|it| (it.id, it.created_s))
-                && is_about(it, request.operation.inner(), &truth)
+                && is_about(it, request.operation.without_id(), &truth)
         });
         ensure!(
             is_true,

@@ -19,6 +19,7 @@ mod offers;
 pub(crate) mod payment_ids;
 mod reads;
 mod retention;
+mod returns;
 mod time;
 
 pub(crate) use answers::Answers;

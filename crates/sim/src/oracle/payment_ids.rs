@@ -43,7 +43,7 @@ impl PaymentIds {
                 if let Effect::Recorded(outcome) = *effect {
                     ensure!(binding.is_none(), AtMostOnce, "{id} of {client:?} was applied twice");
                     uses.push((
-                        request.operation.inner().clone(),
+                        request.operation.without_id().clone(),
                         outcome,
                         Place { height: executed.header.height, index },
                     ));

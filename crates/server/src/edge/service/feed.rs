@@ -197,6 +197,8 @@ pub(super) fn entry(entry: FeedEntry) -> pb::FeedEntry {
         amount: movement.amount.0,
         reference: movement.reference.map(String::from).unwrap_or_default(),
         payment_id: movement.payment_id.map(|id| id.to_string()),
+        returns: movement.returns.map(Into::into),
+        payer: entry.payer.map(|member| member.0),
     };
     pb::FeedEntry {
         height: entry.place.height.0,

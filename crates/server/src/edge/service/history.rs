@@ -307,6 +307,7 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
         balance: balance.0,
         reference: movement.reference.map(String::from).unwrap_or_default(),
         payment_id: movement.payment_id.map(|id| id.to_string()),
+        returns: movement.returns.map(Into::into),
     }
 }
 

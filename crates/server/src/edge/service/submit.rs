@@ -53,6 +53,7 @@ impl Service {
         let pb::SubmitTransferRequest {
             payment_id,
             created_s,
+            currency,
             since,
             client,
             seq,
@@ -65,7 +66,8 @@ impl Service {
         } = request;
         let transfer =
             pb::request::Operation::Transfer(pb::Transfer { from, to, amount, reference });
-        let request = pb::Request { seq, payment_id, created_s, operation: Some(transfer) };
+        let request =
+            pb::Request { seq, payment_id, created_s, currency, operation: Some(transfer) };
         let batch = pb::SubmitBatchRequest {
             client,
             requests: vec![request],

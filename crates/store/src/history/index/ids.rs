@@ -14,7 +14,7 @@
 use std::ops::RangeInclusive;
 
 use kestrel_types::{
-    Effect, EventKind, Executed, MemberId, PaymentId, TEXT_BYTES_MAX, Transfer,
+    Effect, EventKind, Executed, MemberId, Outcome, PaymentId, TEXT_BYTES_MAX, Transfer,
     merkle::{Domain, HASHES_AT_ONCE, Node},
 };
 
@@ -64,6 +64,12 @@ pub(in crate::history) fn ids_of<'a>(executed: &'a Executed, mut note: impl FnMu
                     id,
                     transfers: request.operation.transfers(),
                 });
+                // A payment's id finds its returns too.
+                if let Some(it) = request.operation.as_return()
+                    && executed.effects[index as usize] == Effect::Recorded(Outcome::Settled)
+                {
+                    note(Mention { index, payer: it.payer, id: it.of.payment_id, transfers: &[] });
+                }
             }
             index += 1;
         }

@@ -33,6 +33,8 @@ pub struct FeedEntry {
     pub sent: Option<Sent>,
     /// What it paid into the member's accounts.
     pub received: Vec<Movement>,
+    /// The member that paid that, if it did so under a payment id.
+    pub payer: Option<MemberId>,
 }
 
 /// An event in a member's feed.
@@ -77,6 +79,8 @@ impl FeedEntry {
     fn new(member: MemberId, decoded: &Decoded, recorded: &Recorded<'_>) -> Self {
         let Recorded { place, client, request, outcome, .. } = *recorded;
         let received = recorded.movements().filter(|one| decoded.owner(one.to) == Some(member));
+        let received = Vec::from_iter(received.map(Movement::into_owned));
+        let identified = received.first().filter(|it| it.payment_id.is_some());
         Self {
             place,
             time: decoded.block.executed.header.time,
@@ -85,7 +89,8 @@ impl FeedEntry {
                 request: request.clone(),
                 outcome,
             }),
-            received: received.map(Movement::into_owned).collect(),
+            payer: identified.and_then(|it| decoded.owner(it.from?)),
+            received,
         }
     }
 }

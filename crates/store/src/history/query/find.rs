@@ -3,6 +3,7 @@
 use kestrel_types::{ClientId, Height, Seq};
 
 use super::{
+    originals::Originals,
     payments::{AttemptsById, OfferEnds},
     visit::Visit,
 };
@@ -27,6 +28,8 @@ pub struct Finder<'a, D: Disk> {
     pub(super) by_id: AttemptsById,
     /// Those of the block in which the last end of an offer was found.
     pub(super) offer_ends: OfferEnds,
+    /// Those of the block in which the last returned payment was found.
+    pub(super) originals: Originals,
     pub(super) lookups: usize,
     /// The size of the blocks that it has gone through whole.
     pub(super) scanned_bytes: usize,
@@ -82,6 +85,7 @@ impl<D: Disk> HistoryReader<D> {
             attempts: Attempts::default(),
             by_id: AttemptsById::new(),
             offer_ends: OfferEnds::new(),
+            originals: Originals::new(),
             lookups: 0,
             scanned_bytes: 0,
         }

@@ -1,6 +1,6 @@
 //! The payments that a settled request makes.
 
-use kestrel_types::{AccountId, Amount, Executed, Operation, PaymentId};
+use kestrel_types::{AccountId, Amount, Executed, Operation, PaymentId, ReturnOf};
 
 /// Money that reached one account.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,12 +17,15 @@ pub struct Movement<Text = Box<str>> {
     pub reference: Option<Text>,
     /// The payer's id for the payment.
     pub payment_id: Option<PaymentId>,
+    /// The payment that it gives back, if it is a return.
+    pub returns: Option<ReturnOf>,
 }
 
 impl<'a> Movement<&'a str> {
     /// What an operation names as moving if it settles. An acceptance names nothing: see [`Self::at`].
     pub fn of(operation: &'a Operation) -> impl Iterator<Item = Self> {
         let payment_id = operation.payment_id();
+        let returns = operation.as_return().map(|it| it.of);
         let new = move |from, to, amount, reference| Self {
             leg: 0,
             from,
@@ -30,6 +33,7 @@ impl<'a> Movement<&'a str> {
             amount,
             reference,
             payment_id,
+            returns,
         };
         let payments = (0..=u8::MAX).zip(operation.payments()).map(move |(leg, it)| Self {
             leg,
@@ -62,11 +66,12 @@ impl<'a> Movement<&'a str> {
             amount: event.amount,
             reference: event.reference.text(),
             payment_id: event.kind.payment_id(),
+            returns: None,
         }))
     }
 
     pub(in crate::history) fn into_owned(self) -> Movement {
-        let Self { leg, from, to, amount, reference, payment_id } = self;
-        Movement { leg, from, to, amount, reference: reference.map(Box::from), payment_id }
+        let Self { leg, from, to, amount, reference, payment_id, returns } = self;
+        Movement { leg, from, to, amount, reference: reference.map(Box::from), payment_id, returns }
     }
 }

@@ -96,7 +96,7 @@ impl<D: Disk> Finder<'_, D> {
 
     /// Reads the retained blocks that may mention the payment, in order, until one `is_wanted`. Only a
     /// search that finds none fails for a gap.
-    fn search_payment(
+    pub(super) fn search_payment(
         &mut self,
         payer: MemberId,
         id: PaymentId,

@@ -1,0 +1,40 @@
+"""The ledger's returns and stated currencies, as docs/rules.md and docs/returns.md describe them."""
+
+from collections import Counter
+
+from .contract import payer, pb
+from .model import Movement, require
+from .offers import LedgerWithOffers
+
+
+class LedgerWithReturns(LedgerWithOffers):
+    """For payments that are retained and under 90 days old, and fewer returns than any limit."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.unreturned: Counter[tuple[str, int | None, int | None]] = Counter()
+
+    def apply(self, member: int, request: pb.Request) -> tuple[int, list[Movement]]:
+        if request.currency:
+            body = getattr(request, request.WhichOneof("operation"))
+            own = self._own(member, payer(getattr(body, "transfer", body)))
+            if own and own.currency != request.currency:
+                self.event = None
+                return pb.REFUSAL_WRONG_CURRENCY, []
+        refusal, movements = super().apply(member, request)
+        if (id := request.payment_id or request.accept.payment_id) and not request.HasField("return_payment"):
+            for moved in movements:
+                self.unreturned[id, moved.payer, moved.payee] += moved.amount
+        return refusal, movements
+
+    def return_payment(self, member: int, it: pb.Return) -> list[Movement]:
+        t = it.transfer
+        require(t.amount > self.is_trial(self.height), "zero_amount")
+        require(payer(t) != t.to, "same_account")
+        self._own_accounts_agree(member, t)
+        name = (it.payment_id, t.to, payer(t))
+        require(name in self.unreturned and self._own(it.payer, t.to), "unknown_payment")
+        require(t.amount <= self.unreturned[name], "exceeds_payment")
+        movements: list[Movement] = self.transfer(member, t)
+        self.unreturned[name] -= t.amount
+        return movements

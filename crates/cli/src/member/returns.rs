@@ -1,0 +1,58 @@
+//! `kestrel return`.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use kestrel_client::Received;
+use kestrel_types::{AccountId, Amount, MemberId, PaymentId, Reason};
+
+use super::{
+    number::Numbering,
+    session::{Connection, FIRST_MEMBER},
+};
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The id of the payment that you received.
+    payment: PaymentId,
+    /// An ISO 20022 return reason code, such as AC04.
+    #[arg(long, value_name = "CODE")]
+    reason: Reason,
+    /// In minor units, such as cents [default: the whole payment]
+    #[arg(long)]
+    amount: Option<Amount>,
+    /// Your own reference for the return.
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Box<str>>,
+    /// The member that made the payment, if several have used that id.
+    #[arg(long, value_name = "MEMBER")]
+    payer: Option<MemberId>,
+    /// The account that was paid, if the payment was a link that paid several.
+    #[arg(long, value_name = "ACCOUNT", requires_all = ["to", "payer", "amount"])]
+    from: Option<AccountId>,
+    /// With --from: the account that paid it.
+    #[arg(long, value_name = "ACCOUNT", requires = "from")]
+    to: Option<AccountId>,
+    #[command(flatten)]
+    numbering: Numbering,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
+    let Args { payment: id, reason, amount, reference, payer, from, to, numbering, connection } =
+        args;
+    let session = connection.open(FIRST_MEMBER, json)?;
+    let received = match (payer, to, from, amount) {
+        (Some(payer), Some(from), Some(to), Some(amount)) => {
+            Received { payer, id, from, to, amount }
+        }
+        _ => match session.wait("the payment", session.client.received(id, payer)).await {
+            Ok(received) => received,
+            Err(error) => return numbering.give_up(&session, error),
+        },
+    };
+    let mut returned = received.returning(amount.unwrap_or(received.amount), reason);
+    returned.transfer.reference = reference.filter(|text| !text.is_empty());
+    numbering.submit(&session, returned.into()).await?.report(&session, &[])
+}

@@ -1,0 +1,66 @@
+//! Returns. One is a transfer of its sender's own, which its payment's amount bounds further.
+//!
+//! A payment's row is kept for exactly as long as the payment can be returned. The ledger's date never
+//! goes back, so no return can find the row gone and start to count afresh.
+
+use kestrel_types::{Amount, MemberId, Original, Refusal, Return, Transfer};
+
+use super::{Guess, Rules, Verdict, require, require_room};
+use crate::return_table::{ReturnRow, ReturnedPayment};
+
+/// The most payments within the period that one member may have returned.
+const RETURNS_EACH: usize = 1 << 22;
+/// A row takes about 170 bytes with its index, so this many take 2.9 GB.
+const CROWDED_RETURNS: usize = 1 << 24;
+/// What each member may still have beyond that, so that nobody can shut the others out.
+const CROWDED_RETURNS_EACH: usize = 1024;
+
+impl Rules<'_> {
+    /// The sender's own account is checked first, so that a refusal says nothing of others' payments.
+    #[cold]
+    pub(super) fn return_payment(
+        &mut self,
+        sender: MemberId,
+        Return { transfer, of, .. }: &Return,
+        original: Option<Original>,
+        guess: Guess,
+    ) -> Verdict {
+        self.parties(sender, transfer, guess)?;
+        let Original { amount: paid, date } =
+            original.filter(|it| it.date <= self.now).ok_or(Refusal::UnknownPayment)?;
+        require(date.is_returnable_at(self.now), Refusal::ReturnTooLate)?;
+        let (&Transfer { from, to, amount, .. }, returns) = (transfer, &self.state.returns);
+        let payment = ReturnedPayment { date, payee: sender, from, to, id: of.payment_id };
+        let slot = returns.slots().by_date.get(&payment).copied();
+        let returned = slot.map_or(0, |slot| returns[slot].returned.0).checked_add(amount.0);
+        let returned =
+            returned.map(Amount).filter(|sum| *sum <= paid).ok_or(Refusal::ExceedsPayment)?;
+        let checked = self.check(sender, transfer, guess)?;
+        if slot.is_none() {
+            let is_crowded = returns.rows().len() >= CROWDED_RETURNS;
+            let limit = if is_crowded { CROWDED_RETURNS_EACH } else { RETURNS_EACH };
+            require(returns.slots().count(sender) < limit, Refusal::TooManyReturns)?;
+            require_room(returns)?;
+        }
+        require(checked.to.is_some(), Refusal::UnknownPayee)?;
+
+        match slot {
+            Some(slot) => self.state.returns.edit(slot).returned = returned,
+            None => _ = self.state.returns.push(ReturnRow { payment, returned }),
+        }
+        self.pay(checked);
+        Ok(())
+    }
+
+    /// Frees the rows of payments that can no longer be returned. A block does this before its first request.
+    pub(crate) fn expire_returns(&mut self) {
+        for _ in 0..self.sweep_rows_max() {
+            match self.state.returns.slots().by_date.first_key_value() {
+                Some((oldest, &slot)) if !oldest.date.is_returnable_at(self.now) => {
+                    self.state.returns.swap_remove(slot);
+                }
+                _ => break,
+            }
+        }
+    }
+}

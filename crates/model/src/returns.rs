@@ -1,0 +1,53 @@
+//! Returns.
+
+use kestrel_types::{AccountId, MemberId, Original, PaymentId, Refusal::*, Return};
+
+use crate::{
+    Model,
+    rules::{Verdict, refuse_if},
+};
+
+const PERIOD_US: u64 = 90 * 86_400 * 1_000_000;
+
+/// A payment's date, its payee, the accounts of its returns, and its id.
+pub(crate) type Name = (u64, MemberId, AccountId, AccountId, PaymentId);
+
+impl Model {
+    /// No ledger here has so many returns that their bound applies.
+    pub(crate) fn return_payment(
+        &mut self,
+        sender: MemberId,
+        sent: &Return,
+        original: Option<Original>,
+    ) -> Verdict {
+        let (transfer, now) = (&sent.transfer, self.header.time.0);
+        let own_affairs = self.may_pay(sender, transfer);
+        if !matches!(own_affairs, Err(InsufficientFunds | DebitCapExceeded)) {
+            own_affairs?;
+        }
+        let Original { amount, date } = original.ok_or(UnknownPayment)?;
+        refuse_if([(date.0 > now, UnknownPayment)])?;
+        let name = (date.0, sender, transfer.from, transfer.to, sent.of.payment_id);
+        let before: u128 = self.returns.iter().filter(|one| one.0 == name).map(|one| one.1).sum();
+        refuse_if([
+            (now - date.0 > PERIOD_US, ReturnTooLate),
+            (before + u128::from(transfer.amount.0) > amount.0.into(), ExceedsPayment),
+        ])?;
+        own_affairs?;
+        refuse_if([(!self.is_payable(transfer), UnknownPayee)])?;
+        crate::find_or_push(&mut self.returns, |one| one.0 == name, (name, 0)).1 +=
+            u128::from(transfer.amount.0);
+        self.pay(transfer);
+        Ok(())
+    }
+
+    pub(crate) fn expire_returns(&mut self) {
+        let mut old = Vec::from_iter(self.returns.iter().map(|one| one.0));
+        old.retain(|(date, ..)| self.header.time.0 - date > PERIOD_US);
+        old.sort();
+        for name in old.into_iter().take(self.limits.sweep_rows_max.get() as usize) {
+            let nth = self.returns.iter().position(|one| one.0 == name).expect("it is there");
+            self.returns.swap_remove(nth);
+        }
+    }
+}
