@@ -1,6 +1,6 @@
 # Returns, stated currencies and identified funding
 
-**Status:** current
+**Status:** current.
 
 **Summary:** A return is a signed transfer that names its payment. The gateway attaches that payment's amount and date from its history, and the ledger keeps a row only for payments that were returned, for 90 days.
 
@@ -32,10 +32,10 @@ and a refusal is final. These remedies were considered:
 - Asking the ledger's table of ids. It does not know when an offer was accepted, and its answer would tell strangers which ids are in use.
 - A linearizable read before each batch with a return. It adds a round trip to every return, and holds up the stream.
 - Leaving the refusal unrecorded, as for an unknown offer. A logbook's number would stay unused.
-- **Ordering the batch twice.** A return without evidence is a duplicate. When that block is final, the gateway's history has all that was final before the return was sent, so its second
+- **Ordering the batch twice.** A return without evidence is over bound, and so holds back the rest of its batch. When that block is final, the gateway's history has all that was final before the return was sent, so its second
   search is conclusive. Only a lagging gateway or a wrong id pays the second round.
 
-In that case a later request of the same batch can overtake the return. The planted bug `lagging-gateway-refuses-return` is the first design.
+It was first a duplicate, which let later requests of its batch overtake it. The planted bug `lagging-gateway-refuses-return` is the first design.
 
 ## The rows
 

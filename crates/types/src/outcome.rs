@@ -15,7 +15,8 @@ pub enum Effect {
     /// The number or the payment id was already used. Nothing changed.
     Duplicate,
     /// The number would pass the member's limit on clients and gaps, or the member has more expired
-    /// holds than a block releases, or the gateway's search for the payment id is out of date. Nothing changed.
+    /// holds than a block releases, or the gateway's search for the payment id or for a returned payment is out
+    /// of date. Nothing changed.
     OverBound,
     /// The batch's key is not in force, or not for such a batch. Nothing changed.
     KeyRevoked,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Annex, MemberId, Operation, PaymentId, Reason, Timestamp, Transfer};
+use crate::{Amount, Annex, Batch, MemberId, Operation, PaymentId, Reason, Timestamp, Transfer};
 
 /// How long after its date a payment can be returned.
 pub const RETURN_PERIOD: Duration = Duration::from_hours(90 * 24);
@@ -60,6 +60,13 @@ impl Operation {
 impl From<Return> for Operation {
     fn from(it: Return) -> Self {
         Self::Return(Box::new(it))
+    }
+}
+
+impl Batch {
+    /// The return `at` this position, if the gateway has yet to say anything of its payment.
+    pub fn unsupported_return(&self, at: usize) -> Option<&Return> {
+        self.requests[at].operation.as_return().filter(|_| self.annex.original(at).is_none())
     }
 }
 

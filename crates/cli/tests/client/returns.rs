@@ -23,7 +23,7 @@ fn closed() -> Reason {
 async fn returns_that_race_at_every_replica_stop_at_the_payment() {
     let accounts = [(10, 1, FUNDS), (20, 2, FUNDS), (30, 3, FUNDS)];
     let cluster = Cluster::launch(Spec::with_accounts(3, &accounts)).await.unwrap();
-    let [bank, payee, stranger] = [1, 2, 3].map(|member| cluster.client(MemberId(member)));
+    let [bank, payee, stranger] = [1, 2, 3].map(|member| cluster.client(MemberId(member)).unwrap());
     let half = Transfer::new(PAYER, AccountId(20), Amount(50));
     bank.pay(id("plain"), pay(100)).await.unwrap();
     bank.pay(id("link"), Operation::Linked([half.clone(), half.clone()].into())).await.unwrap();
@@ -91,7 +91,7 @@ async fn returns_that_race_at_every_replica_stop_at_the_payment() {
 #[tokio::test]
 async fn a_stated_currency_is_checked_and_is_part_of_the_payment() {
     let cluster = launch(1).await;
-    let (bank, dollars) = (cluster.client(BANK), "USD".parse().unwrap());
+    let (bank, dollars) = (cluster.client(BANK).unwrap(), "USD".parse().unwrap());
     let wrong = bank.pay(id(1), pay(5).in_currency(dollars)).await.unwrap();
     assert_eq!(wrong.outcome, Refused(Refusal::WrongCurrency));
     let right = bank.pay(id(2), pay(5).in_currency(Currency::EUR)).await.unwrap();

@@ -89,6 +89,22 @@ async fn money_is_issued_once_and_only_by_the_very_order_that_two_approvers_sign
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_funding_that_is_proposed_and_approved_twice_is_applied_once() -> Result<()> {
+    let cluster = launch(1).await?;
+    for file in ["a.json", "b.json"] {
+        approved(&cluster, "account issue 20 --amount 500 --reference RTGS-1", file)?;
+    }
+    let (first, second) =
+        (run(&cluster, "order submit a.json")?, run(&cluster, "order submit b.json")?);
+    assert_eq!((&second["outcome"], &second["height"]), (&first["outcome"], &first["height"]));
+    assert!(first["note"].is_null() && second["note"].to_string().contains("already decided"));
+    assert!(order(&cluster, "account issue 20 --amount 501 --reference RTGS-1").is_err());
+    order(&cluster, "account issue 20 --amount 500 --reference RTGS-2")?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 1000);
+    Ok(())
+}
+
 /// Proposes a command and has it approved. Returns the client number of the order.
 fn approved(cluster: &Cluster, command: &str, file: &str) -> Result<u64> {
     run(cluster, &format!("{command} --propose {file}"))?;

@@ -41,8 +41,8 @@ impl Rules<'_> {
             return Err(Effect::OverBound);
         }
         if operation.as_return().is_some() {
-            // The gateway's history may lag. It looks again once it has this block, as it does for a repeat.
-            self.original = batch.annex.original(at).ok_or(Effect::Duplicate)?;
+            // The gateway's history may lag. It looks again once it has this block.
+            self.original = batch.annex.original(at).ok_or(Effect::OverBound)?;
         }
         if let Some(seq) = request.number() {
             self.use_number(batch.client, seq, &batch.requests[at + 1..], highest)?;

@@ -23,7 +23,7 @@ fn returns_add_up_to_their_payment_for_exactly_its_period() {
     let last = 5 + RETURN_PERIOD.as_micros() as u64;
     // The block's date, the amount, the gateway's word on the date of a payment of 10, and the effect.
     let blocks = [
-        (5, 6, None, Effect::Duplicate),
+        (5, 6, None, Effect::OverBound),
         (5, 6, Some(None), refused(UnknownPayment)),
         (5, 6, Some(Some(6)), refused(UnknownPayment)),
         (5, 6, Some(Some(5)), settled),

@@ -92,7 +92,7 @@ impl IdSearch {
 
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
     pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
-        let Self { submission, mut batch, doubtful, found, has_failed, .. } = self;
+        let Self { mut submission, mut batch, doubtful, found, has_failed, .. } = self;
         if has_failed || !doubtful.is_empty() {
             let why =
                 if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };
@@ -102,6 +102,8 @@ impl IdSearch {
         let is_too_old = submission.since.is_some_and(|since| since < history.oldest().previous());
         batch.annex.repeats =
             if is_too_old { ids_of(&batch).map(|(at, _)| at).collect() } else { found.into() };
+        submission.lacks_evidence =
+            (0..batch.requests.len()).any(|at| batch.unsupported_return(at).is_some());
         Work::Replica(Event::Submit(submission.annexed(&batch)))
     }
 }

@@ -1,7 +1,7 @@
 //! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict. It also
 //! [searches](super::id_search) for the payment ids that memory could not rule out.
 //!
-//! A return whose payment its gateway did not find is a `Duplicate` too. By now the history has all that was
+//! A return whose payment its gateway did not find comes here too, as `OverBound`. By now the history has all that was
 //! final before the return was sent, so a second search is conclusive, and the batch is ordered again with its result.
 //!
 //! This may wait for the disk, so it is a worker of its own, and no number of repeats can hold up
@@ -239,14 +239,11 @@ impl Pending {
         }
         let request = &self.batch.requests[self.answers.len()];
         let effect = self.unresolved.effects[self.answers.len()];
-        let (at, client, annex) = (self.answers.len() as u16, self.batch.client, &self.batch.annex);
-        let lacks_evidence = effect == Effect::Duplicate
-            && request.operation.identified().is_some()
-            && !annex.originals.contains_key(&at)
-            && !annex.repeats.contains(&at);
-        let answer = match request.operation.as_return().filter(|_| lacks_evidence) {
+        let (at, client) = (self.answers.len(), self.batch.client);
+        let answer = match self.batch.unsupported_return(at).filter(|_| effect == Effect::OverBound)
+        {
             Some(sent) => finder.find_original(client.member, sent).map(|found| {
-                self.batch.annex.originals.insert(at, found);
+                self.batch.annex.originals.insert(at as u16, found);
                 self.has_new_evidence = true;
                 Answer::OverBound
             }),
@@ -270,6 +267,11 @@ impl Pending {
         for effect in &self.unresolved.effects[self.answers.len()..] {
             self.answers.push(match *effect {
                 Effect::Recorded(outcome) => Answer::Final(outcome, self.next_place()),
+                Effect::OverBound
+                    if self.batch.unsupported_return(self.answers.len()).is_some() =>
+                {
+                    return false;
+                }
                 Effect::OverBound => Answer::OverBound,
                 Effect::KeyRevoked => Answer::KeyRevoked,
                 Effect::Denied(denial) => Answer::Denied(denial),
@@ -292,8 +294,10 @@ impl Pending {
     fn reply(self, out: &mut dyn FnMut(Work)) {
         if self.has_new_evidence {
             let Unresolved { call, first, interest, .. } = self.unresolved;
-            let again =
+            let mut again =
                 Submission::new(call, &self.batch).after(first.height).while_wanted(interest);
+            // The next search may find what this one could not read.
+            again.lacks_evidence = self.answers.contains(&Answer::HistoryMissing);
             out(Work::Replica(Event::Resolved(call)));
             return out(Work::Replica(Event::Submit(again)));
         }

@@ -82,7 +82,7 @@ impl Gateway {
         }
         let answers = effects.iter().zip(first.index..).map(|(effect, index)| match *effect {
             Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
-            Effect::OverBound => Some(Answer::OverBound),
+            Effect::OverBound => (!batch.lacks_evidence).then_some(Answer::OverBound),
             Effect::KeyRevoked => Some(Answer::KeyRevoked),
             Effect::Denied(denial) => Some(Answer::Denied(denial)),
             Effect::Suspended => Some(Answer::Suspended),
