@@ -55,9 +55,10 @@ impl Client {
         &self,
         id: PaymentId,
         payer: Option<MemberId>,
+        freshness: Freshness,
     ) -> Result<Received, Error> {
         let search = payer.into_iter().fold(PaymentSearch::by_id(id), PaymentSearch::sent_by);
-        let found = self.find_payments(&search, Freshness::Linearizable).await?;
+        let found = self.find_payments(&search, freshness).await?;
         let mut all =
             found.entries.iter().flat_map(|it| &it.received).filter_map(Credit::returnable);
         let none = || {

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use kestrel_client::Received;
+use kestrel_client::{Freshness, Received};
 use kestrel_types::{AccountId, Amount, MemberId, PaymentId, Reason};
 
 use super::{
@@ -47,7 +47,10 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         (Some(payer), Some(from), Some(to), Some(amount)) => {
             Received { payer, id, from, to, amount }
         }
-        _ => match session.wait("the payment", session.client.received(id, payer)).await {
+        _ => match session
+            .wait("the payment", session.client.received(id, payer, Freshness::Linearizable))
+            .await
+        {
             Ok(received) => received,
             Err(error) => return numbering.give_up(&session, error),
         },

@@ -25,17 +25,18 @@ async fn returns_that_race_at_every_replica_stop_at_the_payment() {
     let cluster = Cluster::launch(Spec::with_accounts(3, &accounts)).await.unwrap();
     let [bank, payee, stranger] = [1, 2, 3].map(|member| cluster.client(MemberId(member)).unwrap());
     let half = Transfer::new(PAYER, AccountId(20), Amount(50));
-    bank.pay(id("plain"), pay(100)).await.unwrap();
-    bank.pay(id("link"), Operation::Linked([half.clone(), half.clone()].into())).await.unwrap();
-    bank.offer(id("offer"), Transfer { amount: Amount(100), ..half.clone() }, 60_000)
+    _ = bank.pay(id("plain"), pay(100)).await.unwrap();
+    _ = bank.pay(id("link"), Operation::Linked([half.clone(), half.clone()].into())).await.unwrap();
+    _ = bank
+        .offer(id("offer"), Transfer { amount: Amount(100), ..half.clone() }, 60_000)
         .await
         .unwrap();
-    bank.offer(id("open"), half, 60_000).await.unwrap();
-    payee.accept(BANK, id("offer")).await.unwrap();
+    _ = bank.offer(id("open"), half, 60_000).await.unwrap();
+    _ = payee.accept(BANK, id("offer")).await.unwrap();
 
     let gateways = Vec::from_iter(cluster.ids().map(|replica| payee.pinned(replica)));
     for name in ["plain", "link", "offer"] {
-        let received = payee.received(id(name), None).await.unwrap();
+        let received = payee.received(id(name), None, Freshness::Linearizable).await.unwrap();
         assert_eq!((received.payer, received.amount), (BANK, Amount(100)));
         let send = |nth: usize| {
             gateways[nth % 3].return_payment(
@@ -61,8 +62,11 @@ async fn returns_that_race_at_every_replica_stop_at_the_payment() {
     assert_eq!(statement.closing_balance.0, FUNDS);
     assert_eq!(statement.entries.iter().filter(|it| it.returns.is_some()).count(), 12);
 
-    let sound =
-        payee.received(id("plain"), Some(BANK)).await.unwrap().returning(Amount(1), closed());
+    let sound = payee
+        .received(id("plain"), Some(BANK), Freshness::Linearizable)
+        .await
+        .unwrap()
+        .returning(Amount(1), closed());
     let naming = |payer, name, from, to| {
         let of = kestrel_types::ReturnOf { payment_id: name, ..sound.of };
         Return {
@@ -85,7 +89,10 @@ async fn returns_that_race_at_every_replica_stop_at_the_payment() {
         assert_eq!(first.outcome, Refused(refusal), "case {nth}");
         assert_eq!(sender.return_payment(id(nth), sent).await, Ok(first));
     }
-    assert!(matches!(stranger.received(id("plain"), None).await, Err(Error::NotFound(_))));
+    assert!(matches!(
+        stranger.received(id("plain"), None, Freshness::Linearizable).await,
+        Err(Error::NotFound(_))
+    ));
 }
 
 #[tokio::test]
