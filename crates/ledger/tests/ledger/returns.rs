@@ -49,6 +49,7 @@ fn returns_add_up_to_their_payment_for_exactly_its_period() {
             }],
             annex: Annex {
                 originals: date.map(|it| (0, it.map(original))).into_iter().collect(),
+                absent_through: Height(height - 1),
                 ..Annex::default()
             },
         };

@@ -4,7 +4,7 @@ use kestrel_types::{ClientId, Height, Seq};
 
 use super::{
     originals::Originals,
-    payments::{AttemptsById, OfferEnds},
+    payments::{AttemptsById, OfferEnds, UsedIds},
     visit::Visit,
 };
 use crate::{
@@ -26,6 +26,8 @@ pub struct Finder<'a, D: Disk> {
     attempts: Attempts,
     /// Those of the block in which the last payment id was found.
     pub(super) by_id: AttemptsById,
+    /// Likewise for a gateway's search.
+    pub(super) used_ids: UsedIds,
     /// Those of the block in which the last end of an offer was found.
     pub(super) offer_ends: OfferEnds,
     /// Those of the block in which the last returned payment was found.
@@ -84,6 +86,7 @@ impl<D: Disk> HistoryReader<D> {
             visit: self.visit(),
             attempts: Attempts::default(),
             by_id: AttemptsById::new(),
+            used_ids: UsedIds::new(),
             offer_ends: OfferEnds::new(),
             originals: Originals::new(),
             lookups: 0,
