@@ -150,11 +150,19 @@ fn a_new_cluster_starts_from_the_final_state_alone() {
     let mut new = restore(&old.refound(cluster).checkpoint(), 1);
     assert_eq!((new.tip().height, new.tip().state), (Height(11), last.state));
     assert_eq!((new.tip().cluster, new.tip().parent), (cluster, last.hash()));
-    let mut block = executed[10].block.clone();
-    block.id.height = Height(12);
-    assert_eq!(new.execute(&[block])[0].header.cluster, cluster);
+    // The ledger remembers the height of each payment id, and the block will have two heights.
+    let body = &executed[10].body;
+    let (mut batches, time) = (
+        body.batches.clone(),
+        kestrel_types::BlockTime { time: body.time, elapsed_us: body.elapsed_us },
+    );
+    batches.retain(|batch| batch.requests.iter().all(|it| it.operation.payment_id().is_none()));
+    let block = |height| kestrel_model::block(Height(height), time, &batches);
+    assert_eq!(new.execute(&[block(12)])[0].header.cluster, cluster);
     let mut unbroken = start(4, SMALL, 1).1;
-    unbroken.execute(&Vec::from_iter(executed[..11].iter().map(|it| it.block.clone())));
+    unbroken.execute(&Vec::from_iter(
+        executed[..10].iter().map(|it| it.block.clone()).chain([block(11)]),
+    ));
     // The block's height differs, and with it only the blinds of its proofs and any seal that it begins.
     let [again, expected] = [new, unbroken].map(|mut ledger| {
         ledger.finalize(ledger.tip().height);
