@@ -161,6 +161,7 @@ impl Metrics {
             Retry::Abandoned => "abandoned",
             Retry::Observer => "observer",
             Retry::Recovered => "recovered",
+            Retry::Released => "released",
         };
         self.retries.get_or_create(&[("reason", reason)]).inc();
     }
@@ -261,6 +262,8 @@ fn describe(notice: Notice) -> (&'static str, String) {
              nothing, and see `kestrel status`"
                 .into(),
         ),
+        Notice::EpochClosed(epoch) => ("epoch_closed", format!("epoch {} has ended", epoch.0)),
+        Notice::EnteredEpoch(epoch) => ("epoch_entered", format!("entered epoch {}", epoch.0)),
         Notice::EnteredTimeline(timeline) => {
             ("timeline", format!("entered the timeline that begins at term {}", timeline))
         }
@@ -271,6 +274,9 @@ fn describe(notice: Notice) -> (&'static str, String) {
                 }
                 TrustedBy::Barrier => "the others certified its barrier",
                 TrustedBy::RecoveryRound => "every replica answered its roll call",
+                TrustedBy::ClosingBlock => {
+                    "the block that closed the last epoch named this process"
+                }
                 TrustedBy::Operator => "the operator vouched for its disk",
             };
             ("trusted", format!("trusted: {why}"))

@@ -27,7 +27,7 @@ impl World {
             TrustedBy::RecoveryRound if machine.was_ever_trusted() => {
                 self.marks.hit(Mark::TrustedByRollCall)
             }
-            TrustedBy::RecoveryRound => {}
+            TrustedBy::RecoveryRound | TrustedBy::ClosingBlock => {}
         }
         if matches!(by, TrustedBy::Barrier | TrustedBy::RecoveryRound) {
             // Either has made its earlier election votes worthless.
