@@ -15,7 +15,8 @@ pub enum Effect {
     /// The number or the payment id was already used. Nothing changed.
     Duplicate,
     /// The number would pass the member's limit on clients and gaps, or the member has more expired
-    /// holds than a block releases, or the gateway's search for the payment id is out of date. Nothing changed.
+    /// holds than a block releases, or the gateway's search for the payment id or for a returned payment is out
+    /// of date. Nothing changed.
     OverBound,
     /// The batch's key is not in force, or not for such a batch. Nothing changed.
     KeyRevoked,
@@ -152,6 +153,11 @@ refusals! {
     OrderStopped "order_stopped" None, "An earlier command of the order was refused, or its number was already used.";
     VoterNotReady "voter_not_ready" None, "A replica that is to begin voting, or to change its key, is not caught up and in touch with that key.";
     NoReadyMajority "no_ready_majority" None, "Fewer than a majority of the next voters are caught up and in touch.";
+    UnknownPayment "unknown_payment" Some("NOOR"), "The retained history has no payment of that payer and id between those accounts.";
+    ExceedsPayment "exceeds_payment" Some("AM09"), "Together with its earlier returns, this is more than the payment.";
+    ReturnTooLate "return_too_late" Some("TM01"), "The payment is more than 90 days old.";
+    TooManyReturns "too_many_returns" None, "The member has returned too many payments of the last 90 days.";
+    WrongCurrency "wrong_currency" Some("AM03"), "The paying account does not hold the currency that the request states.";
 }
 
 impl fmt::Display for Outcome {

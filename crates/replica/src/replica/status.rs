@@ -88,6 +88,7 @@ impl Replica {
             window_bytes: chain.bytes(),
             waiting_for: peers.absent(now).filter(|_| disk.is_some()).collect(),
             support: peers.support(now),
+            supported_rules: peers.supported_rules(),
             bootstrapped: self.disks.is_bootstrapped() || self.is_between_epochs(),
             is_blank: self.is_blank(),
             stranded: self.disks.stranded(&self.log),

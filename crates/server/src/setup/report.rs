@@ -189,7 +189,7 @@ impl Versions {
         Self {
             release: env!("CARGO_PKG_VERSION").into(),
             rules: status.final_header.next_rules,
-            supported_rules: status.support.0[status.id.index()].expect("a replica knows itself"),
+            supported_rules: status.supported_rules,
         }
     }
 }

@@ -6,8 +6,7 @@ use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{
-    Block, DiskState, Epoch, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Support,
-    Verifier,
+    Block, DiskState, Epoch, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Verifier,
 };
 use tokio::sync::watch;
 
@@ -171,7 +170,7 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
         window_bytes: status.window_bytes as u64,
         credit: admission.share(),
         waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
-        peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
+        peers: status.peers.iter().map(|one| peer(one, status)).collect(),
         ready: Vec::from_iter(status.ready.iter().map(|(id, key)| pb::RosterEntry {
             replica: id.0.into(),
             public_key: key.to_bytes().into(),
@@ -189,8 +188,8 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
     }
 }
 
-fn peer(peer: &PeerStatus, support: &Support) -> pb::PeerStatus {
-    let supported_rules = support.0[peer.id.index()];
+fn peer(peer: &PeerStatus, status: &Status) -> pb::PeerStatus {
+    let supported_rules = status.voters.place(peer.id).and_then(|place| status.support.0[place]);
     pb::PeerStatus {
         replica: peer.id.0.into(),
         standing: peer.standing.map(standing).unwrap_or_default().into(),
