@@ -25,6 +25,7 @@ mod policy;
 mod proof;
 mod read;
 mod returns;
+mod roster;
 mod roster_order;
 mod rules;
 pub(crate) mod session;
@@ -83,6 +84,8 @@ pub(crate) enum Command {
     Floor(floor::Args),
     /// Add, list or remove the replicas that only serve reads, as the operator.
     Observer(observer::Args),
+    /// Replace voters, rotate their keys, or grow or shrink the cluster, as the operator.
+    Roster(roster::Args),
     /// Show the ledger's date, or confirm a jump of over a day, as the operator.
     Date(date::Args),
 }
@@ -103,6 +106,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Verify(args) => proof::verify(&args, json).await,
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
+        Command::Roster(args) => roster::run(args, json).await,
         Command::Observer(args) => observer::run(args, json).await,
         Command::Policy(args) => policy::run(args, json).await,
         Command::Order(args) => order::run(args, json).await,

@@ -33,6 +33,7 @@ mod restart_in_recovery;
 mod restore;
 mod restore_mishaps;
 mod revoked_keys;
+mod roster;
 mod rotate;
 mod runbooks;
 mod signing;

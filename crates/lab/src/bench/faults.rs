@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_types::ReplicaId;
+use kestrel_types::{REPLICAS_MAX, ReplicaId, ReplicaSet};
 use serde::Serialize;
 use tokio::{
     sync::watch,
@@ -35,6 +35,8 @@ pub(super) struct Fault {
 enum Kind {
     One(Action, Target),
     RollingRestart,
+    /// Each by a spare at its site, in one change of the roster.
+    Replace(ReplicaSet),
     Heal,
 }
 
@@ -69,6 +71,13 @@ impl FromStr for Fault {
             ("heal", ..) => Kind::Heal,
             ("rolling-restart", ..) => Kind::RollingRestart,
             ("handover", ..) => Kind::One(Action::Cycle, Target::Leader),
+            (_, _, Some(("replace", ids))) => {
+                let id = |text: &str| {
+                    text.parse().ok().filter(|id: &ReplicaId| id.index() < REPLICAS_MAX)
+                };
+                let ids: Option<_> = ids.split(',').map(id).collect();
+                Kind::Replace(ids.context("replace takes voters' ids, such as replace:0,1,2")?)
+            }
             (_, Some(action), _) => Kind::One(action.parse()?, Target::Leader),
             (_, _, Some((action, id))) => Kind::One(action.parse()?, Target::Replica(id.parse()?)),
             _ => bail!("unknown fault {name:?}"),
@@ -97,9 +106,14 @@ impl FromStr for Action {
 }
 
 impl Fault {
+    /// The voters for which it needs a spare.
+    pub(super) fn replaced(&self) -> impl Iterator<Item = ReplicaId> {
+        if let Kind::Replace(ids) = self.kind { ids } else { ReplicaSet::default() }.iter()
+    }
+
     pub(super) fn validate(&self, replicas: usize) -> Result<()> {
-        let absent =
-            matches!(self.kind, Kind::One(_, Target::Replica(id)) if id.index() >= replicas);
+        let absent = matches!(self.kind, Kind::One(_, Target::Replica(id)) if id.index() >= replicas)
+            || self.replaced().any(|id| id.index() >= replicas);
         ensure!(!absent, "--fault {}: the replicas are 0 to {}", self.name, replicas - 1);
         Ok(())
     }
@@ -185,6 +199,10 @@ impl Striker {
             }
             Kind::RollingRestart => {
                 return Ok(Some(tokio::spawn(rolling_restart(self.cluster.clone()))));
+            }
+            Kind::Replace(ids) => {
+                let cluster = self.cluster.clone();
+                return Ok(Some(timed(async move { cluster.replace(ids.iter()).await })));
             }
             Kind::One(action, Target::Replica(id)) => (action, id),
             Kind::One(action, Target::Leader) => (action, self.cluster.leader().await?),

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use kestrel_client::{Client, Options, Profile};
 use kestrel_types::{
     Admin, ClientId, Identity, KeyId, MemberId, MemberKey, Operation, Outcome, Policy, ReplicaId,
-    Role, Seq,
+    ReplicaSet, Role, Seq,
 };
 use kestrel_wan::Site;
 use tokio::time::timeout;
@@ -57,8 +57,13 @@ impl Venue {
         for (id, threads) in cluster.ids().zip(args.cluster.threads.iter().cycle()) {
             cluster.set(id, &format!("execution.threads={threads}"));
         }
+        let replaced = ReplicaSet::from_iter(args.faults.iter().flat_map(|it| it.replaced()));
+        cluster.plan_spares(replaced.iter())?;
         cluster.start_all()?;
         cluster.ready().await?;
+        for voter in replaced.iter() {
+            cluster.add_observer(voter.index(), None).await?;
+        }
         for voter in cluster.ids().cycle().take(args.cluster.observers.into()) {
             cluster.add_observer(voter.index(), Some(voter)).await?;
         }

@@ -19,11 +19,13 @@ mod observers;
 mod ports;
 mod power;
 mod process;
+mod roster;
 mod sandbox;
 mod spec;
 mod status;
 
 use std::{
+    collections::VecDeque,
     fs, io,
     path::{Path, PathBuf},
     process::{Command, ExitStatus},
@@ -32,7 +34,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Client, Options, Profile};
-use kestrel_types::{Height, MemberId, MemberKey, Outcome, ReplicaId, ReplicaMap};
+use kestrel_types::{Height, MemberId, MemberKey, Outcome, ReplicaId, ReplicaMap, ReplicaSet};
 use kestrel_wan::Site;
 use parking_lot::Mutex;
 
@@ -64,7 +66,11 @@ pub fn skip_outside_ci(why: &str) {
 pub struct Cluster {
     /// The voters and the observers.
     replicas: ReplicaMap<Mutex<Replica>>,
+    /// Those that were added as observers, whether they vote by now or not.
     observers: ReplicaMap<Placement>,
+    /// Those of the next observers.
+    planned: VecDeque<Placement>,
+    voters: Mutex<ReplicaSet>,
     network: Network,
     profile: Profile,
     admin: Admin,
@@ -121,6 +127,8 @@ impl Cluster {
         Ok(Self {
             replicas: ids(spec.replicas).map(|id| (id, replica(id))).collect(),
             observers: ReplicaMap::default(),
+            planned: VecDeque::new(),
+            voters: Mutex::new(ReplicaSet::first(spec.replicas)),
             network,
             profile: Profile::load(dir.join("cluster.toml"))?,
             admin: Admin::new(),
@@ -133,7 +141,7 @@ impl Cluster {
 
     /// The ids of all voters, running or not.
     pub fn ids(&self) -> impl ExactSizeIterator<Item = ReplicaId> + Clone + use<> {
-        ids(self.profile.replicas.len())
+        Vec::from_iter(self.voters.lock().iter()).into_iter()
     }
 
     /// The links between sites, to cut and heal.
@@ -174,14 +182,17 @@ impl Cluster {
 
     /// The cluster as seen from a site: the other sites' replicas are reached over the network.
     pub fn profile_at(&self, site: Site) -> Profile {
-        let mut profile = self.profile.clone();
+        let mut profile = Profile { handovers_file: None, ..self.profile.clone() };
         for (replica, address) in profile.replicas.iter_mut().zip(self.network.gateways_from(site))
         {
             replica.address = address.to_string();
         }
-        // The network has no links from members to other sites' observers.
-        for (id, _) in self.observers.iter().filter(|(_, it)| it.site != site) {
-            profile.observers.remove(id);
+        // The network has no links from members to other sites' observers, unless they were planned.
+        for (id, placement) in self.observers.iter().filter(|(_, it)| it.site != site) {
+            match profile.observers.get_mut(id).zip(placement.gateways.get(site)) {
+                Some((observer, way)) => observer.address = way.to_string(),
+                None => _ = profile.observers.remove(id),
+            }
         }
         profile
     }

@@ -36,7 +36,7 @@ pub struct Network {
     peers: Vec<Vec<Link>>,
     /// By the members' site, then the replica.
     gateways: Vec<Vec<SocketAddr>>,
-    _carrier: Carrier,
+    carrier: Carrier,
 }
 
 enum Carrier {
@@ -83,7 +83,23 @@ impl Network {
                 carrier.link(from, to, Plane::Members, direct)?.address()
             });
         }
-        Ok(Self { peers, gateways, _carrier: carrier })
+        Ok(Self { peers, gateways, carrier })
+    }
+
+    /// Lays links to one more replica at the site `to`. Returns where each site's replicas and members reach it.
+    pub(super) fn lay_to(
+        &mut self,
+        to: Site,
+        replica: Addresses,
+    ) -> io::Result<Vec<(SocketAddr, SocketAddr)>> {
+        let lay = |from| {
+            if from == to {
+                return Ok((replica.peers, replica.clients));
+            }
+            let peers = self.carrier.link(from, to, Plane::Peers, replica.peers)?.address();
+            Ok((peers, self.carrier.link(from, to, Plane::Members, replica.clients)?.address()))
+        };
+        (0..self.peers.len()).map(lay).collect()
     }
 
     pub(super) fn peers_of(&self, id: ReplicaId) -> Vec<SocketAddr> {

@@ -1,6 +1,6 @@
 //! A cluster's observers. Once added, each is started, killed, paused and wiped by its id, as a voter is.
 
-use std::process::Command;
+use std::{net::SocketAddr, process::Command};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::Profile;
@@ -15,6 +15,8 @@ pub(super) struct Placement {
     /// It shares the links of this site's voter, and so its delays and partitions.
     pub(super) site: Site,
     pub(super) ports: Ports,
+    /// Where the members at each site reach it, if it was planned.
+    pub(super) gateways: Vec<SocketAddr>,
 }
 
 impl Cluster {
@@ -29,14 +31,18 @@ impl Cluster {
         site: Site,
         source: Option<ReplicaId>,
     ) -> Result<ReplicaId> {
-        let ports = Ports::claim()?;
-        let mut words = format!("add --port {}", ports.addresses(ReplicaId(0)).peers.port());
+        let placement = match self.planned.pop_front_if(|it| it.site == site) {
+            Some(planned) => planned,
+            None => Placement { site, ports: Ports::claim()?, gateways: Vec::new() },
+        };
+        let mut words =
+            format!("add --port {}", placement.ports.addresses(ReplicaId(0)).peers.port());
         words.extend(source.map(|source| format!(" --source {source}")));
         let id = self.change_observers(&words)?;
         let mut settings = self.replicas[ReplicaId(site as u8)].lock().settings.clone();
         settings.push(format!("witness_dir={}", serde_json::json!(self.marker_dir(id))));
         self.replicas.insert(id, Mutex::new(Replica { process: None, settings, program: None }));
-        self.observers.insert(id, Placement { site, ports });
+        self.observers.insert(id, placement);
         self.start(id)?;
         self.observing(id).await?;
         Ok(id)

@@ -1,0 +1,357 @@
+//! `kestrel roster`: replaces voters, rotates their keys, and grows or shrinks the cluster while it serves.
+
+use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, str::FromStr, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Subcommand;
+use futures_util::future::join_all;
+use kestrel_server::name_replicas;
+use kestrel_types::{
+    Epoch, PublicKey, ReplicaId, ReplicaKey, ReplicaMap, ReplicaRole, Roster, RosterEntry,
+};
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    newcomer::{Newcomer, unused_key},
+    roster_order::{Current, RosterOptions, Wanted, entry_json},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A voter that has not said in this time whether it has its history is taken to be down.
+const ANSWER_MAX: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: RosterOptions,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// List the voters and the observers, and say which could vote in a next epoch.
+    Show,
+    /// Admit new machines as observers, and write replica-N/ beside the profile for each.
+    ///
+    /// It needs authority/ beside the profile, and a copy of any replica's directory.
+    Admit {
+        /// Each machine, with what `kestrel key new-replica` printed there. It listens for replicas on
+        /// PORT, and for clients and the operator on the next two [default: 7400 plus three times its id]
+        #[arg(required = true, value_name = "HOST[:PORT]=PUBLIC_KEY")]
+        machines: Vec<Keyed<Machine>>,
+        /// Any replica's replica.toml, which names the genesis [default: one beside the profile]
+        #[arg(long, value_name = "FILE")]
+        like: Option<PathBuf>,
+    },
+    /// Change the voters or their keys, all in one step. It is safe to run this again.
+    Change(Change),
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("changes").required(true).multiple(true))]
+struct Change {
+    /// Make these observers voters.
+    #[arg(long, group = "changes", value_name = "REPLICA", value_delimiter = ',')]
+    promote: Vec<ReplicaId>,
+    /// Take the vote from these replicas, and keep them until the voters have all their history.
+    #[arg(long, group = "changes", value_name = "REPLICA", value_delimiter = ',')]
+    release: Vec<ReplicaId>,
+    /// Shut these replicas out: voters that are dead or cut off, released ones, or observers.
+    #[arg(long, group = "changes", value_name = "REPLICA", value_delimiter = ',')]
+    drop: Vec<ReplicaId>,
+    /// Have this voter sign with the key that it has loaded from next-signing.key.
+    #[arg(long, group = "changes", value_name = "REPLICA=PUBLIC_KEY", value_delimiter = ',')]
+    rotate: Vec<Keyed<ReplicaId>>,
+    /// Go on although these voters, which stay, are down. They catch up when they return.
+    #[arg(long, value_name = "REPLICA", value_delimiter = ',')]
+    without: Vec<ReplicaId>,
+    /// Drop a released replica although the voters lack some of the history.
+    #[arg(long, requires = "drop")]
+    accept_missing: bool,
+    /// How long to wait for the replicas to be ready, in seconds.
+    #[arg(long, default_value_t = 10, value_name = "SECONDS")]
+    timeout: u32,
+}
+
+/// `NAME=PUBLIC_KEY`.
+#[derive(Clone)]
+struct Keyed<T>(T, PublicKey);
+
+impl<T: FromStr<Err: Into<anyhow::Error>>> FromStr for Keyed<T> {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, key) = text.split_once('=').context("`=` and a public key must follow")?;
+        let key = key.parse().ok().context("a public key is 64 hex digits")?;
+        Ok(Self(name.parse().map_err(Into::into)?, key))
+    }
+}
+
+/// `HOST` or `HOST:PORT`. An IPv6 address with a port is in brackets.
+#[derive(Clone)]
+struct Machine(String, Option<u16>);
+
+impl FromStr for Machine {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parts =
+            text.rsplit_once(':').filter(|(host, _)| host.ends_with(']') || !host.contains(':'));
+        let port = parts.map(|(_, port)| {
+            port.parse()
+                .ok()
+                .filter(|it| (1..=65533).contains(it))
+                .context("a port is from 1 to 65533")
+        });
+        let host = parts.map_or(text, |(host, _)| host).trim_matches(['[', ']']);
+        Ok(Self(host.into(), port.transpose()?))
+    }
+}
+
+pub(super) async fn run(Args { command, options }: Args, json: bool) -> Result<ExitCode> {
+    let current = options.read(json).await?;
+    let wanted = match command {
+        Command::Show => return show(&current).await,
+        Command::Admit { machines, like } => admit(&current, machines, like),
+        Command::Change(change) => change.prepare(&current).await,
+    };
+    options.apply(&current, wanted.context("nothing was sent")?).await
+}
+
+impl Current {
+    /// The roster with its voters, which that of the first epoch leaves to the profile.
+    fn whole_roster(&self) -> Roster {
+        let (mut roster, keys) = (self.roster.clone(), self.profile.keys());
+        if roster.epoch == Epoch::FIRST {
+            keys.roster()
+                .replicas
+                .iter()
+                .for_each(|(id, it)| roster.replicas.insert(id, it.clone()));
+        }
+        roster
+    }
+
+    fn is_released(&self, id: ReplicaId) -> bool {
+        self.roster.observers().contains(id)
+            && self.roster.key(id).is_some_and(|key| self.profile.keys().has_voted(id, key))
+    }
+
+    async fn ready(&self) -> Result<ReplicaMap<ReplicaKey>> {
+        Ok(self.session.wait("the replicas' status", self.session.client.ready_replicas()).await?)
+    }
+}
+
+async fn show(current: &Current) -> Result<ExitCode> {
+    let (mut roster, ready) = (current.whole_roster(), current.ready().await?);
+    for (id, entry) in roster.replicas.iter_mut().filter(|(_, it)| it.client_address.is_empty()) {
+        entry
+            .client_address
+            .extend(current.profile.replicas.get(id.index()).map(|it| &*it.address));
+    }
+    let mut text =
+        format!("Epoch {}\n\nreplica  role      ready  key           serves", roster.epoch.0);
+    let mut entries = Vec::new();
+    for (id, RosterEntry { role, key, client_address, .. }) in roster.replicas.iter() {
+        let role = match role {
+            ReplicaRole::Voter => "voter",
+            ReplicaRole::Observer if current.is_released(id) => "released",
+            ReplicaRole::Observer => "observer",
+        };
+        let next_key = ready.get(id).filter(|it| *it != key).map(|it| hex::encode(it.to_bytes()));
+        let (mut entry, is_ready) = (entry_json(&roster, id), ready.get(id).is_some());
+        (entry["role"], entry["ready"], entry["next_key"]) =
+            (json!(role), json!(is_ready), json!(next_key));
+        entries.push(entry);
+        let (key, ready) = (hex::encode(key.to_bytes()), if is_ready { "yes" } else { "no" });
+        text += &format!(
+            "\n{:>7}  {role:<10}{ready:<7}{key:.12}  {}",
+            id.0,
+            client_address.escape_debug()
+        );
+        text.extend(next_key.map(|key| format!(", and offers the key {key}")));
+    }
+    current.session.show(&json!({ "epoch": roster.epoch, "replicas": entries }), text)
+}
+
+fn admit(
+    current: &Current,
+    machines: Vec<Keyed<Machine>>,
+    like: Option<PathBuf>,
+) -> Result<Wanted> {
+    let (mut roster, mut ids) = (current.roster.clone(), Vec::new());
+    for Keyed(Machine(host, port), key) in machines {
+        let newcomer =
+            Newcomer { host, port, replica_key: Some(key), source: None, like: like.clone() };
+        let id = newcomer.prepare(&current.layout, &current.profile, &mut roster)?;
+        ensure!(!ids.contains(&id), "two machines have the address of replica {id}");
+        ids.push(id);
+    }
+    let next = format!(
+        "take each replica-N beside the profile to its machine, put that machine's signing.key into it, \
+         and run `kestrel start --config replica-N/replica.toml`. Once `kestrel roster show` calls them \
+         ready, run `kestrel roster change --promote {}`, with --release or --drop for those that they replace",
+        list(ids.iter().copied())
+    );
+    Ok(Wanted { roster, dropped: Vec::new(), subject: ("replicas", list(ids.into_iter())), next })
+}
+
+fn list(ids: impl Iterator<Item = ReplicaId>) -> String {
+    Vec::from_iter(ids.map(|id| id.to_string())).join(",")
+}
+
+impl Change {
+    async fn prepare(&self, current: &Current) -> Result<Wanted> {
+        let before = current.whole_roster();
+        let mut roster = self.apply(current, before.clone())?;
+        let keys = |roster: &Roster| roster.voters().map(|id| roster.replicas[id].key.clone());
+        let (subject, closes) =
+            (("voters", list(roster.voters().iter())), keys(&roster) != keys(&before));
+        let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
+        loop {
+            let mut obstacles = Vec::from_iter(self.lacking_history(current).await);
+            if closes {
+                obstacles.extend(self.unready(&before, &roster, &current.ready().await?));
+            }
+            if obstacles.is_empty() {
+                break;
+            }
+            ensure!(Instant::now() < deadline, "{}", obstacles.join(". Also, "));
+            sleep(POLL_INTERVAL).await;
+        }
+        if closes {
+            roster.epoch.0 += 1;
+        } else if roster.epoch == Epoch::FIRST {
+            before.voters().iter().for_each(|id| _ = roster.replicas.remove(id));
+        }
+        Ok(Wanted { roster, dropped: self.drop.clone(), subject, next: self.next_steps() })
+    }
+
+    /// Makes each change that has not been made yet.
+    fn apply(&self, current: &Current, mut roster: Roster) -> Result<Roster> {
+        let (voters, keys, mut named) = (roster.voters(), current.profile.keys(), BTreeSet::new());
+        let rotated = self.rotate.iter().map(|Keyed(id, _)| id);
+        for id in self.promote.iter().chain(&self.release).chain(&self.drop).chain(rotated) {
+            ensure!(named.insert(id), "replica {id} is named twice");
+            let mut rosters = (0..).map_while(|epoch| keys.roster_of(Epoch(epoch)));
+            let was_listed = rosters.any(|it| it.replicas.get(*id).is_some())
+                || current.profile.observers.get(*id).is_some();
+            let is_known =
+                roster.replicas.get(*id).is_some() || was_listed && self.drop.contains(id);
+            ensure!(is_known, "there is no replica {id}: `kestrel roster show` lists them");
+        }
+        for id in &self.release {
+            ensure!(voters.contains(*id) || current.is_released(*id), "replica {id} is no voter");
+            roster.replicas[*id].role = ReplicaRole::Observer;
+        }
+        for Keyed(id, key) in &self.rotate {
+            ensure!(
+                voters.contains(*id),
+                "replica {id} is no voter: drop it, and admit it with the new key"
+            );
+            if roster.replicas[*id].key.to_bytes() != key.0.0 {
+                roster.replicas[*id].key = unused_key(key, *id, &current.profile, &roster)?.into();
+            }
+        }
+        self.promote.iter().for_each(|id| roster.replicas[*id].role = ReplicaRole::Voter);
+        self.drop.iter().for_each(|id| _ = roster.replicas.remove(*id));
+        let count = roster.voters().len();
+        if ![3, 5, 7, voters.len()].contains(&count) {
+            bail!("that would leave {count} voters, and a cluster has 3, 5 or 7");
+        }
+        ensure!(
+            voters.iter().filter(|id| self.drop.contains(id)).count() < voters.quorum(),
+            "a majority of the voters cannot be dropped at once, since the last blocks may be on their \
+             disks alone: use --release for those that run"
+        );
+        Ok(roster)
+    }
+
+    /// Why the epoch cannot be closed now. The ledger checks again, when the order is executed.
+    fn unready(
+        &self,
+        before: &Roster,
+        next: &Roster,
+        ready: &ReplicaMap<ReplicaKey>,
+    ) -> Vec<String> {
+        let mut obstacles = Vec::new();
+        for id in next.voters().iter() {
+            let stays = before.voting_key(id) == next.voting_key(id);
+            obstacles.push(match ready.get(id) {
+                Some(key) if stays || *key == next.replicas[id].key => continue,
+                None if stays && self.without.contains(&id) => continue,
+                Some(_) => format!(
+                    "replica {id} does not offer that key: put it beside its signing key as \
+                     next-signing.key, and restart it"
+                ),
+                None if stays => {
+                    format!("replica {id} is not ready: start it, or add --without {id}")
+                }
+                None => format!("replica {id} is not ready: start it, and let it catch up"),
+            });
+        }
+        let (count, needed) = (
+            next.voters().iter().filter(|id| ready.get(*id).is_some()).count(),
+            next.voters().quorum(),
+        );
+        if count < needed {
+            obstacles
+                .push(format!("only {count} of the next voters are ready, and they need {needed}"));
+        }
+        let is_live = |id: &ReplicaId| before.voters().contains(*id) && ready.get(*id).is_some();
+        let live = Vec::from_iter(self.drop.iter().copied().filter(is_live));
+        if !live.is_empty() {
+            let live = name_replicas(&live);
+            obstacles.push(format!(
+                "the cluster still hears {live}: use --release, or cut that off first"
+            ));
+        }
+        obstacles
+    }
+
+    /// Why a released replica cannot be dropped yet.
+    async fn lacking_history(&self, current: &Current) -> Option<String> {
+        let released =
+            Vec::from_iter(self.drop.iter().copied().filter(|id| current.is_released(*id)));
+        if released.is_empty() || self.accept_missing {
+            return None;
+        }
+        let ask = async |id| {
+            timeout(ANSWER_MAX, current.session.client.pinned(id).has_whole_history())
+                .await
+                .ok()?
+                .ok()
+        };
+        let voters = current.profile.voters().ids();
+        let answers = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
+        (answers.len() < voters.quorum() || answers.contains(&false)).then(|| {
+            format!(
+                "the voters may still need the history of {}: wait until `kestrel status` says that \
+                 it may be erased. If that history is lost for good, add --accept-missing",
+                name_replicas(&released)
+            )
+        })
+    }
+
+    fn next_steps(&self) -> String {
+        let steps = [
+            (true, "give every member, and whoever checks receipts, the new profile"),
+            (
+                !self.release.is_empty(),
+                "keep each released replica running until `kestrel status` says that it may be erased",
+            ),
+            (
+                !self.drop.is_empty(),
+                "stop each dropped replica, erase its disk and destroy its key",
+            ),
+            (
+                !self.rotate.is_empty(),
+                "for each rotated key run `kestrel certificate renew`, bring its files to the machine, \
+                 and there move next-signing.key over signing.key",
+            ),
+        ];
+        Vec::from_iter(steps.into_iter().filter(|(is_due, _)| *is_due).map(|(_, step)| step))
+            .join("; ")
+    }
+}

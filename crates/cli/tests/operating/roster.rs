@@ -1,0 +1,253 @@
+//! `kestrel roster`, as `docs/roster.md` describes it.
+
+use kestrel_lab::cluster::{Genesis, Ports};
+use kestrel_types::{Epoch, Invalid, Policy, Seq, Unproven};
+
+use super::*;
+
+fn run(cluster: &Cluster, command: &str) -> Result<Value> {
+    kestrel_json(&cluster.dir(), &format!("{command} --profile cluster.toml"))
+}
+
+async fn change(cluster: &Cluster, words: &str) -> Result<()> {
+    let changed = cluster.roster(&format!("change {words} --timeout 120")).await;
+    changed.map(drop).map_err(|error| error.context(cluster.logs()))
+}
+
+async fn add(cluster: &mut Cluster, count: usize) -> Result<String> {
+    let mut ids = Vec::new();
+    for _ in 0..count {
+        ids.push(cluster.add_observer(0, None).await?.to_string());
+    }
+    Ok(ids.join(","))
+}
+
+/// Switches released voters off and erases them, once `kestrel status` allows it.
+async fn retire(cluster: &Cluster, ids: &[u8]) -> Result<()> {
+    for &id in ids {
+        status_says(cluster, &format!("erased: run `kestrel roster change --drop {id}`")).await;
+        change(cluster, &format!("--drop {id}")).await?;
+        cluster.wipe(ReplicaId(id))?;
+    }
+    Ok(())
+}
+
+fn new_key(cluster: &Cluster, file: &str) -> Result<String> {
+    let made = kestrel_json(&cluster.dir(), &format!("key new-replica --out {file}"))?;
+    Ok(made["public_key"].as_str().expect("it is text").into())
+}
+
+/// Keeps the profile as members have it now, in `old.toml`.
+fn keep_profile(cluster: &Cluster) -> Result<Profile> {
+    sh(&cluster.dir(), "cp cluster.toml old.toml")?;
+    Ok(Profile::load(cluster.dir().join("old.toml"))?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_dead_voters_and_then_all_seven_are_replaced_under_load() -> Result<()> {
+    let mut cluster = Cluster::launch(Spec { is_unlimited: true, ..spec(7) }).await?;
+    let (old, options) =
+        (keep_profile(&cluster)?, Options { deadline: TIMEOUT, ..Options::default() });
+    let bank = Client::new(&old, cluster.key(MemberId(1))?, options)?;
+    let (first, load) = (bank.submit(7, Seq(1), one_cent()).await?, Load::start(&cluster).await?);
+    (0..3).try_for_each(|id| cluster.wipe(ReplicaId(id)))?;
+    let newcomers = add(&mut cluster, 3).await?;
+    change(&cluster, &format!("--promote {newcomers} --drop 0,1,2")).await?;
+    for id in cluster.ids() {
+        let newcomer = add(&mut cluster, 1).await?;
+        change(&cluster, &format!("--promote {newcomer} --release {id}")).await?;
+        retire(&cluster, &[id.0]).await?;
+    }
+    assert_eq!(Vec::from_iter(cluster.ids().map(|id| id.0)), [10, 11, 12, 13, 14, 15, 16]);
+
+    // A later run with the same profile finds the cluster by what the first has kept.
+    let kept = Profile::load(cluster.dir().join("old.toml"))?;
+    let bank = Client::new(&kept, cluster.key(MemberId(1))?, options)?;
+    assert_eq!(bank.submit(7, Seq(1), one_cent()).await?, first);
+    let last = bank.submit(7, Seq(2), one_cent()).await?;
+    let (before, after) = (bank.receipt(first.place).await?.1, bank.receipt(last.place).await?.1);
+    assert_eq!([&before, &after].map(|it| it.finality.header.epoch), [Epoch(0), Epoch(8)]);
+    before.verify(&old.keys())?;
+    assert_eq!(after.verify(&old.keys()).err(), Some(Invalid::from(Unproven::UnknownEpoch)));
+    assert_nothing_lost(&cluster, load.finish().await? + 2).await?;
+    assert_eq!(cluster.crashes(), [""; 0]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_grows_from_three_to_seven_and_shrinks_again_under_load() -> Result<()> {
+    let mut cluster = Cluster::launch(Spec { is_unlimited: true, ..spec(3) }).await?;
+    let load = Load::start(&cluster).await?;
+    for size in [5, 7] {
+        let newcomers = add(&mut cluster, 2).await?;
+        change(&cluster, &format!("--promote {newcomers}")).await?;
+        status_says(&cluster, &format!("{size} of {size} vote, and {} more may fail", size / 2))
+            .await;
+    }
+    // The four newcomers are a majority by themselves.
+    (0..3).for_each(|id| cluster.kill(ReplicaId(id)));
+    let mut paid = pay_a_while(&cluster).await?;
+    cluster.start_all()?;
+    for (size, [one, other]) in [(5, [0, 9]), (3, [1, 7])] {
+        change(&cluster, &format!("--release {one},{other}")).await?;
+        retire(&cluster, &[one, other]).await?;
+        status_says(&cluster, &format!("{size} of {size} vote, and {} more may fail", size / 2))
+            .await;
+    }
+    paid += load.finish().await?;
+    assert_nothing_lost(&cluster, paid).await?;
+    assert_eq!(cluster.crashes(), [""; 0]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_key_is_rotated_by_one_approved_order_and_the_old_ones_are_destroyed() -> Result<()> {
+    let policy = Policy { requires_signatures: true, approvals: 2 };
+    let cluster = Cluster::launch(Spec { policy, ..spec(3) }).await?;
+    let (old, load, mut keys) = (keep_profile(&cluster)?, Load::start(&cluster).await?, Vec::new());
+    for id in cluster.ids() {
+        keys.push(format!(
+            "{id}={}",
+            new_key(&cluster, &format!("replica-{id}/next-signing.key"))?
+        ));
+    }
+    let rotate = format!("change --rotate {}", keys.join(","));
+    let early = cluster.roster(&format!("{rotate} --timeout 0")).await.unwrap_err().to_string();
+    assert!(early.contains("does not offer that key"), "{early}");
+    restart_in_turn(&cluster, cluster.ids()).await?;
+    let alone = cluster.roster(&format!("{rotate} --timeout 120")).await.unwrap_err().to_string();
+    assert!(alone.contains("takes 2 approvals"), "{alone}");
+
+    cluster
+        .roster(&format!(
+            "{rotate} --timeout 120 --propose {}",
+            cluster.dir().join("order.json").display()
+        ))
+        .await?;
+    let shown = text(&kestrel(&cluster.dir(), "order show order.json")?);
+    assert!(
+        shown.contains("The voters are replicas 0, 1 and 2, and any 2 of their keys"),
+        "{shown}"
+    );
+    for approver in [1, 2] {
+        run(
+            &cluster,
+            &format!("order approve order.json --key approvers/approver-{approver}.key"),
+        )?;
+    }
+    assert_eq!(
+        run(&cluster, "order submit order.json --deadline-ms 120000")?["outcome"],
+        "settled"
+    );
+    cluster.roster(&rotate).await?;
+    assert_eq!(cluster.roster("show").await?["epoch"], 1);
+
+    for id in cluster.ids() {
+        kestrel_json(&cluster.dir(), &format!("certificate renew --replica {id}"))?;
+        sh(&cluster.replica_dir(id), "mv next-signing.key signing.key")?;
+    }
+    restart_in_turn(&cluster, cluster.ids()).await?;
+    cluster.wipe(ReplicaId(1))?;
+    cluster.start(ReplicaId(1))?;
+    // No replica proves a key of this profile any more.
+    let options = Options { deadline: TIMEOUT, ..Options::default() };
+    let sleeper = Client::new(&old, cluster.key(MemberId(1))?, options)?;
+    let paid = sleeper.submit(7, Seq(1), one_cent()).await?;
+    assert_eq!(sleeper.receipt(paid.place).await?.1.finality.header.epoch, Epoch(1));
+    assert_nothing_lost(&cluster, load.finish().await? + 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_would_endanger_the_cluster_is_refused_with_the_reason() -> Result<()> {
+    let mut cluster = launch(3).await?;
+    let (ports, key) = (Ports::claim()?, new_key(&cluster, "new.key")?);
+    let machine = ports.addresses(ReplicaId(0)).peers;
+    for _ in 0..2 {
+        assert_eq!(cluster.roster(&format!("admit {machine}={key}")).await?["replicas"], "7");
+    }
+    assert!(!cluster.replica_dir(ReplicaId(7)).join("signing.key").exists());
+    assert_eq!(add(&mut cluster, 1).await?, "8");
+    cluster.kill(ReplicaId(2));
+    let is_down = || async {
+        (cluster.roster("show").await.ok()?["replicas"][2]["ready"] == false).then_some(())
+    };
+    eventually(is_down).await.expect("the others notice");
+    let founders = hex::encode(cluster.profile().replicas[0].public_key);
+    for (words, reason) in [
+        ("change --promote 7 --release 0", "replica 7 is not ready"),
+        ("change --promote 7 --release 0 --without 2", "only 1 of the next voters are ready"),
+        ("change --promote 8 --release 0", "add --without 2"),
+        ("change --promote 8 --drop 0 --without 2", "still hears replica 0"),
+        ("change --promote 7,8 --drop 0,2", "a majority of the voters cannot be dropped"),
+        ("change --promote 8", "would leave 4 voters"),
+        ("change --promote 9 --release 0", "there is no replica 9"),
+        ("change --drop 200", "there is no replica 200"),
+        ("change --release 0 --drop 0", "named twice"),
+        (&format!("change --rotate 1={founders}"), "the key of replica 0"),
+        (&format!("admit elsewhere={key}"), "the key of replica 7"),
+        (&format!("admit a/b={key}"), "neither a host name nor an address"),
+    ] {
+        let timeout = if words.starts_with("change") { " --timeout 1" } else { "" };
+        let refusal = cluster.roster(&format!("{words}{timeout}")).await.unwrap_err().to_string();
+        assert!(refusal.contains(reason) && refusal.contains("nothing was sent"), "{refusal}");
+    }
+
+    // A voter that sleeps through a change comes back as one.
+    change(&cluster, "--promote 8 --release 0 --drop 7 --without 2").await?;
+    retire(&cluster, &[0]).await?;
+    cluster.start(ReplicaId(2))?;
+    cluster.serving(ReplicaId(2)).await?;
+    cluster.kill(ReplicaId(1));
+    let paid = pay_a_while(&cluster).await?;
+    assert_eq!(received(&cluster, ReplicaId(2)).await?, paid);
+    Ok(())
+}
+
+/// A cluster of voters 7, 8 and 9, which have taken over from all three founders at once, and what it has paid.
+async fn moved_cluster() -> Result<(Cluster, i64)> {
+    let mut cluster = launch(3).await?;
+    keep_profile(&cluster)?;
+    let load = Load::start(&cluster).await?;
+    let newcomers = add(&mut cluster, 3).await?;
+    change(&cluster, &format!("--promote {newcomers} --release 0,1,2")).await?;
+    retire(&cluster, &[0, 1, 2]).await?;
+    let paid = load.finish().await?;
+    Ok((cluster, paid))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_and_archives_are_audited_and_restored_with_the_founding_profile() -> Result<()> {
+    let (cluster, paid) = moved_cluster().await?;
+    let last = client(&cluster)?.submit(7, Seq(1), one_cent()).await?;
+    run(&cluster, "backup --out backup --deadline-ms 120000")?;
+    run(&cluster, "archive --once --to archive --deadline-ms 120000")?;
+    sh(&cluster.dir(), "mkdir founding; cp old.toml founding/cluster.toml")?;
+    for source in ["backup", "archive"] {
+        let audit = kestrel_json(
+            &cluster.dir(),
+            &format!("audit {source} --profile founding/cluster.toml"),
+        )?;
+        assert_eq!(audit["first_height"], 1);
+        let genesis = Genesis::Backup(vec![cluster.dir().join(source)], cluster.dir());
+        let mut new = Cluster::launch(Spec { genesis, ..spec(1) }).await?;
+        assert_eq!(client(&new)?.submit(7, Seq(1), one_cent()).await?, last);
+        let newcomers = add(&mut new, 2).await?;
+        change(&new, &format!("--promote {newcomers}")).await?;
+        client(&new)?.receipt(last.place).await?;
+        assert_nothing_lost(&new, paid + 1 + pay_a_while(&new).await?).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_epoch_comes_back_from_a_blackout_and_is_recovered_from_one_disk() -> Result<()> {
+    let (cluster, mut paid) = moved_cluster().await?;
+    cluster.ids().try_for_each(|id| cluster.reboot(id))?;
+    cluster.start_all()?;
+    paid += pay_a_while(&cluster).await?;
+    assert_eq!(received(&cluster, ReplicaId(8)).await?, paid);
+    lost_majority::lose_disks(&cluster, &[7, 9].map(ReplicaId)).await?;
+    lost_majority::recover_as_advised(&cluster).await?;
+    paid += pay_a_while(&cluster).await?;
+    assert_nothing_lost(&cluster, paid).await
+}
