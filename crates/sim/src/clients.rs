@@ -152,7 +152,7 @@ impl World {
         if self.rng.chance(OFFER_CHANCE) {
             self.make_or_answer_offer();
         }
-        let real = self.rng.index(self.real_clients.count());
+        let real = self.rng.index(self.real_clients.count().max(1));
         if self.rng.chance(REAL_CLIENT_CHANCE) && self.real_clients.has_room(real) {
             self.begin_real_batch(real);
         }
@@ -314,7 +314,7 @@ impl World {
     /// Checks a reply, and lets its client act on it.
     pub(crate) fn receive_reply(&mut self, replica: ReplicaId, reply: Reply) -> Checked {
         let process = self.process(replica);
-        let (call, trusted) = (process.calls.remove(&reply.call()), process.trusted);
+        let (call, trusted) = (process.calls.remove(&reply.call()), process.may_answer);
         let Some(call) = call else {
             return Promise::NeverLost.broken(format!("{reply:?} answers no open call"));
         };

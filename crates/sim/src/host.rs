@@ -46,9 +46,9 @@ impl World {
             id: replica,
             incarnation,
             entropy: self.rng.bytes(),
-            signer: Box::new(move |claim, _| {
+            signer: Box::new(move |claim, key| {
                 sign.send(*claim).expect("the process outlives its signer");
-                Some(keys.sign(claim, replica))
+                Some(keys.sign_with(claim, replica, key?))
             }),
             verifier: self.keys.clone(),
             supported_rules: self.upgrade.start(replica),
@@ -73,6 +73,8 @@ impl World {
             self.marks.hit(Mark::BackFromDivergence);
         }
         self.machines[replica.index()].process = Some(process);
+        self.machines[replica.index()].note_life(incarnation, disk_state);
+        self.offer_key(replica);
         self.check_start(replica)?;
         self.tend_port(replica);
         if self.machines[replica.index()].has_its_first_disk() {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, ops::Range, time::Duration};
 
 use kestrel_replica::TrustedBy;
 use kestrel_store::{Disk, SimDisk};
-use kestrel_types::{Digest, Header, Height, ReplicaId};
+use kestrel_types::{Digest, DiskState, Header, Height, Incarnation, ReplicaId};
 
 use crate::{
     event_queue::Moment,
@@ -64,6 +64,10 @@ pub(crate) struct Machine {
     /// Copies of the disk and of the boot marker.
     pub(crate) backup: Option<(SimDisk, SimDisk, Taint)>,
     pub(crate) former_host: Option<FormerHost>,
+    /// How often it has been given a new key.
+    pub(crate) rotations: u8,
+    /// Each of its processes so far, with its boot and the first process of its tenure.
+    tenures: Vec<(Incarnation, u32, Incarnation)>,
     /// Counts its processes.
     pub(crate) lives: u32,
     /// Names the present boot of its present host.
@@ -146,6 +150,23 @@ impl Machine {
     /// Whether it has returned to a disk that it left behind, and has not recovered since.
     pub(crate) fn is_on_former_host(&self) -> bool {
         matches!(self.loss, Some(Loss::LeftBehind { .. }))
+    }
+
+    /// A process has started. With a valid boot marker, it continues the tenure of the last on this boot.
+    pub(crate) fn note_life(&mut self, life: Incarnation, disk_state: DiskState) {
+        let last = self.tenures.iter().rfind(|(_, boot, _)| *boot == self.boot);
+        let first = last.filter(|_| disk_state == DiskState::Current).map_or(life, |it| it.2);
+        self.tenures.push((life, self.boot, first));
+    }
+
+    pub(crate) fn tenure_of(&self, life: Incarnation) -> Option<Incarnation> {
+        self.tenures.iter().find(|it| it.0 == life).map(|it| it.2)
+    }
+
+    /// Its replica has been current as an observer, and so owes nothing that its disk may have lost.
+    pub(crate) fn note_current(&mut self) {
+        self.ever_trusted = true;
+        self.loss.take_if(|loss| *loss != Loss::Resumed);
     }
 
     /// Its next process runs under a boot id that no earlier one had.

@@ -187,6 +187,19 @@ marks! {
     PathTimedOut,
     /// A majority made progress while the other replicas kept their faults.
     MajorityAlone,
+    /// A voter entered an epoch as the process that was named. Only seeds that change the voters reach this
+    /// mark and the later ones.
+    EnteredAsNamed,
+    /// One entered after a restart, with the boot marker of the process that was named.
+    EnteredByTenure,
+    /// One entered with neither.
+    EnteredUnnamed,
+    /// A replica entered an epoch that had ended already.
+    SleptThroughEpoch,
+    /// An inherited closing block became final by closing votes.
+    ClosedByClosingVotes,
+    /// A closing block was replaced.
+    ClosingRolledBack,
 }
 
 /// How often each [`Mark`] was reached.
@@ -208,9 +221,11 @@ impl Marks {
         self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum += count);
     }
 
-    /// Each mark with its count.
+    /// Each mark with its count. Those of epochs are left out unless one was closed.
     pub fn counts(&self) -> impl Iterator<Item = (Mark, u64)> {
-        Mark::ALL.iter().copied().zip(self.0)
+        let first = Mark::EnteredAsNamed as usize;
+        let count = if self.0[first] == 0 { first } else { Mark::ALL.len() };
+        Mark::ALL.iter().copied().zip(self.0).take(count)
     }
 }
 

@@ -11,7 +11,7 @@ use kestrel_node::{
 };
 use kestrel_replica::{CallId, Clock, Event};
 use kestrel_store::SimDisk;
-use kestrel_types::{Claim, Digest, Height, Term};
+use kestrel_types::{Claim, Digest, Epoch, Height, Term};
 
 use crate::{
     clients::Call,
@@ -117,6 +117,10 @@ pub(crate) struct Process {
     pub(crate) sightings: (Sender<Sighting>, Receiver<Sighting>),
     pub(crate) calls: BTreeMap<CallId, Call>,
     pub(crate) trusted: bool,
+    /// The last epoch that it has entered, to which that refers.
+    pub(crate) epoch: Epoch,
+    /// Whether it has been trusted in any epoch, or has been current as an observer.
+    pub(crate) may_answer: bool,
     /// If it came out of a snapshot of its machine: its monotonic clock then, and the time that it lost.
     pub(crate) resumed: Option<(Duration, Duration)>,
     pub(crate) miscomputes: bool,
@@ -153,6 +157,8 @@ impl Process {
             sightings: mpsc::channel(),
             calls: BTreeMap::new(),
             trusted: false,
+            epoch: status.epoch,
+            may_answer: false,
             resumed: None,
             miscomputes: false,
             wrong_headers: BTreeMap::new(),

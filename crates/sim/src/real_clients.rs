@@ -87,7 +87,8 @@ impl RealClients {
     }
 
     pub(crate) fn has_room(&self, client: usize) -> bool {
-        self.open.values().filter(|open| open.client == client).count() < OPEN_MAX
+        client < self.count()
+            && self.open.values().filter(|open| open.client == client).count() < OPEN_MAX
     }
 
     /// How many requests up to `last` are open. Unless `all` is healed, the history or the free
@@ -109,7 +110,9 @@ impl World {
     /// Starts each of them at some distance from each replica.
     pub(crate) fn start_real_clients(&mut self) {
         let has_deadline = self.scenario.has_tight_limits() || self.scenario.history_expires();
-        for id in self.clients.ids().into_iter().take(REAL_CLIENTS_MAX) {
+        // The part of the client that follows the roster needs the API.
+        let count = if self.changes_voters() { 0 } else { REAL_CLIENTS_MAX };
+        for id in self.clients.ids().into_iter().take(count) {
             let delays = self.replicas().map(|_| self.rng.up_to(self.scenario.delay_max));
             let (delays, spread) = (delays.collect(), self.rng.fraction());
             let deadline = has_deadline.then_some(DEADLINE);

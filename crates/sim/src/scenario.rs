@@ -34,6 +34,8 @@ fn tight_limits() -> Limits {
 #[derive(Debug)]
 pub(crate) struct Scenario {
     pub(crate) replicas: usize,
+    /// How many of them vote at first.
+    pub(crate) founders: usize,
     pub(crate) tuning: Tuning,
     options: Options,
     /// The operator keeps the floor about this many blocks below the newest, or else never raises it.
@@ -84,6 +86,7 @@ impl Scenario {
         let swarm = Mischief::draw_swarm(rng, &tuning);
         Self {
             replicas,
+            founders: replicas,
             tuning,
             retained_blocks: draw_retained_blocks(rng),
             options: draw_options(rng),
@@ -132,7 +135,7 @@ impl Scenario {
         let all_may_go_wrong = self.wrong_clocks_max == self.replicas;
         self.wrong_clocks_max = if all_may_go_wrong { replicas } else { replicas / 2 };
         self.real_signatures &= replicas <= 3;
-        self.replicas = replicas;
+        (self.replicas, self.founders) = (replicas, replicas);
     }
 
     /// No retention and no restore takes a block away.

@@ -193,9 +193,10 @@ impl World {
                 self.marks.hit(Mark::ActivationRefused);
                 continue;
             }
-            let counted = self.replicas().filter(|id| !without.contains(id));
+            let voters = self.chain.voters_of(header.epoch);
+            let counted = voters.iter().filter(|id| !without.contains(id));
             let is_ready = counted.clone().all(|id| self.upgrade.ever_ran[id.index()] >= *rules)
-                && 2 * counted.count() > self.scenario.replicas;
+                && 2 * counted.count() > voters.len();
             ensure!(is_ready, OneOrder, "{:?} activated rules too soon", header.id());
             self.marks.hit(Mark::RulesActivated);
             expected = *rules;

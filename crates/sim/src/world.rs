@@ -10,7 +10,7 @@ use crate::{
     Marks,
     clients::{Clients, ErrandId, OPERATORS_CLIENT},
     event_queue::{EventQueue, Moment},
-    hardship::{Blow, Hardship, Observers, Rescue, Restore, SizeLimit},
+    hardship::{Blow, Changes, Hardship, Observers, Rescue, Restore, SizeLimit},
     keys::Keys,
     links::{LinkStep, Links},
     machine::{Death, Machine},
@@ -60,6 +60,7 @@ pub(crate) struct World {
     pub(crate) rng: Rng,
     pub(crate) event_queue: EventQueue<Happening>,
     pub(crate) phase: Phase,
+    /// Those of the first epoch, with which every process starts.
     pub(crate) keys: Arc<Keys>,
     pub(crate) network: Network,
     /// In the seeds that run the production transport.
@@ -73,6 +74,7 @@ pub(crate) struct World {
     /// What its voters suffer.
     pub(crate) hardship: Option<Hardship>,
     pub(crate) observers: Observers,
+    pub(crate) changes: Changes,
     pub(crate) long_pause: Option<Range<Moment>>,
     pub(crate) size_limit: Option<SizeLimit>,
     pub(crate) rescue: Option<Rescue>,
@@ -100,30 +102,36 @@ impl World {
 
     pub(crate) fn with(family: Option<Hardship>, seed: u64, trace: Trace) -> Self {
         let has_observers = family == Some(Hardship::Observers);
-        let hardship = if has_observers { Observers::companion(seed) } else { family };
+        let hardship = match family {
+            Some(Hardship::Observers) => Observers::companion(seed),
+            Some(Hardship::Epochs) => Changes::companion(seed),
+            other => other,
+        };
         let mut rng = Rng::new(seed);
         let mut scenario = Scenario::draw(&mut rng);
         scenario.draw_relaxation(seed);
         scenario.draw_spreading(seed);
         hardship.inspect(|it| it.shape(&mut scenario, seed));
+        let changes_voters = family == Some(Hardship::Epochs);
+        if changes_voters {
+            Changes::shape(&mut scenario, seed);
+        }
         let replicas = scenario.replicas;
         let upgrade = Upgrade::draw(seed, replicas);
         // The operator activates rules, raises the floor, and confirms the date after wrong clocks.
-        if upgrade.is_planned()
+        if changes_voters
+            || upgrade.is_planned()
             || scenario.history_expires()
             || scenario.wrong_clocks_max == replicas
         {
             scenario.clients = scenario.clients.max(OPERATORS_CLIENT + 1);
         }
         trace.note(Moment::ZERO, format_args!("seed {seed}: {scenario:#?}"));
-        let keys = match scenario.real_signatures {
-            true => Keys::ed25519(CLUSTER, replicas),
-            false => Keys::StandIn { replicas },
-        };
-        let clients = Clients::new(scenario.clients, (0..replicas as u8).map(ReplicaId).collect());
+        let keys = Keys::new(CLUSTER, scenario.founders, scenario.real_signatures);
+        let clients = Clients::new(scenario.clients, keys.voters().iter().collect());
         let draw_past = || Past::draw(scenario.first_ledger(), &clients.ids(), &mut rng);
         let past = scenario.restored.then(draw_past);
-        let chain = Chain::new(scenario.first_ledger(), keys.voters().len());
+        let chain = Chain::new(scenario.first_ledger(), keys.clone());
         let new_machine = |rng: &mut Rng| {
             let mut machine = Machine::default();
             machine.wall.set_right(rng);
@@ -146,6 +154,7 @@ impl World {
             } else {
                 Observers::default()
             },
+            changes: Changes::default(),
             long_pause: None,
             size_limit: None,
             rescue: None,

@@ -1,7 +1,7 @@
 //! A short run of each family of harder seeds. `kestrel-lab sim --hardship NAME --from S --seeds 1 --trace`
 //! shows what happened in a seed that fails.
 
-use kestrel_sim::{Failure, Hardship, run_each, run_hard_seed};
+use kestrel_sim::{Failure, Hardship, Mark, run_each, run_hard_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -50,4 +50,14 @@ fn a_machine_that_is_restored_with_its_memory_costs_no_right_answer() {
 #[test]
 fn observers_answer_as_voters_do_and_come_back_from_every_fault() {
     assert_eq!(failures(Hardship::Observers), []);
+}
+
+#[test]
+fn the_voters_change_under_every_fault() {
+    let tally =
+        run_each(0..3 * SEEDS, |seed| run_hard_seed(Some(Hardship::Epochs), seed, false), |_| {});
+    assert_eq!(tally.failures, []);
+    let of_epochs = tally.marks.counts().skip(Mark::EnteredAsNamed as usize);
+    let reached = Vec::from_iter(of_epochs.filter(|(_, count)| *count > 0).map(|(mark, _)| mark));
+    assert_eq!(reached, Mark::ALL[Mark::EnteredAsNamed as usize..]);
 }

@@ -274,9 +274,10 @@ impl Log {
         certificate: Certificate,
         cx: &mut Context<'_>,
     ) -> Arc<[FinalBlock]> {
-        let (certified, mut blocks) = (certificate.claim.block, Vec::new());
-        assert!(self.chain.contains(certified), "only a block of this log becomes final");
-        let header = self.chain.header(certified.height).expect("it has been executed");
+        let header =
+            self.chain.header(certificate.claim.block.height).expect("it has been executed");
+        assert!(certificate.claim.certifies(header), "only a block of this log becomes final");
+        let (certified, mut blocks) = (header.id(), Vec::new());
         if let Some(disputed) = self.earlier.on_final(header) {
             self.chain.write_headers(disputed, |header| self.writer.write(Record::Header(header)));
         }

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use kestrel_types::{BlockId, DiskState, EpochEntry, Generations, Record, ReplicaSet};
+use kestrel_types::{
+    BlockId, DiskState, EpochEntry, Generations, HardState, Record, ReplicaId, ReplicaSet,
+};
 
 use super::protocol::{Local, Protocol};
 use crate::{
@@ -68,7 +70,10 @@ impl Disks {
             disk_state: self.disk_state,
             generations: self.generations,
             has_generation: self.has_generation,
-            hard_state: log.hard_state(),
+            hard_state: HardState {
+                voted_for: log.hard_state().voted_for.map(|id| cx.peers.seat(id)),
+                ..log.hard_state()
+            },
             log_end: log.chain().end(),
         }
     }
@@ -101,7 +106,12 @@ impl Disks {
         }
         (self.disk_state, self.has_generation) = (local.disk_state, local.has_generation);
         self.learn(&local.generations, log);
-        log.set_hard_state(local.hard_state);
+        let holder =
+            |seat: ReplicaId| cx.peers.voters().iter().nth(seat.index()).unwrap_or(cx.id());
+        log.set_hard_state(HardState {
+            voted_for: local.hard_state.voted_for.map(holder),
+            ..local.hard_state
+        });
         result
     }
 

@@ -1,6 +1,7 @@
 //! Faults that ordinary seeds lack, or meet too seldom. A hard seed adds one [`Hardship`] to the
 //! ordinary seed of the same number, and is held to the same promises.
 
+mod epochs;
 pub(crate) mod observers;
 mod rescue;
 mod restored;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use kestrel_replica::Envelope;
 use kestrel_types::{ReplicaId, codec, quorum};
 
-pub(crate) use self::{observers::Observers, rescue::Rescue, restored::Restore};
+pub(crate) use self::{epochs::Changes, observers::Observers, rescue::Rescue, restored::Restore};
 use crate::{
     event_queue::NEVER,
     machine::Death,
@@ -40,6 +41,8 @@ pub enum Hardship {
     RestoredMemory,
     /// Observers join, serve reads and fail. In half of the seeds the voters suffer another hardship too.
     Observers,
+    /// The operator keeps changing the voters and their keys. Some seeds have another hardship too.
+    Epochs,
 }
 
 /// An entry of the event queue.
@@ -52,6 +55,7 @@ pub(crate) enum Blow {
     Blackout,
     Restore(restored::Step),
     Observers(observers::Step),
+    ChangeVoters,
 }
 
 /// What one site does to messages that are no signals.
@@ -91,7 +95,7 @@ impl Hardship {
                 scenario.plants_frames = true;
                 scenario.swarm.extend([Mischief::Blackout, Mischief::Strike(Fault::PowerLoss)]);
             }
-            Self::LongPause | Self::FailedSyncs | Self::Observers => {}
+            Self::LongPause | Self::FailedSyncs | Self::Observers | Self::Epochs => {}
         }
     }
 }
@@ -99,6 +103,9 @@ impl Hardship {
 impl World {
     pub(crate) fn plan_hardship(&mut self) {
         self.plan_observers();
+        if self.changes_voters() {
+            self.event_queue.after(ms(1200), Happening::Blow(Blow::ChangeVoters));
+        }
         let blow = match self.hardship {
             Some(Hardship::LongPause) => Blow::HoldUp,
             Some(Hardship::LostMajority) => Blow::LoseMajority,
@@ -115,6 +122,7 @@ impl World {
             Blow::Rescue => self.rescue(),
             Blow::Observers(step) => self.step_observers(step),
             _ if self.nemesis.is_retired() => {}
+            Blow::ChangeVoters => self.change_voters(),
             Blow::HoldUp => self.hold_up_a_block(),
             Blow::Pause => self.pause_for_long(),
             Blow::LoseMajority => self.lose_majority(),

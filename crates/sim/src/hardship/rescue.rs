@@ -47,13 +47,16 @@ impl World {
                 && machine.failing.is_none()
                 && tip.is_some_and(|tip| machine.custody.has_signed(tip))
         };
-        let keepers = Vec::from_iter(self.replicas().filter(holds_all));
-        if keepers.is_empty() || !self.machines.iter().all(Machine::was_ever_trusted) {
+        let keepers = Vec::from_iter(self.voters().iter().filter(holds_all));
+        let is_settled =
+            self.voters().len() > 1 && self.needed_rosters().iter().all(|it| *it == self.voters());
+        if keepers.is_empty() || !is_settled || !self.machines.iter().all(Machine::was_ever_trusted)
+        {
             return self.event_queue.after(soon, Happening::Blow(Blow::LoseMajority));
         }
-        let (keeper, replicas) = (self.rng.pick(&keepers), self.scenario.replicas);
+        let (keeper, replicas) = (self.rng.pick(&keepers), self.voters().len());
         self.trace.note(self.now(), format_args!("MAJORITY LOST, but not r{keeper}"));
-        let others = self.rng.shuffled(self.replicas().filter(|id| *id != keeper));
+        let others = self.rng.shuffled(self.voters().iter().filter(|id| *id != keeper));
         let lost = self.rng.within(quorum(replicas) as u64..=others.len() as u64) as usize;
         for (nth, id) in others.into_iter().enumerate() {
             if nth < lost || !self.machines[id.index()].is_intact() {
@@ -69,14 +72,14 @@ impl World {
     /// During the storm its calls are lost now and then, and it is interrupted and run again.
     pub(super) fn rescue(&mut self) {
         self.event_queue.after(self.rng.spread(ms(20), ms(400)), Happening::Blow(Blow::Rescue));
-        let all = Vec::from_iter(self.replicas().filter_map(|id| self.status(id)));
+        let all = Vec::from_iter(self.voters().iter().filter_map(|id| self.status(id)));
         let is_stormy = !self.nemesis.is_retired();
         let order = match self.rescue.take().and_then(|it| it.order) {
             Some(_) if is_stormy && self.rng.chance(0.03) => None,
             Some(order) => Some(order).filter(|it| !self.is_over(it, &all)),
             None => self.plan_recovery(&all),
         };
-        for (id, order) in self.replicas().zip(order.iter().cycle()) {
+        for (id, order) in self.voters().iter().zip(order.iter().cycle()) {
             if !is_stormy || self.rng.chance(0.6) {
                 self.tell(id, Event::Recover(Box::new(order.clone())));
             }
@@ -91,22 +94,22 @@ impl World {
         all: &[Status],
     ) -> bool {
         let is_void = all.iter().any(|it| {
-            it.incarnation != incarnations[it.id.index()]
+            Some(&it.incarnation) != incarnations.get(self.voters().seat(it.id).index())
                 || !timeline.admits(last_block(it))
                 || it.timeline.first_term > timeline.first_term
         });
         let entered = all.iter().filter(|it| it.timeline == *timeline).count();
-        is_void || entered == self.scenario.replicas && self.serves(timeline, all)
+        is_void || entered == self.voters().len() && self.serves(timeline, all)
     }
 
     fn serves(&self, timeline: &Timeline, all: &[Status]) -> bool {
         let serving = all.iter().filter(|it| it.timeline == *timeline && it.serving);
-        serving.count() >= quorum(self.scenario.replicas)
+        serving.count() >= self.voters().quorum()
     }
 
     fn plan_recovery(&mut self, all: &[Status]) -> Option<RecoveryOrder> {
         let used = Vec::from_iter(all.iter().filter(|it| !it.is_blank));
-        let first = used.first().filter(|_| all.len() == self.scenario.replicas)?;
+        let first = used.first().filter(|_| all.len() == self.voters().len())?;
         let (term_max, random) = (all.iter().map(|it| it.term_max).max()?, self.rng.any());
         let branch = |it: &Status| it.timeline.branch(last_block(it), term_max, random);
 

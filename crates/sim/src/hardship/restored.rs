@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_node::Fatal;
 use kestrel_replica::{Event, Restored};
-use kestrel_types::{Executed, ReplicaId, quorum};
+use kestrel_types::{Executed, ReplicaId};
 
 use super::Blow;
 use crate::{
@@ -135,9 +135,9 @@ impl World {
         };
         let plot =
             self.rng.pick(&[Plot::Blink, Plot::Heard, Plot::Unheard, Plot::Unheard, Plot::Counted]);
-        let majority = self.band_around(leader, quorum(self.scenario.replicas));
+        let majority = self.band_around(leader, self.voters().quorum());
         let leads = plot != Plot::Blink && self.rng.chance(0.5);
-        let victim = majority[usize::from(!leads)];
+        let victim = majority[usize::from(!leads) % majority.len()];
         let mut ignorant = Vec::new();
         if matches!(plot, Plot::Unheard | Plot::Counted) {
             ignorant.extend(self.replicas().filter(|id| !majority.contains(id)));

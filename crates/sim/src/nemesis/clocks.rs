@@ -1,6 +1,6 @@
 //! Wall clocks that jump ahead and back, machines whose clocks stand still, and the operator's remedy.
 
-use kestrel_types::{Admin, DATE_JUMP_MAX, Operation, ReplicaId, Timestamp, quorum};
+use kestrel_types::{Admin, DATE_JUMP_MAX, Operation, ReplicaId, Timestamp};
 
 use super::Fault;
 use crate::{
@@ -17,6 +17,7 @@ impl World {
         let counts =
             |id: &ReplicaId| *id == victim || self.machines[id.index()].wall.was_ever_wrong();
         self.replicas().filter(counts).count() <= self.scenario.wrong_clocks_max
+            && (!self.changes_voters() || self.is_always_a_minority(counts))
     }
 
     /// Sets the victim's wall clock, or else pauses its machine with both its clocks until then.
@@ -48,7 +49,8 @@ impl World {
         }
         self.machines[victim.index()].wall = clock;
         // A time source that all machines share.
-        let may_spread = self.scenario.wrong_clocks_max == self.scenario.replicas;
+        let may_spread =
+            !self.changes_voters() && self.scenario.wrong_clocks_max == self.scenario.replicas;
         if may_spread && clock.was_ever_wrong() && self.rng.chance(0.3) {
             self.machines.iter_mut().for_each(|machine| machine.wall = clock);
         }
@@ -77,7 +79,7 @@ impl World {
     /// A bare majority is left alone with wrong clocks, so the right ones cannot outvote them. Some
     /// of it restarts, and forgets what the others' clocks had said. Then the others return.
     pub(super) fn plot_wrong_clocks(&mut self, first: ReplicaId) {
-        let majority = self.band_around(first, quorum(self.scenario.replicas));
+        let majority = self.band_around(first, self.voters().quorum());
         let until = self.now() + ms(2500);
         self.nemesis.plotting_until = until;
         self.partition(&majority, until);

@@ -173,8 +173,7 @@ impl World {
     /// The design holds while no more than a minority of disks went back since all were trusted.
     pub(crate) fn may_set_back(&self, victim: ReplicaId) -> bool {
         let counts = |id: &ReplicaId| *id == victim || self.machines[id.index()].counts_as_lost();
-        self.rescue.is_none()
-            && self.replicas().filter(counts).count() <= self.scenario.replicas / 2
+        self.rescue.is_none() && self.is_always_a_minority(counts)
     }
 
     fn set_back(&mut self, victim: ReplicaId, fault: Fault, death: Death) {

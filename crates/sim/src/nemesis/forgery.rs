@@ -4,7 +4,7 @@
 //! replica must never make or believe one without checking each signature.
 
 use kestrel_replica::{Endpoint, Envelope, Message, Route};
-use kestrel_types::{Certificate, Vote, quorum};
+use kestrel_types::{Certificate, Vote};
 
 use crate::{
     Mark,
@@ -18,7 +18,7 @@ impl World {
         self.nemesis.senders.insert(route.from.replica, route.from.incarnation);
         let forgeries = match message {
             _ if self.nemesis.retired => return,
-            Message::Vote(vote) if self.rng.chance(0.02) => self.impersonate(route.to, *vote),
+            Message::Vote(vote) if self.rng.chance(0.02) => self.impersonate(*route, *vote),
             Message::Heartbeat(heartbeat) if heartbeat.vote.is_some() && self.rng.chance(0.02) => {
                 let mut heartbeat = heartbeat.clone();
                 heartbeat.certificate = heartbeat.vote.map(|vote| self.pad(route.from, vote));
@@ -33,13 +33,12 @@ impl World {
     }
 
     /// The same vote from every replica, of which all but one have not signed it.
-    fn impersonate(&self, to: Endpoint, vote: Vote) -> Vec<Envelope> {
+    fn impersonate(&self, Route { to, epoch, .. }: Route, vote: Vote) -> Vec<Envelope> {
         let senders = self.nemesis.senders.iter();
         let senders = senders.map(|(&replica, &incarnation)| Endpoint { replica, incarnation });
         senders
             .map(|from| {
-                Route { from, to, timeline: Default::default(), epoch: Default::default() }
-                    .carry(Message::Vote(vote))
+                Route { from, to, timeline: Default::default(), epoch }.carry(Message::Vote(vote))
             })
             .collect()
     }
@@ -48,8 +47,8 @@ impl World {
     fn pad(&mut self, voter: Endpoint, Vote { claim, signature }: Vote) -> Certificate {
         let signers = match self.rng.index(3) {
             0 => vec![voter.replica],
-            1 => vec![voter.replica; quorum(self.scenario.replicas)],
-            _ => self.band_around(voter.replica, quorum(self.scenario.replicas)),
+            1 => vec![voter.replica; self.voters().quorum()],
+            _ => self.band_around(voter.replica, self.voters().quorum()),
         };
         Certificate { claim, signatures: signers.into_iter().map(|id| (id, signature)).collect() }
     }

@@ -104,6 +104,11 @@ impl Nemesis {
         self.plotting_until = moment;
     }
 
+    /// Whether it is at work, and not in the middle of a plot.
+    pub(crate) fn is_free(&self, now: Moment) -> bool {
+        !self.retired && now >= self.plotting_until
+    }
+
     pub(crate) fn is_retired(&self) -> bool {
         self.retired
     }
@@ -215,9 +220,11 @@ impl World {
         self.rng.spread(ms(10), self.scenario.outage_max)
     }
 
-    /// `centre`, then random others up to this size.
+    /// `centre`, then random others up to this size, voters first.
     pub(crate) fn band_around(&mut self, centre: ReplicaId, size: usize) -> Vec<ReplicaId> {
-        let others = self.rng.shuffled(self.replicas().filter(|other| *other != centre));
+        let mut others = self.rng.shuffled(self.replicas().filter(|other| *other != centre));
+        let voters = self.voters();
+        others.sort_by_key(|id| !voters.contains(*id));
         [centre].into_iter().chain(others).take(size.max(1)).collect()
     }
 

@@ -1,6 +1,6 @@
 //! Schedules that are known to break protocols of this family.
 
-use kestrel_types::{ReplicaId, quorum};
+use kestrel_types::ReplicaId;
 
 use super::Fault;
 use crate::{
@@ -42,7 +42,7 @@ impl World {
     /// Cuts the leader off with a minority and keeps it busy, so that it builds a long tail.
     pub(super) fn plot_deep_rollback(&mut self) {
         let Some(leader) = self.nemesis.leader else { return };
-        let size = self.rng.index(quorum(self.scenario.replicas));
+        let size = self.rng.index(self.voters().quorum());
         let camp = self.band_around(leader, size);
         self.nemesis.plotting_until = self.now() + ms(1500);
         self.partition(&camp, self.now() + ms(1200));
@@ -72,9 +72,9 @@ impl World {
         }
     }
 
-    pub(super) fn plot_figure_eight(&mut self) {
+    pub(crate) fn plot_figure_eight(&mut self) {
         let Some(leader) = self.nemesis.leader else { return };
-        let camp = self.band_around(leader, quorum(self.scenario.replicas) - 1);
+        let camp = self.band_around(leader, self.voters().quorum() - 1);
         self.nemesis.plotting_until = self.now() + ms(3000);
         self.partition(&camp, self.nemesis.plotting_until);
         self.press(leader);
@@ -91,7 +91,7 @@ impl World {
                     Some(FigureEight::AwaitingHeir { camp, rival: elected });
             }
             Some(FigureEight::AwaitingHeir { camp, rival }) if camp.contains(&elected) => {
-                let convert = self.replicas().find(|id| *id != rival && !camp.contains(id));
+                let convert = self.voters().iter().find(|id| *id != rival && !camp.contains(id));
                 let escort = camp.iter().copied().filter(|id| *id != elected).skip(1);
                 let side: Vec<_> = [elected].into_iter().chain(convert).chain(escort).collect();
                 self.repair_links();
@@ -106,7 +106,7 @@ impl World {
     /// that never heard of them: a majority again, if it were believed.
     pub(super) fn plot_amnesia(&mut self) {
         let Some(leader) = self.nemesis.leader else { return };
-        let majority = self.band_around(leader, quorum(self.scenario.replicas));
+        let majority = self.band_around(leader, self.voters().quorum());
         let (forgetful, fault) = (self.rng.pick(&majority), self.rng.pick(Fault::FORGETTING));
         self.strike(forgetful, Fault::BackUp);
         self.settle_and_forget(&majority, forgetful, fault);
@@ -128,7 +128,7 @@ impl World {
     /// As [amnesia](Self::plot_amnesia), by a return to a host whose boot marker is still valid.
     /// As many replicas as can be spared miss the move.
     pub(super) fn plot_move_and_return(&mut self, mover: ReplicaId) {
-        let informed = self.band_around(mover, quorum(self.scenario.replicas) + 1);
+        let informed = self.band_around(mover, self.voters().quorum() + 1);
         self.nemesis.plotting_until = self.now() + ms(3000);
         self.partition(&informed, self.nemesis.plotting_until);
         self.strike(mover, Fault::MoveAway);
@@ -140,7 +140,7 @@ impl World {
     /// longest. It is at once left alone with the minority.
     pub(super) fn plot_stale_tail(&mut self) {
         let Some(leader) = self.nemesis.leader else { return };
-        let camp = self.band_around(leader, quorum(self.scenario.replicas) - 1);
+        let camp = self.band_around(leader, self.voters().quorum() - 1);
         self.nemesis.plotting_until = self.now() + ms(2000);
         self.partition(&camp, self.nemesis.plotting_until);
         self.keep_busy(leader);
@@ -170,7 +170,7 @@ impl World {
     /// the other signers lose their disks. The keeper then holds the last copy, and is far behind.
     pub(super) fn plot_last_copy(&mut self) {
         let Some(leader) = self.nemesis.leader else { return };
-        let signers = self.band_around(leader, quorum(self.scenario.replicas));
+        let signers = self.band_around(leader, self.voters().quorum());
         let keeper = *signers.last().expect("a majority is not empty");
         // Long enough for the leader to have let go of what the minority lacks.
         let turn = self.now() + self.rng.spread(ms(100), ms(400)) + 2 * self.scenario.delay_max;
@@ -205,7 +205,7 @@ impl World {
             _ if self.now() >= self.nemesis.plotting_until => {}
             Some(Forgetting::Moving(mover)) if mover == trusted => {
                 let leader = self.nemesis.leader.unwrap_or(mover);
-                let mut majority = self.band_around(leader, quorum(self.scenario.replicas));
+                let mut majority = self.band_around(leader, self.voters().quorum());
                 if !majority.contains(&mover) {
                     *majority.last_mut().expect("a majority is not empty") = mover;
                 }

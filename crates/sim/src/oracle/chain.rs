@@ -12,13 +12,15 @@ use std::{
 
 use kestrel_ledger::{FinalState, Ledger};
 use kestrel_types::{
-    Account, AccountId, Admin, Block, BlockId, Claim, ClientId, Digest, Effect, Executed, Header,
-    Height, Operation, Outcome, Place, ReplicaId, Seq, Term, TimelineId, quorum,
+    Account, AccountId, Admin, Block, BlockId, Certificate, Claim, ClientId, Digest, EPOCH_TERMS,
+    Effect, Epoch, Executed, Handover, Header, Height, Operation, Outcome, Place, ReplicaId,
+    ReplicaSet, Seq, Term, TimelineId, Verifier,
 };
 
 use super::time::TimeEffects;
 use crate::{
     Mark, Marks,
+    keys::Keys,
     scenario::CLUSTER,
     violation::{Checked, Promise, ensure},
     workload::ACCOUNTS_MAX,
@@ -31,26 +33,13 @@ pub(crate) fn accounts(state: &FinalState<'_>) -> Accounts {
     std::array::from_fn(|index| state.account(AccountId(index as u64 + 1)))
 }
 
-/// A set of replicas.
-#[derive(Clone, Copy, Default)]
-struct Replicas(u8);
-
-impl Replicas {
-    fn insert(&mut self, replica: ReplicaId) {
-        self.0 |= 1 << replica.0;
-    }
-
-    fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-}
-
 /// A block that some replica has executed.
 struct Candidate {
     executed: Arc<Executed>,
     hash: Digest,
-    executed_by: Replicas,
-    signed_by: Replicas,
+    executed_by: ReplicaSet,
+    /// By the term that the votes name.
+    signed_by: BTreeMap<Term, ReplicaSet>,
 }
 
 /// A final block.
@@ -75,7 +64,8 @@ pub(crate) struct Fate {
 }
 
 pub(crate) struct Chain {
-    quorum: usize,
+    /// They know every epoch that has begun. Their handovers bear no signatures.
+    keys: Keys,
     reference: Ledger,
     /// The height that this cluster began at. Any blocks below it are those of a backup.
     genesis: Height,
@@ -90,11 +80,11 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub(crate) fn new(reference: Ledger, replicas: usize) -> Self {
+    pub(crate) fn new(reference: Ledger, keys: Keys) -> Self {
         let links = vec![Link::of(&reference)];
         let (candidates, fates, retired) = Default::default();
         Self {
-            quorum: quorum(replicas),
+            keys,
             reference,
             genesis: Height(0),
             links,
@@ -121,6 +111,38 @@ impl Chain {
 
     pub(crate) fn height(&self) -> Height {
         self.tip().header.height
+    }
+
+    pub(crate) fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// There are none of an epoch that has not begun.
+    pub(crate) fn voters_of(&self, epoch: Epoch) -> ReplicaSet {
+        self.keys.span(epoch).map(|it| it.voters).unwrap_or_default()
+    }
+
+    pub(crate) fn roster_hash(&self) -> Digest {
+        self.reference.final_state().globals().roster.hash
+    }
+
+    /// The handover with which an epoch began.
+    pub(crate) fn handover_to(&self, epoch: Epoch) -> Option<&Handover> {
+        self.keys.handovers().get(epoch.0.checked_sub(1)? as usize)
+    }
+
+    /// Its block.
+    pub(super) fn closing_before(&self, epoch: Epoch) -> Option<&Arc<Executed>> {
+        self.block(self.handover_to(epoch)?.header.height)
+    }
+
+    /// Whether a block was cut above a closing one by the old epoch's leader. Execution may have reached it
+    /// before the replica saw that, and its result is then thrown away.
+    pub(crate) fn is_void(&self, header: &Header) -> bool {
+        header.epoch > Epoch::FIRST
+            && self
+                .handover_to(header.epoch)
+                .is_none_or(|it| header.term.0 < it.header.term.0 + EPOCH_TERMS)
     }
 
     pub(crate) fn genesis(&self) -> Height {
@@ -185,7 +207,7 @@ impl Chain {
             rivals.len() - 1
         });
         let known = &mut rivals[index];
-        known.executed_by.insert(replica);
+        known.executed_by.set(replica, true);
         ensure!(known.executed.block == executed.block, OneOrder, "two blocks are {height}@{term}");
         ensure!(
             (known.executed.header, &known.executed.effects)
@@ -211,8 +233,21 @@ impl Chain {
     ) -> Checked {
         let mut rivals = self.candidates.get_mut(&claim.block.height).into_iter().flatten();
         let candidate = rivals.find(|it| it.hash == claim.header).expect("it was executed");
-        candidate.signed_by.insert(voter);
-        if candidate.signed_by.len() < self.quorum {
+        let header = candidate.executed.header;
+        let is_own_term = claim.block.term == header.term;
+        let is_allowed = is_own_term || candidate.executed.next_roster().is_some();
+        let signers = candidate.signed_by.entry(claim.block.term).or_default();
+        signers.set(voter, true);
+        let (signers, voters) = (signers.len(), self.voters_of(header.epoch));
+        ensure!(
+            is_allowed && voters.contains(voter) && !self.is_void(&header),
+            OneOrder,
+            "replica {voter} has no vote on {claim:?}"
+        );
+        if signers >= voters.quorum() && !is_own_term {
+            marks.hit(Mark::ClosedByClosingVotes);
+        }
+        if signers < voters.quorum() {
             return Ok(());
         }
         let (mut height, mut hash, mut ancestry) = (claim.block.height, claim.header, Vec::new());
@@ -266,8 +301,21 @@ impl Chain {
         ensure!(balances == link.balances(), AtMostOnce, "the balances after {id:?} do not add up");
         self.links.push(link);
 
+        if let Some(roster) = executed.next_roster() {
+            let certificate = Certificate {
+                claim: Claim::closing(&executed.header, term),
+                signatures: Vec::new(),
+            };
+            let state = self.reference.final_state().globals_proof();
+            let handover = Handover::new(executed.header, &state, certificate, roster.clone());
+            self.keys = self.keys.through([self.keys.handovers(), &[handover]].concat());
+        }
+        let quorum = self.voters_of(executed.header.epoch).quorum();
         let mut losers = self.candidates[&id.height].iter().filter(|it| it.executed.block.id != id);
-        if losers.any(|loser| loser.executed_by.len() >= self.quorum) {
+        if losers.clone().any(|loser| loser.executed.next_roster().is_some()) {
+            marks.hit(Mark::ClosingRolledBack);
+        }
+        if losers.any(|loser| loser.executed_by.len() >= quorum) {
             marks.hit(Mark::FigureEight);
         }
         Ok(())

@@ -17,9 +17,18 @@ use crate::{
 impl World {
     /// A replica that is trusted again must hold every final block that it ever vouched for.
     pub(super) fn check_return(&mut self, replica: ReplicaId, by: TrustedBy) -> Checked {
-        self.process(replica).trusted = true;
-        let term = self.process(replica).sealed_in;
+        let process = self.process(replica);
+        (process.trusted, process.may_answer) = (true, true);
+        let (term, epoch) = (process.sealed_in, process.epoch);
+        if self.has_forgotten_an_epoch(replica) {
+            return Ok(());
+        }
         let machine = &mut self.machines[replica.index()];
+        machine.word.trusted_in = epoch;
+        // Until its peers have checked it, such a process goes on as if it had forgotten nothing.
+        if by == TrustedBy::ClosingBlock && machine.is_memory_in_doubt() {
+            return Ok(());
+        }
         match by {
             TrustedBy::BootMarker => self.marks.hit(Mark::TrustedByWitness),
             TrustedBy::Barrier => self.marks.hit(Mark::TrustedByBarrier),
@@ -58,7 +67,8 @@ impl World {
     /// it left behind before it was trusted on another host.
     pub(super) fn check_seal(&mut self, replica: ReplicaId) -> Checked {
         let disk_state = self.status(replica).expect("it is running").disk_state;
-        let was_superseded = self.machines[replica.index()].take_superseded();
+        let was_superseded = !self.has_forgotten_an_epoch(replica)
+            && self.machines[replica.index()].take_superseded();
         ensure!(
             !was_superseded || disk_state != DiskState::Current,
             ComingBack,
@@ -71,7 +81,9 @@ impl World {
     /// disk is sound must have left that term.
     fn check_fence(&self, caller: ReplicaId) -> Checked {
         let fenced = self.machines[caller.index()].word.votes.iter().map(|it| it.block.term).max();
-        let sound = self.machines.iter().filter(|machine| !machine.counts_as_lost());
+        let epoch = self.machine(caller).process.as_ref().expect("it is running").epoch;
+        let voters = self.chain.voters_of(epoch).iter().map(|id| self.machine(id));
+        let sound = voters.filter(|machine| !machine.counts_as_lost());
         let lowest = sound.flat_map(|machine| &machine.process).map(|process| process.term).min();
         ensure!(
             lowest.is_none_or(|lowest| Some(lowest) > fenced),
@@ -138,7 +150,8 @@ impl World {
     pub(super) fn check_memory_of_votes(&self, replica: ReplicaId) -> Checked {
         let status = self.status(replica).expect("it is running");
         let votes = self.machines[replica.index()].word.votes.iter();
-        let signed = votes.filter(|claim| self.chain.is_final(claim)).map(|claim| claim.block);
+        let votes = votes.filter(|claim| self.chain.is_final(claim));
+        let signed = votes.filter_map(|claim| Some(self.chain.header(claim.block.height)?.id()));
         // Figure 8: a leader may replace a block that is not final yet, and a later one revive it.
         // That takes a term between the block's own and the one that made it final.
         let was_safe = |block: &BlockId| {

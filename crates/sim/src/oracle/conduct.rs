@@ -7,7 +7,7 @@ use kestrel_replica::{
     ElectionVote, Envelope, Event, ExecutionJob, LogJob, Message, Notice, RaftKind, RaftMessage,
     RecoveryRound, SnapshotJob, SpreadStep, Standing, Status,
 };
-use kestrel_types::{BlockId, Claim, Height, Record, ReplicaId, Term, codec, quorum};
+use kestrel_types::{BlockId, Claim, Epoch, Height, Record, ReplicaId, ReplicaRole, Term, codec};
 
 use crate::{
     Mark,
@@ -34,6 +34,8 @@ pub(crate) struct Word {
     pub(super) pre_voted: Term,
     /// The highest term that it has been in, on any disk.
     pub(super) term_max: Term,
+    /// The last epoch in which it has been trusted, on any disk.
+    pub(super) trusted_in: Epoch,
     terms_led: Vec<Term>,
 }
 
@@ -110,6 +112,10 @@ impl World {
                     return Ok(());
                 }
                 self.chain.learn(replica, executed)?;
+                if self.chain.is_void(&executed.header) {
+                    return Ok(());
+                }
+                self.ambush_closing(replica, executed);
                 self.check_can_run(replica, executed.header.rules, &executed.header)?;
                 self.check_activations(executed)?;
                 self.check_date(executed)?;
@@ -139,6 +145,12 @@ impl World {
                     "replica {replica} gave up blocks for no reason"
                 );
                 machine.custody = Default::default();
+            }
+            Work::Log(LogWork::Job(LogJob::Trust(_)))
+                if self.status(replica).is_some_and(|it| it.role == ReplicaRole::Observer) =>
+            {
+                self.process(replica).may_answer = true;
+                self.machines[replica.index()].note_current();
             }
             Work::Log(LogWork::Job(LogJob::Trust(_))) => {
                 let process = self.process(replica);
@@ -170,14 +182,14 @@ impl World {
             return Promise::OnlyFinal
                 .broken(format!("block {height} is acknowledged, but not final"));
         };
-        let header = codec::encode(header);
+        let (voters, header) = (self.chain.voters_of(header.epoch), codec::encode(header));
         let holds = |machine: &&Machine| {
             machine.counts_as_lost()
                 || machine.disk.holds_durably(&header)
                 || height < self.chain.floor()
         };
-        let needed = quorum(self.scenario.replicas);
-        let holders = self.machines.iter().filter(holds).take(needed).count();
+        let needed = voters.quorum();
+        let holders = voters.iter().map(|id| self.machine(id)).filter(holds).take(needed).count();
         ensure!(holders == needed, Durable, "block {height} is acknowledged from {holders} disks");
         Ok(())
     }
@@ -229,6 +241,10 @@ impl World {
         {
             self.haunt(replica);
         }
+        // A message that has waited for a sync may leave after its sender has entered the next epoch.
+        if envelope.route.epoch < self.process(replica).epoch {
+            return Ok(());
+        }
         if let Message::Heartbeat(heartbeat) = &envelope.message
             && let Some(pre_vote) = heartbeat.pre_vote
         {
@@ -245,9 +261,18 @@ impl World {
             return Ok(());
         };
         // A recovery round voids a forgotten vote only up to the term after the highest that it finds.
-        let near = self.machines.iter().filter(|it| it.word.term_max.next() >= *term).count();
+        let voters = self.chain.voters_of(envelope.route.epoch);
+        let first = self
+            .chain
+            .handover_to(envelope.route.epoch)
+            .map(|it| it.first_term())
+            .unwrap_or_default();
+        let near = voters
+            .iter()
+            .filter(|id| self.machine(*id).word.term_max.max(first).next() >= *term)
+            .count();
         ensure!(
-            near >= quorum(self.scenario.replicas),
+            near >= voters.quorum(),
             OneOrder,
             "replica {replica} voted in term {term}, and only {near} had reached the one before"
         );
@@ -271,6 +296,11 @@ impl World {
             Notice::Leader { leader, term } if leader == replica => {
                 self.on_elected(leader);
                 return self.check_election(leader, term);
+            }
+            Notice::EnteredEpoch(epoch) => return self.check_entry(replica, epoch),
+            Notice::EpochClosed(closed) => {
+                self.ambush_handover(replica, Epoch(closed.0 + 1));
+                return Ok(());
             }
             Notice::RecoveryRound => {
                 self.haunt(replica);

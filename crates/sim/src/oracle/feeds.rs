@@ -200,13 +200,17 @@ impl World {
     fn check_proof(&mut self, whole: Receipt) -> Checked {
         let redacted = whole.clone().redacted(|transfer| transfer.amount.0.is_multiple_of(2));
         let mut receipt = if self.rng.chance(0.5) { whole } else { redacted };
-        let verdict = receipt.verify(&*self.keys).map(drop);
+        let verdict = receipt.verify(self.chain.keys()).map(drop);
         ensure!(verdict.is_ok(), Durable, "{verdict:?} for {receipt:?}");
         receipt.outcome = match receipt.outcome {
             Outcome::Settled => Outcome::Refused(Refusal::InsufficientFunds),
             Outcome::Refused(_) => Outcome::Settled,
         };
-        ensure!(receipt.verify(&*self.keys).is_err(), Durable, "the false {receipt:?} verifies");
+        ensure!(
+            receipt.verify(self.chain.keys()).is_err(),
+            Durable,
+            "the false {receipt:?} verifies"
+        );
         self.marks.hit(Mark::ReceiptVerified);
         Ok(())
     }

@@ -148,6 +148,6 @@ impl World {
     }
 
     fn proves(&self, finality: &Finality, header: &Header) -> bool {
-        finality.header == *header && finality.verify(&*self.keys).is_ok()
+        finality.header == *header && finality.verify(self.chain.keys()).is_ok()
     }
 }

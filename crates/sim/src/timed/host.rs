@@ -146,6 +146,10 @@ impl Cluster {
             Command::Execute(ExecutionJob::Finalize(blocks)) => {
                 self.members.port(ReplicaId(id as u8)).on_final(self.now, &blocks)
             }
+            Command::Execute(ExecutionJob::ProveGlobals(height)) => {
+                let proof = self.results.closings[&site.headers[height.0 as usize].id()];
+                self.tell(id, Event::GlobalsProved(Box::new(proof)));
+            }
             Command::Archive(job) => self.archive(id, job),
             Command::Snapshot(SnapshotJob::Fetch(..)) => {
                 self.tell(id, Event::SnapshotFetched(None))

@@ -21,8 +21,8 @@ use kestrel_replica::{
     CallId, Clock, Event, Freshness, Listener, Notice, Reply, Retry, Status, Tuning,
 };
 use kestrel_types::{
-    AccountId, Amount, Batch, ClientId, KeyId, MemberId, Operation, ReplicaId, Request, Seq,
-    TimelineId, Transfer,
+    AccountId, Admin, Amount, Batch, ClientId, Epoch, KeyId, MemberId, Operation, ReplicaId,
+    ReplicaRole, Request, Roster, Seq, TimelineId, Transfer,
 };
 use kestrel_wan::Delays;
 
@@ -32,6 +32,7 @@ pub use crate::cpu::Costs;
 use crate::{
     cpu::{Cpu, Thread},
     event_queue::EventQueue,
+    keys::Keys,
     members::Members,
     rng::{Rng, ms},
 };
@@ -49,6 +50,8 @@ pub struct Setup {
     /// Sends the replicas' messages in packets, through the production transport. Such a network
     /// loses only what [`Packets`] says: no site of it can be cut off.
     pub packets: Option<Packets>,
+    /// How many of them are not among the founding voters, and observe.
+    pub observers: usize,
     /// What work costs.
     pub costs: Costs,
     /// How many cores each replica has.
@@ -72,6 +75,7 @@ impl Default for Setup {
             tuning,
             delays: Delays::reference(),
             packets: None,
+            observers: 0,
             costs,
             cores: u32::from(u8::MAX),
             members: 0,
@@ -128,7 +132,7 @@ impl Cluster {
     /// A new cluster that has had time to place its leader, and whose members are connected.
     pub fn with(setup: Setup) -> Self {
         let (replicas, costs) = (setup.delays.sites(), setup.costs);
-        let site = |id| Site::new(id, replicas, &setup.tuning, costs.execute);
+        let site = |id| Site::new(id, replicas - setup.observers, &setup.tuning, costs.execute);
         let mut cluster = Self {
             now: Duration::ZERO,
             sites: (0..replicas as u8).map(site).collect(),
@@ -226,6 +230,21 @@ impl Cluster {
             annex: Default::default(),
         };
         self.submit_batch(site, &batch)
+    }
+
+    /// Gives every replica its key for the next epoch, and returns the order that makes these sites its voters.
+    pub fn prepare_roster(&mut self, voters: &[usize]) -> Operation {
+        let last = (0..self.sites.len()).map(|site| self.status(site).epoch.0).max();
+        let (epoch, keys) = (Epoch(last.unwrap_or(0) + 1), Keys::new(Default::default(), 1, false));
+        let mut roster = Roster { epoch, ..Roster::default() };
+        for site in 0..self.sites.len() {
+            let role =
+                if voters.contains(&site) { ReplicaRole::Voter } else { ReplicaRole::Observer };
+            let entry = keys.entry(ReplicaId(site as u8), epoch.0 as u8, role);
+            self.tell(site, Event::NextKey(entry.key.clone()));
+            roster.replicas.insert(ReplicaId(site as u8), entry);
+        }
+        Operation::Admin(Admin::SetRoster { roster }.into())
     }
 
     /// Gives a replica a read, and returns the index of the call.

@@ -4,11 +4,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Tuning, Unresolved};
 use kestrel_types::{
-    Claim, DiskState, FinalBlock, Generations, HardState, Header, Incarnation, ReplicaId,
-    ReplicaSet, Signature, Verifier,
+    DiskState, FinalBlock, Generations, HardState, Header, Incarnation, ReplicaId,
 };
 
-use crate::{event_queue::Moment, rng::us};
+use crate::{event_queue::Moment, keys::Keys, rng::us};
 
 /// A replica and its machine.
 pub struct Site {
@@ -62,19 +61,6 @@ pub struct Site {
     pub(super) unresolved: VecDeque<Unresolved>,
 }
 
-/// Takes every signature for good. Forged ones are the fault simulator's business.
-struct Credulous(usize);
-
-impl Verifier for Credulous {
-    fn voters(&self) -> ReplicaSet {
-        ReplicaSet::first(self.0)
-    }
-
-    fn is_signed(&self, _: &Claim, _: ReplicaId, _: &Signature) -> bool {
-        true
-    }
-}
-
 impl Site {
     /// Queues bytes for the uplink, and says when the last of them will have left.
     pub(super) fn send(&mut self, now: Duration, bytes: usize) -> Duration {
@@ -97,13 +83,15 @@ impl Site {
     }
 
     pub(super) fn new(id: u8, replicas: usize, tuning: &Tuning, request_time: Duration) -> Self {
+        let keys = Keys::new(Default::default(), replicas, false);
         let config = Config {
+            verifier: Arc::new(keys.clone()),
             id: ReplicaId(id),
             incarnation: Incarnation(100 + u64::from(id)),
             entropy: [id; 32],
             supported_rules: Default::default(),
-            signer: Box::new(|_, _| Some(Signature::from_bytes(&[0; 64]))),
-            verifier: Arc::new(Credulous(replicas)),
+            signer: Box::new(move |claim, key| Some(keys.sign_with(claim, ReplicaId(id), key?))),
+
             tuning: tuning.clone(),
         };
         let recovered = Recovered {

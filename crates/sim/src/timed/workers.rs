@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kestrel_replica::{Command, Event, Reply, Retry, Unresolved};
 use kestrel_types::{
-    Answer, Block, BlockId, ClientId, Digest, Effect, Executed, Header, Outcome, Place, Seq,
+    Answer, Block, BlockId, ClientId, Digest, Effect, Executed, Globals, GlobalsProof, Header,
+    Outcome, Place, RosterId, Seq,
 };
 
 use super::{Cluster, host::Happening};
@@ -19,6 +20,8 @@ pub(super) const UNCOUNTED: u64 = 0;
 #[derive(Default)]
 pub(super) struct Results {
     executed: BTreeMap<BlockId, Arc<Executed>>,
+    /// The state after each block that closes an epoch.
+    pub(super) closings: BTreeMap<BlockId, GlobalsProof>,
     /// The block that each number was first used in. Clients count from 0.
     used: BTreeMap<ClientId, Vec<Option<BlockId>>>,
 }
@@ -41,9 +44,13 @@ impl Results {
             time: body.time.max(parent.time),
             requests_total: parent.requests_total + effects.len() as u64,
             state: Digest::default(),
+            epoch: self
+                .closings
+                .get(&parent.id())
+                .map_or(parent.epoch, |it| it.globals.roster.epoch),
             ..*parent
         };
-        let executed = Arc::new(Executed {
+        let mut executed = Arc::new(Executed {
             block,
             body,
             header,
@@ -52,6 +59,17 @@ impl Results {
             openings: Vec::new(),
             events: Vec::new(),
         });
+        if let Some(roster) = executed.next_roster() {
+            let roster = RosterId { epoch: roster.epoch, hash: roster.hash() };
+            let (tables, balances) = Default::default();
+            let proof = GlobalsProof {
+                globals: Globals { roster, ..Globals::default() },
+                tables,
+                balances,
+            };
+            Arc::make_mut(&mut executed).header.state = proof.state();
+            self.closings.insert(id, proof);
+        }
         self.executed.entry(id).or_insert(executed).clone()
     }
 

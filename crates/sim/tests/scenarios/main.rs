@@ -2,6 +2,7 @@
 //! same on any machine. Safety under random faults is the simulator's business.
 
 mod batching;
+mod epochs;
 mod failover;
 mod flow;
 mod isolation;
