@@ -103,6 +103,9 @@ pub struct Status {
     pub waiting_for: Vec<ReplicaId>,
     /// The rules that it and each live peer can run.
     pub support: Support,
+    /// The rules that it can run itself.
+    #[serde(skip)]
+    pub supported_rules: kestrel_types::RulesSet,
     /// Whether it knows that some replica has joined the cluster. An empty disk learns that from
     /// the first peer that does.
     pub bootstrapped: bool,
