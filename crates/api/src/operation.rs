@@ -4,10 +4,10 @@
 //! the ledger refuses it, and the refusal has a place in the log.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId,
-    Identified, InvalidPaymentId, InvalidReason, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation,
-    PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request, RulesVersion, Seq, TEXT_BYTES_MAX,
-    Timestamp, Transfer, Withdrawal,
+    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Balance, BusinessDate, Confirm, Currency, Height,
+    Hold, HoldId, Identified, InvalidDate, InvalidPaymentId, InvalidReason, KeyId,
+    LINKED_TRANSFERS_MAX, MemberId, Operation, PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request,
+    RulesVersion, Seq, Settlement, TEXT_BYTES_MAX, Timestamp, Transfer, Withdrawal,
 };
 
 use crate::{
@@ -24,6 +24,11 @@ pub fn requests(requests: Vec<pb::Request>) -> Result<Vec<Request>, Invalid> {
         return Err(REQUEST_COUNT);
     }
     requests.into_iter().map(Request::try_from).collect()
+}
+
+/// Checks and converts the date of a business day.
+pub fn business_date(text: &str) -> Result<BusinessDate, Invalid> {
+    text.parse().map_err(|InvalidDate| Invalid(InvalidDate::ADVICE))
 }
 
 pub(crate) fn text(text: String) -> Result<Box<str>, Invalid> {
@@ -242,6 +247,16 @@ impl From<&Admin> for pb::Admin {
             Admin::SetBlocked { account, debits, credits } => {
                 Command::SetBlocked(pb::SetBlocked { account: account.0, debits, credits })
             }
+            Admin::CloseDay { date } => Command::CloseDay(pb::CloseDay { date: date.to_string() }),
+            Admin::RecordSettlement { settlement: ref it } => {
+                Command::RecordSettlement(pb::RecordSettlement {
+                    member: it.member.0,
+                    currency: it.currency.to_string(),
+                    date: it.date.to_string(),
+                    amount: it.amount.0,
+                    reference: it.reference.to_string(),
+                })
+            }
             Admin::SetOfferLimit { member: MemberId(member), offers_max } => {
                 Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max })
             }
@@ -324,6 +339,16 @@ impl TryFrom<pb::Admin> for Admin {
             Command::SetOverdraft(pb::SetOverdraft { account, limit }) => {
                 Self::SetOverdraft { account: AccountId(account), limit: Amount(limit) }
             }
+            Command::CloseDay(it) => Self::CloseDay { date: business_date(&it.date)? },
+            Command::RecordSettlement(it) => Self::RecordSettlement {
+                settlement: Settlement {
+                    member: MemberId(it.member),
+                    currency: currency(&it.currency)?,
+                    date: business_date(&it.date)?,
+                    amount: Balance(it.amount),
+                    reference: text(it.reference)?,
+                },
+            },
             Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max }) => {
                 Self::SetOfferLimit { member: MemberId(member), offers_max }
             }

@@ -244,6 +244,19 @@ fn requests() -> Vec<(&'static str, u64, Operation)> {
         ),
         ("an acceptance that cannot be paid", 2, accept(4)),
         admin("a limit on offers", Admin::SetOfferLimit { member: payer, offers_max: 7 }),
+        admin("the close of a day", Admin::CloseDay { date: BusinessDate(20_849) }),
+        admin(
+            "a settlement",
+            Admin::RecordSettlement {
+                settlement: Settlement {
+                    member: payer,
+                    currency: Currency::EUR,
+                    date: BusinessDate(20_849),
+                    amount: Balance(-7),
+                    reference: "RTGS-9".into(),
+                },
+            },
+        ),
         admin("a new member", Admin::AddMember { member, name: "Third Bank".into() }),
         admin("a new key", Admin::AddKey { member, key, hash: Digest([0xab; 32]) }),
         admin("a revocation", Admin::RevokeKey { member, key }),

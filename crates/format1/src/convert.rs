@@ -62,6 +62,7 @@ impl OldLedger {
             currencies: Currencies::default(),
             openings: Vec::new(),
             events: Vec::new(),
+            close: None,
         };
         executed.header.requests_root = executed.request_tree().root();
         // Elapsed time starts at the last date. So each hold keeps its expiry as a number, and has
@@ -97,7 +98,7 @@ impl OldLedger {
         }
         for &rows::Position { member, currency, net_debit, held, cap } in &self.positions.rows {
             let (net_debit, held) = (Balance(net_debit), Amount(held as u64));
-            import.position(member, kestrel_ledger::Position { currency, net_debit, held, cap });
+            import.position(member, currency, net_debit, held, cap);
         }
         for &rows::Supply { currency, money, credit } in &self.supplies.rows {
             import.supply(currency, Amount(money as u64), Amount(credit as u64));

@@ -3,12 +3,12 @@
 use std::ops::RangeInclusive;
 
 use kestrel_types::{
-    Account, AccountId, Amount, ClientId, Credential, Currency, Digest, Elapsed, Globals, Header,
-    HoldId, Identity, KeyId, MemberId, MemberLimits, Policy, Seq,
+    Account, AccountId, Amount, Balance, ClientId, Credential, Currency, Digest, Elapsed, Globals,
+    Header, HoldId, Identity, KeyId, LastClose, MemberId, MemberLimits, Policy, Seq,
 };
 
 use crate::{
-    GenesisError, Ledger, Limits, Options, Position,
+    GenesisError, Ledger, Limits, Options,
     digest::GenesisParams,
     rows::{AccountRow, HoldRow, RangeRow, RetirementRow},
     state::State,
@@ -70,12 +70,19 @@ impl Import {
     }
 
     /// Sets a member's position in one currency.
-    pub fn position(&mut self, member: MemberId, position: Position) {
-        let slot = self.state.position(member, position.currency);
+    pub fn position(
+        &mut self,
+        member: MemberId,
+        currency: Currency,
+        net_debit: Balance,
+        held: Amount,
+        cap: Option<Amount>,
+    ) {
+        let slot = self.state.position(member, currency);
         let row = self.state.positions.edit(slot);
-        (row.net_debit, row.held) = (position.net_debit.0, position.held.0 as i64);
-        row.set_cap(position.cap);
-        self.fund(slot, position.net_debit.0);
+        (row.net_debit, row.held) = (net_debit.0, held.0 as i64);
+        row.set_cap(cap);
+        self.state.books.edit(slot).opening.net_debit = net_debit;
     }
 
     /// Sets the sums of a currency's balances and of its overdraft limits.
@@ -92,16 +99,10 @@ impl Import {
             let empty =
                 AccountRow::empty(id, owner, currency, self.state.position(owner, currency));
             let (balance, held, overdraft) = (balance.0, held.0 as i64, overdraft.0 as i64);
-            self.fund(empty.position, balance);
+            self.state.books.edit(empty.position).opening.balance.0 += balance;
             let row = AccountRow { status, balance, held, overdraft, ..empty };
             self.state.accounts.unopened(0).push(row);
         }
-    }
-
-    /// The whole sum fits, but a part of it need not.
-    fn fund(&mut self, book: Slot, amount: i64) {
-        let funded = &mut self.state.books.edit(book).funded;
-        *funded = funded.wrapping_add(amount);
     }
 
     /// Adds a hold, which its payer and its member's position already count.
@@ -134,13 +135,15 @@ impl Import {
         self.state.edit_member(client.member).ranges += 1;
     }
 
-    /// The ledger, final at `header` with its `state` filled in.
+    /// The ledger, final at `header` with its `state` filled in. Its first business day begins after that block.
     pub fn finish(
         self,
         header: Header,
         globals: Globals,
         options: Options,
     ) -> Result<Ledger, GenesisError> {
+        let last_close = LastClose { height: header.height, ..LastClose::default() };
+        let globals = Globals { last_close, ..globals };
         Ledger::from_rows(header, self.params, globals, self.state, options)
     }
 }

@@ -3,12 +3,14 @@
 //! Every payment between members changes two positions, so a position is one cache line and one block of
 //! BLAKE3. All that payments do not need is in the member's book.
 
-use kestrel_types::{Amount, Currency, MemberId};
+use std::collections::BTreeMap;
+
+use kestrel_types::{Amount, Balance, Currency, DayPosition, MemberId, PositionTotals, Turnover};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     rows::leaf,
-    storage::{Hashed, Row},
+    storage::{Hashed, Index, Row, Slot},
 };
 
 /// The bits of [`PositionRow::sent`] that hold the sum. The other 40 count a day of 12 million payments a second.
@@ -20,7 +22,7 @@ const SUM_BITS: u32 = 88;
 pub(crate) struct PositionRow {
     pub(crate) member: MemberId,
     pub(crate) currency: Currency,
-    /// What it has paid them, less what they have paid it.
+    /// What it has paid them, less what they have paid it, less its settlements.
     pub(crate) net_debit: i64,
     /// What it holds for them.
     pub(crate) held: i64,
@@ -91,33 +93,72 @@ impl Row for PositionRow {
     }
 }
 
-/// What no payment changes of a member's totals in one currency.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// What no payment changes of a member's totals in one currency: how the open day began, and what
+/// has happened in it besides payments.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BookRow {
     pub(crate) member: MemberId,
     pub(crate) currency: Currency,
-    /// The sum of its balances, plus its net debit. A payment changes those two by opposite amounts.
-    pub(crate) funded: i64,
+    pub(crate) opening: PositionTotals,
+    /// The position's counters at the opening. So a close writes to no position.
+    sent: u128,
+    received: u64,
+    pub(crate) issued: i64,
+    pub(crate) withdrawn: i64,
+    /// Zero until the settlement of the last close is recorded.
+    pub(crate) settled: i64,
 }
 
 impl BookRow {
-    pub(crate) fn empty(member: MemberId, currency: Currency) -> Self {
-        Self { member, currency, funded: 0 }
+    /// That of a day which begins at this position.
+    pub(crate) fn opening_at(position: &PositionRow, balance: Balance) -> Self {
+        let PositionRow { member, currency, net_debit, sent, received, .. } = *position;
+        let opening = PositionTotals { balance, net_debit: Balance(net_debit) };
+        Self { member, currency, opening, sent, received, issued: 0, withdrawn: 0, settled: 0 }
+    }
+
+    /// What the member has paid others in the open day, less what they have paid it.
+    fn net_sent(&self, position: &PositionRow) -> i128 {
+        i128::from(position.net_debit) - i128::from(self.opening.net_debit.0 - self.settled)
     }
 
     /// The sum of the balances of the member's accounts.
     pub(crate) fn balance(&self, position: &PositionRow) -> i64 {
-        self.funded - position.net_debit
+        let funded = i128::from(self.opening.balance.0) + i128::from(self.issued - self.withdrawn);
+        (funded - self.net_sent(position)) as i64
+    }
+
+    /// The open day so far.
+    pub(crate) fn day(&self, position: &PositionRow) -> DayPosition {
+        let sent = position.sent.wrapping_sub(self.sent);
+        let sent = Turnover { count: (sent >> SUM_BITS) as u64, sum: sent % (1 << SUM_BITS) };
+        let received = Turnover {
+            count: position.received.wrapping_sub(self.received),
+            sum: sent.sum.wrapping_add_signed(-self.net_sent(position)),
+        };
+        let (balance, net_debit) = (Balance(self.balance(position)), Balance(position.net_debit));
+        DayPosition {
+            member: self.member,
+            currency: self.currency,
+            opening: self.opening,
+            sent,
+            received,
+            issued: Amount(self.issued as u64),
+            withdrawn: Amount(self.withdrawn as u64),
+            settled: Balance(self.settled),
+            closing: PositionTotals { balance, net_debit },
+            held: Amount(position.held as u64),
+        }
     }
 }
 
 impl Row for BookRow {
     type Key = (MemberId, Currency);
-    type Index = Hashed<Self::Key>;
-    type Leaf = [u8; 64];
+    type Index = BookIndex;
+    type Leaf = [u8; 128];
 
     fn blank() -> Self {
-        Self::empty(MemberId(0), Currency::EUR)
+        Self::opening_at(&PositionRow::blank(), Balance(0))
     }
 
     fn key(&self) -> Self::Key {
@@ -125,6 +166,35 @@ impl Row for BookRow {
     }
 
     fn leaf(&self) -> Self::Leaf {
-        leaf([self.member.0, self.funded as u64], &self.currency.letters())
+        let Self { member, currency, opening, sent, received, issued, withdrawn, settled } = *self;
+        let [balance, net_debit, issued, withdrawn, settled] =
+            [opening.balance.0, opening.net_debit.0, issued, withdrawn, settled]
+                .map(i64::cast_unsigned);
+        let (low, high) = (sent as u64, (sent >> 64) as u64);
+        leaf(
+            [member.0, balance, net_debit, low, high, received, issued, withdrawn, settled],
+            &currency.letters(),
+        )
+    }
+}
+
+/// Finds all of a member's books, and so its positions.
+#[derive(Default)]
+pub(crate) struct BookIndex(BTreeMap<MemberId, Vec<Slot>>);
+
+impl BookIndex {
+    /// Their slots, rising.
+    pub(crate) fn of(&self, member: MemberId) -> &[Slot] {
+        self.0.get(&member).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl Index<(MemberId, Currency)> for BookIndex {
+    fn insert(&mut self, (member, _): (MemberId, Currency), slot: Slot) {
+        self.0.entry(member).or_default().push(slot);
+    }
+
+    fn remove(&mut self, (member, _): (MemberId, Currency), slot: Slot) {
+        self.0.entry(member).or_default().retain(|it| *it != slot);
     }
 }

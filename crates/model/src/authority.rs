@@ -65,7 +65,10 @@ impl Model {
         let is_routine = matches!(
             admin,
             Some(OpenAccount { .. } | SetFrozen { .. } | CloseAccount { .. } | SetLimits { .. })
-        ) || matches!(admin, Some(SetBlocked { .. } | SetOfferLimit { .. }));
+        ) || matches!(
+            admin,
+            Some(SetBlocked { .. } | SetOfferLimit { .. } | CloseDay { .. })
+        );
         match (role, sender.member.0) {
             (Role::Read, _) => false,
             _ if resigns => true,

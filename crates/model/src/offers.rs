@@ -92,6 +92,12 @@ impl Model {
         due.iter().take(4096).map(expire).collect()
     }
 
+    /// The payer, id and payee of each offer that can still be answered.
+    pub fn open_offers(&self) -> Vec<(MemberId, PaymentId, MemberId)> {
+        let open = self.offers.iter().filter(|it| it.expires > self.globals.elapsed.0);
+        open.map(|it| (it.payer, it.id, it.payee)).collect()
+    }
+
     /// The numbers and the bytes of each row.
     pub(crate) fn offer_rows(&self) -> impl Iterator<Item = ([u64; 7], Vec<u8>)> {
         let slot = |id| self.accounts.iter().take_while(|one| one.id != id).count() as u64;

@@ -138,6 +138,10 @@ impl Model {
             let tally = if sign < 0 { &mut position.sent } else { &mut position.received };
             if is_external {
                 *tally = (tally.0 + 1, tally.1 + u128::from(transfer.amount.0));
+                let today =
+                    if sign < 0 { &mut position.today.sent } else { &mut position.today.received };
+                today.count += 1;
+                today.sum += u128::from(transfer.amount.0);
             }
         }
     }
@@ -189,6 +193,7 @@ impl Model {
         ])?;
         self.edit(account).balance.0 -= amount.0 as i64;
         *self.money(old.currency) -= sum;
+        self.position(sender, old.currency).today.withdrawn.0 += amount.0;
         *self.retired.entry(old.currency).or_default() += sum;
         self.event = Some(LedgerEvent {
             index: 0,
@@ -249,6 +254,7 @@ impl Model {
                 ])?;
                 self.edit(account).balance.0 += amount.0 as i64;
                 *self.money(old.currency) += i128::from(amount.0);
+                self.position(old.owner, old.currency).today.issued.0 += amount.0;
             }
             Admin::SetOverdraft { account, limit } => {
                 let old = self.unclosed(account)?;
@@ -297,6 +303,8 @@ impl Model {
                 ])?;
                 self.header.next_rules = rules;
             }
+            Admin::CloseDay { date } => self.close_day(date)?,
+            Admin::RecordSettlement { ref settlement } => self.record_settlement(settlement)?,
             Admin::ConfirmDate { date } => self.globals.confirmed_date = date,
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
             Admin::SetOfferLimit { member, offers_max } => {
@@ -366,7 +374,7 @@ impl Model {
         self.account(id).filter(|account| account.owner == member)
     }
 
-    fn would_overflow(&self, currency: Currency, more: i128) -> bool {
+    pub(crate) fn would_overflow(&self, currency: Currency, more: i128) -> bool {
         let funds = |one: &Account| i128::from(one.balance.0) + i128::from(one.overdraft.0);
         self.total(currency, funds) + self.retired(currency) + more > i64::MAX.into()
     }

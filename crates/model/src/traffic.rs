@@ -127,8 +127,13 @@ impl Traffic {
         };
         let batches = self.random.random_range(0..=self.shape.batches_max);
         let queries = self.queries(height);
-        let batches: Vec<_> =
-            (0..batches).map(|_| self.batch()).chain(queries).chain(signed).collect();
+        let days = crate::day_traffic::batch(height, self.now);
+        let batches: Vec<_> = [days]
+            .into_iter()
+            .chain((0..batches).map(|_| self.batch()))
+            .chain(queries)
+            .chain(signed)
+            .collect();
         let elapsed_us = match self.random.random_range(0..2000) {
             0 => 1 << 50,
             draw => draw % 3 * 1000,

@@ -201,6 +201,7 @@ impl Need {
             | Admin::SetBlocked { .. }
             | Admin::SetOfferLimit { .. }
             | Admin::CloseAccount { .. }
+            | Admin::CloseDay { .. }
             | Admin::SetLimits { .. } => Self::Daily,
             _ if admin.needs_approval() => Self::Approval,
             _ => Self::Full,
@@ -224,6 +225,8 @@ impl Admin {
             | Self::SetOfferLimit { .. }
             | Self::CloseAccount { .. }
             | Self::SetDebitCap { .. }
+            | Self::CloseDay { .. }
+            | Self::RecordSettlement { .. }
             | Self::SetLimits { .. }
             | Self::ReleaseHolds { .. }
             | Self::SetFloor { .. }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Elapsed, Header, Height, IdWindow, PendingSeal, Policy, RosterId, Seal, SealStart,
-    Timestamp, codec, merkle::Domain, state_digest,
+    Digest, Elapsed, Header, Height, IdWindow, LastClose, PendingSeal, Policy, RosterId, Seal,
+    SealStart, Timestamp, codec, merkle::Domain, state_digest,
 };
 
 const GLOBALS: Domain = Domain::named("kestrel globals v2");
@@ -35,6 +35,8 @@ pub struct Globals {
     pub payment_ids: IdWindow,
     /// Which signatures and approvals a batch needs.
     pub policy: Policy,
+    /// The last business day that was closed.
+    pub last_close: LastClose,
 }
 
 impl Globals {

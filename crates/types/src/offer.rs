@@ -4,7 +4,10 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberId, Operation, Outcome, PaymentId, Refusal, Transfer};
+use crate::{
+    AccountId, Amount, Currency, MemberId, Operation, Outcome, PaymentId, Reference, Refusal,
+    Timestamp, Transfer,
+};
 
 /// The longest that an offer may last: an hour.
 pub const OFFER_LIFETIME_MS_MAX: u32 = 60 * 60 * 1000;
@@ -106,6 +109,29 @@ impl Operation {
             _ => None,
         }
     }
+}
+
+/// An offer that awaits its payee's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpenOffer {
+    /// The member that made it.
+    pub payer: MemberId,
+    /// That member's id for it.
+    pub id: PaymentId,
+    /// The member that may answer it.
+    pub payee: MemberId,
+    /// The paying account.
+    pub from: AccountId,
+    /// The receiving account.
+    pub to: AccountId,
+    /// What is reserved.
+    pub amount: Amount,
+    /// The currency of both accounts.
+    pub currency: Currency,
+    /// The payer's reference.
+    pub reference: Reference,
+    /// The date at which it is expected to expire: a block's, plus what was then left of its lifetime.
+    pub expires: Timestamp,
 }
 
 #[cfg(test)]

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Annex, ClientId, Credential, Currency, Digest, Height, HoldId, Identified,
-    KeyId, LimitsChange, MemberId, PaymentId, Policy, Reason, ReplicaId, Roster, RulesVersion, Seq,
-    TimelineId, Timestamp,
+    AccountId, Amount, Annex, BusinessDate, ClientId, Credential, Currency, Digest, Height, HoldId,
+    Identified, KeyId, LimitsChange, MemberId, PaymentId, Policy, Reason, ReplicaId, Roster,
+    RulesVersion, Seq, Settlement, TimelineId, Timestamp,
 };
 
 /// The most requests in one batch.
@@ -151,8 +151,8 @@ pub enum Admin {
     Issue { account: AccountId, amount: Amount },
     /// Lets an account go this far below zero.
     SetOverdraft { account: AccountId, limit: Amount },
-    /// Bounds what a member has paid other members since genesis or holds for them, net of what
-    /// they have paid it. `None` lifts the bound.
+    /// Bounds what a member has paid other members or holds for them, net of what they have paid it
+    /// and of its settlements. `None` lifts the bound.
     SetDebitCap { member: MemberId, currency: Currency, cap: Option<Amount> },
     /// Changes a member's limits, or suspends it.
     SetLimits { member: MemberId, change: LimitsChange },
@@ -183,6 +183,10 @@ pub enum Admin {
     SetBlocked { account: AccountId, debits: bool, credits: bool },
     /// Sets the most open offers that a member may have made.
     SetOfferLimit { member: MemberId, offers_max: u32 },
+    /// Ends the business day with this request's block, and gives it a date later than that of the last.
+    CloseDay { date: BusinessDate },
+    /// Reduces the net position that a member had at the last close.
+    RecordSettlement { settlement: Settlement },
 }
 
 impl Batch {
@@ -204,11 +208,13 @@ impl Batch {
     }
 
     /// Whether it must wait while the date is in doubt. Only a query need not, or a batch of the
-    /// operator's that moves no money, since that would stand in a statement under a wrong date.
+    /// operator's that moves no money and closes no day, since that would stand in a statement under a wrong date.
     #[inline]
     pub fn needs_date(&self) -> bool {
         let moves_money = |request: &Request| match request.operation.inner() {
-            Operation::Admin(admin) => admin.issue().is_some(),
+            Operation::Admin(admin) => {
+                admin.issue().is_some() || matches!(**admin, Admin::CloseDay { .. })
+            }
             Operation::Withdraw(_) | Operation::Accept { .. } => true,
             other => other.payments().iter().any(|payment| payment.amount.0 > 0),
         };
@@ -270,6 +276,7 @@ impl Admin {
             Self::IssueWithReference { .. }
             | Self::SetBlocked { .. }
             | Self::SetOfferLimit { .. } => RulesVersion::V2,
+            Self::CloseDay { .. } | Self::RecordSettlement { .. } => RulesVersion::V2,
             Self::SetRoster { .. } => RulesVersion::V2,
             Self::RegisterKey { .. } | Self::SetPolicy { .. } => RulesVersion::V2,
             Self::SetFloor { .. } | Self::ConfirmDate { .. } => RulesVersion::V2,

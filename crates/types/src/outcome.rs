@@ -150,6 +150,12 @@ refusals! {
     OfferRejected "offer_rejected" None, "The offer has already been rejected.";
     UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";
     OrderStopped "order_stopped" None, "An earlier command of the order was refused, or its number was already used.";
+    DayAlreadyClosed "day_already_closed" None, "A business day of that date, or of a later one, is already closed.";
+    DayNotBegun "day_not_begun" None, "That date has not begun in any time zone.";
+    CloseInProgress "close_in_progress" None, "An earlier request of this block closes a day, which ends only with the block. Send a new request.";
+    NotLastClose "not_last_close" None, "That is not the date of the last business day that was closed.";
+    AlreadySettled "already_settled" None, "A settlement of this position is already recorded for that day.";
+    ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction.";
 }
 
 impl fmt::Display for Outcome {

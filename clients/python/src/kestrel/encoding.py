@@ -4,6 +4,7 @@ import re
 import struct
 import uuid
 from dataclasses import fields
+from datetime import date
 from typing import Any
 
 from blake3 import blake3
@@ -44,6 +45,15 @@ def u64(*numbers: int) -> bytes:
 
 def _text(text: str) -> bytes:
     return u64(len(text.encode())) + text.encode()
+
+
+def _days(text: str) -> bytes:
+    """A business date, which is encoded as the days since 1970-01-01."""
+    require(re.fullmatch("[0-9]{4}-[0-9]{2}-[0-9]{2}", text), "a date is written as 2027-01-31")
+    try:
+        return u64((date.fromisoformat(text) - date(1970, 1, 1)).days)
+    except (ValueError, struct.error):
+        raise InvalidProof("a date is a day of the calendar from 1970 on") from None
 
 
 def currency_bytes(code: str) -> bytes:
@@ -118,6 +128,11 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return bytes([64]) + u64(it.account) + bytes([it.debits, it.credits])
         case "set_offer_limit":
             return bytes([65]) + u64(it.member, it.offers_max)
+        case "close_day":
+            return bytes([130]) + _days(it.date)
+        case "record_settlement":
+            numbers = u64(it.member) + _days(it.date) + struct.pack("<q", it.amount)
+            return bytes([131]) + numbers + currency_bytes(it.currency) + _text(it.reference)
         case "issue" if it.reference:
             return bytes([63]) + u64(it.account, it.amount) + _text(it.reference)
         case "issue":

@@ -92,8 +92,16 @@ impl OldLedger {
             state: self.digest(),
             ..self.header
         };
-        let mut executed =
-            Executed { block, body, header, effects, currencies, openings, events: Vec::new() };
+        let mut executed = Executed {
+            block,
+            body,
+            header,
+            effects,
+            currencies,
+            openings,
+            events: Vec::new(),
+            close: None,
+        };
         executed.header.requests_root = executed.request_tree().root();
         self.header = executed.header;
         Ok(executed)

@@ -113,15 +113,16 @@ fn a_migration_carries_every_row_over() -> Result<()> {
             (chunk, rest) = frame::split(rest, table as u64 + 1).context("each table has rows")?;
             ensure!(checkpoint.chunk(table) == converted(table, chunk)?, "table {table} differs");
         }
-        let (state, mut books) = (ledger.final_state(), &checkpoint.chunk(8)[..]);
-        while !books.is_empty() {
-            let (member, currency, funded): (MemberId, Currency, i64);
-            ((member, currency, funded), books) = postcard::take_from_bytes(books)?;
-            let own = state.accounts(0).filter(|it| (it.owner, it.currency) == (member, currency));
-            let positions = state.member(member).context("it has a book")?.positions;
-            let position = positions.iter().find(|it| it.currency == currency);
-            let net_debit = position.context("it has a book")?.net_debit.0;
-            ensure!(funded - net_debit == own.map(|it| it.balance.0).sum::<i64>());
+        let state = ledger.final_state();
+        for statement in state.members().map(|member| state.open_day(member)) {
+            ensure!((statement.day.number, statement.day.from_height.0) == (1, last.height.0 + 2));
+            for it in statement.positions {
+                let own = state
+                    .accounts(0)
+                    .filter(|one| (one.owner, one.currency) == (it.member, it.currency));
+                ensure!(it.opening.balance.0 == own.map(|one| one.balance.0).sum::<i64>());
+                ensure!(it.closing == it.opening && it.received.sum == 0);
+            }
         }
         Ok(())
     })

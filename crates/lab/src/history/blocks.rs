@@ -111,6 +111,7 @@ impl Blocks {
                 effects,
                 openings,
                 events: Vec::new(),
+                close: None,
             }),
             certificate: Some(Certificate { claim: Claim::of(&header), signatures }),
         }

@@ -172,7 +172,7 @@ fn endow(state: &mut State, account: GenesisAccount) -> Result<(), Refusal> {
     let (supply, position) = (state.supply(currency), state.position(owner, currency));
     let balance = state.supplies[supply].room_for(balance).ok_or(Refusal::SupplyExceeded)?;
     state.supplies.edit(supply).money += balance;
-    state.books.edit(position).funded += balance;
+    state.books.edit(position).opening.balance.0 += balance;
     let row = AccountRow { balance, ..AccountRow::empty(id, owner, currency, position) };
     state.accounts.unopened(0).push(row);
     Ok(())

@@ -49,6 +49,8 @@ impl Rules<'_> {
                 self.globals.confirmed_date = date;
                 Ok(())
             }
+            Admin::CloseDay { date } => self.close_day(date),
+            Admin::RecordSettlement { ref settlement } => self.record_settlement(settlement),
             Admin::SetLimits { member, change } => state.set_limits(member, change),
             Admin::SetOfferLimit { member, offers_max } => self.set_offer_limit(member, offers_max),
             Admin::RetireClients { member, first, last } => self.retire(member, first, last),

@@ -20,7 +20,8 @@ impl Rules<'_> {
         let supply = self.state.supply_of(slot);
         let amount = supply.room_for(amount).ok_or(Refusal::SupplyExceeded)?;
         supply.money += amount;
-        self.fund(slot, amount);
+        let book = self.credit(slot, amount);
+        self.state.books.edit(book).issued += amount;
         Ok(())
     }
 
@@ -43,7 +44,8 @@ impl Rules<'_> {
 
         supply.money -= sum;
         supply.retired += sum;
-        self.fund(slot, -sum);
+        let book = self.credit(slot, -sum);
+        self.state.books.edit(book).withdrawn += sum;
         self.events.push(LedgerEvent {
             index: self.index,
             kind: EventKind::Withdrawn,
@@ -56,11 +58,6 @@ impl Rules<'_> {
             reference: Reference::new(Some(reference)),
         });
         Ok(())
-    }
-
-    fn fund(&mut self, account: Slot, amount: i64) {
-        let book = self.credit(account, amount);
-        self.state.books.edit(book).funded += amount;
     }
 }
 

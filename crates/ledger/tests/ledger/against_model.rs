@@ -124,7 +124,7 @@ fn the_traffic_meets_every_rule() {
     }
 }
 
-fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
+pub(crate) fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
     assert_eq!(*state.header(), model.header);
     assert_eq!(state.accounts(0).collect::<Vec<_>>(), model.accounts);
     for id in (0..20).map(AccountId) {
@@ -139,6 +139,7 @@ fn assert_reads_agree(state: &FinalState<'_>, model: &Model) {
             (one.currency, one.net_debit, model.held_for_others(member, one.currency), one.cap)
         });
         assert!(positions.eq(expected));
+        crate::days::assert_listings_agree(state, model, member);
         assert_eq!(state.limits(member), model.limits(member));
         for client in (0..11).map(|number| ClientId { member, number }) {
             assert_eq!(state.is_retired(client), model.is_retired(client));

@@ -3,6 +3,7 @@
 mod against_model;
 mod balances;
 mod checkpoints;
+mod days;
 mod genesis;
 mod limits;
 mod offers;

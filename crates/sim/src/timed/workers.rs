@@ -51,6 +51,7 @@ impl Results {
             currencies: Default::default(),
             openings: Vec::new(),
             events: Vec::new(),
+            close: None,
         });
         self.executed.entry(id).or_insert(executed).clone()
     }

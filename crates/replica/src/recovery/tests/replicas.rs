@@ -143,6 +143,7 @@ impl Machine {
             currencies,
             openings,
             events: Vec::new(),
+            close: None,
         })
     }
 

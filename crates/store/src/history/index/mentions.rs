@@ -8,7 +8,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use kestrel_types::{AccountId, Executed, Height, MemberId};
+use kestrel_types::{AccountId, BusinessDate, Executed, Height, MemberId};
 
 use super::table::{Coarsen, Row};
 use crate::history::varint;
@@ -34,6 +34,8 @@ pub(in crate::history) enum Key {
     Account(AccountId),
     /// The member sent a request, was paid, or is party to an event.
     Member(MemberId),
+    /// The business day of this date was closed.
+    Day(BusinessDate),
 }
 
 #[inline]
@@ -49,6 +51,7 @@ impl Key {
         let (kind, id) = match self {
             Self::Account(account) => (0x243f_6a88_85a3_08d3, account.0),
             Self::Member(member) => (0x1319_8a2e_0370_7344, member.0),
+            Self::Day(date) => (0xa409_3822_299f_31d0, date.0.into()),
         };
         Posting(mix(mix(id ^ kind)) >> (u64::BITS - POSTING_BITS)).at(0)
     }
@@ -196,6 +199,8 @@ impl Postings {
         openings.iter().for_each(|opening| note(opening.owner));
         events.iter().flat_map(|event| [event.payer, event.payee]).for_each(note);
         self.newest.extend(members[..end].iter().map(|id| posting(Key::Member(MemberId(*id)))));
+        let closed = executed.close.as_ref().and_then(|it| it.day.date);
+        self.newest.extend(closed.map(|date| posting(Key::Day(date))));
         self.add_keys(&[], header.height);
     }
 

@@ -70,11 +70,12 @@ impl Decoded {
 
     /// About how much memory it takes.
     fn bytes(&self) -> usize {
-        let Executed { block, events, .. } = &*self.block.executed;
+        let Executed { block, events, close, .. } = &*self.block.executed;
         BLOCK_BYTES
             + REQUEST_BYTES * self.requests()
             + 2 * block.bytes.len()
             + size_of::<LedgerEvent>() * events.len()
+            + close.as_ref().map_or(0, |day| size_of_val(&day.positions[..]))
     }
 
     pub(in crate::history) fn requests(&self) -> usize {

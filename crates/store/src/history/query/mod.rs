@@ -1,6 +1,7 @@
 //! Lookups in the history: blocks, requests, statements and feeds.
 
 pub(super) mod cache;
+mod days;
 pub(super) mod feed;
 pub(super) mod find;
 pub(super) mod live;

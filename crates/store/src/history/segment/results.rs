@@ -10,6 +10,7 @@
 //!   account             unless implied
 //!   owner               unless implied
 //!   balance
+//! ClosedDay             only if a request that closes a day has settled
 //! events                see `events`; no bytes if the block has none, as under the first rules
 //! ```
 //!
@@ -17,7 +18,8 @@
 //! Any other order only takes more room.
 
 use kestrel_types::{
-    AccountId, Body, Currencies, Effect, Executed, LedgerEvent, MemberId, Opening, Outcome,
+    AccountId, Admin, Body, ClosedDay, Currencies, Effect, Executed, LedgerEvent, MemberId,
+    Opening, Operation, Outcome,
     codec::{self, Malformed},
 };
 use serde::de::DeserializeOwned;
@@ -28,7 +30,7 @@ use crate::history::varint;
 const USUAL: Effect = Effect::Recorded(Outcome::Settled);
 const STEPS_MAX: usize = 127;
 
-type Results = (Vec<Effect>, Currencies, Vec<Opening>, Vec<LedgerEvent>);
+type Results = (Vec<Effect>, Currencies, Vec<Opening>, Vec<LedgerEvent>, Option<Box<ClosedDay>>);
 
 /// Each payment's payer and payee, with the member that sent it.
 fn names(body: &Body) -> Vec<(AccountId, MemberId)> {
@@ -62,6 +64,7 @@ pub(in crate::history) fn encode(executed: &Executed) -> Vec<u8> {
         varint::put_signed(balance.0, &mut bytes);
         ahead = &ahead[found + 1..];
     }
+    executed.close.iter().for_each(|day| codec::encode_into(day, &mut bytes));
     events::encode(executed, &mut bytes);
     bytes
 }
@@ -86,8 +89,13 @@ pub(in crate::history) fn decode(body: &Body, mut bytes: &[u8]) -> Result<Result
         };
         openings.push(Opening { account, owner, balance: take(bytes)? });
     }
+    let is_close = |it: &Operation| matches!(it, Operation::Admin(it) if matches!(**it, Admin::CloseDay { .. }));
+    let mut requests = body.requests().zip(&effects);
+    let closes = !bytes.is_empty()
+        && requests.any(|((_, it), effect)| is_close(it.operation.inner()) && *effect == USUAL);
+    let close = closes.then(|| take(bytes)).transpose()?;
     let events = events::decode(body, &effects, &currencies, bytes)?;
-    Ok((effects, currencies, openings, events))
+    Ok((effects, currencies, openings, events, close))
 }
 
 #[inline]

@@ -61,7 +61,8 @@ impl StoredBlock {
     pub fn decode(&self) -> Option<FinalBlock> {
         let block = self.block();
         let body = block.open(self.header.rules);
-        let (effects, currencies, openings, events) = results::decode(&body, &self.results).ok()?;
+        let (effects, currencies, openings, events, close) =
+            results::decode(&body, &self.results).ok()?;
         let executed = Arc::new(Executed {
             block,
             body,
@@ -70,6 +71,7 @@ impl StoredBlock {
             currencies,
             openings,
             events,
+            close,
         });
         Some(FinalBlock { executed, certificate: self.certificate.clone() })
     }

@@ -1,0 +1,70 @@
+//! Closing a business day, and settling the net positions that it leaves.
+//!
+//! A day is whole blocks, so that statements by height agree with it. The close reads no account. What it
+//! finds goes into the history with its block, and the state keeps only how the next day opens.
+
+use kestrel_types::{Amount, BusinessDate, ClosedDay, Day, LastClose, Refusal, Settlement};
+
+use super::{Rules, Verdict, require};
+use crate::{position_tables::BookRow, state::State};
+
+impl Rules<'_> {
+    /// Dates only rise, so one far ahead would bar every close until then.
+    pub(super) fn close_day(&mut self, date: BusinessDate) -> Verdict {
+        let last = self.globals.last_close;
+        require(Some(date) > last.date, Refusal::DayAlreadyClosed)?;
+        require(date.has_begun(self.now), Refusal::DayNotBegun)?;
+        require(!self.is_closing(), Refusal::CloseInProgress)?;
+        self.globals.last_close =
+            LastClose { number: last.number + 1, date: Some(date), height: self.height };
+        Ok(())
+    }
+
+    fn is_closing(&self) -> bool {
+        self.globals.last_close.height == self.height
+    }
+
+    /// Ends the day that followed `previous`, if this block closes it. A block does this after its last request.
+    pub(crate) fn end_day(&mut self, previous: LastClose) -> Option<Box<ClosedDay>> {
+        if !self.is_closing() {
+            return None;
+        }
+        let State { positions, books, supplies, .. } = &mut *self.state;
+        let positions = positions.rows().iter().zip(0..).map(|(position, slot)| {
+            let day = books[slot].day(position);
+            let next = BookRow::opening_at(position, day.closing.balance);
+            if books[slot] != next {
+                *books.edit(slot) = next;
+            }
+            day
+        });
+        let money = supplies.rows().iter().map(|it| (it.currency, Amount(it.money as u64)));
+        let day =
+            Day { date: self.globals.last_close.date, ..previous.open_day(self.height, self.now) };
+        Some(Box::new(ClosedDay { day, positions: positions.collect(), money: money.collect() }))
+    }
+
+    /// What a partial settlement leaves is part of the position at the next close.
+    pub(super) fn record_settlement(&mut self, settlement: &Settlement) -> Verdict {
+        let Settlement { member, currency, date, amount, .. } = *settlement;
+        require(amount.0 != 0, Refusal::ZeroAmount)?;
+        self.state.member(member).ok_or(Refusal::UnknownMember)?;
+        require(Some(date) == self.globals.last_close.date, Refusal::NotLastClose)?;
+        require(!self.is_closing(), Refusal::CloseInProgress)?;
+        let slot = self.state.positions.slots().get(&(member, currency));
+        let slot = *slot.ok_or(Refusal::ExceedsPosition)?;
+        let BookRow { opening, settled, .. } = self.state.books[slot];
+        require(settled == 0, Refusal::AlreadySettled)?;
+        let due = opening.net_debit.0;
+        require((due.min(0)..=due.max(0)).contains(&amount.0), Refusal::ExceedsPosition)?;
+        // The net debit parts from the balances by this much, so the supply no longer bounds it.
+        let supply = self.state.supply(currency);
+        let size = self.state.supplies[supply].room_for(Amount(amount.0.unsigned_abs()));
+        let size = size.ok_or(Refusal::SupplyExceeded)?;
+
+        self.state.supplies.edit(supply).retired += size;
+        self.state.books.edit(slot).settled = amount.0;
+        self.state.positions.edit(slot).net_debit -= amount.0;
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! Business days over many blocks, and the listings. The single rules are among the tables.
+
+use std::collections::BTreeSet;
+
+use kestrel_ledger::{FinalState, Genesis, Ledger, OfferScan, Options};
+use kestrel_model::{Model, Shape, Traffic};
+use kestrel_types::{ClosedDay, Height, MemberId, PaymentId, Timestamp};
+
+use crate::{SMALL, against_model::assert_reads_agree, extend, restore, start};
+
+/// The other tests' ledgers are dated 1970-01-01, and so close only one day.
+#[test]
+fn days_follow_each_other_through_rollbacks_and_restores() {
+    let (mut days, mut settlements) = (0, 0);
+    for seed in 0..20 {
+        let mut traffic = Traffic::new(seed, SMALL);
+        let genesis = Genesis { time: Timestamp(1 << 50), ..traffic.genesis() };
+        let mut model = Model::new(&genesis);
+        let mut ledger = Ledger::genesis(genesis, Options::default()).unwrap();
+        let mut closed = Vec::<Box<ClosedDay>>::new();
+        for height in (1..=90).map(Height) {
+            let kept = extend(&mut traffic, &mut ledger, 4).remove(0);
+            model.check(&kept);
+            closed.extend(kept.close.clone());
+            ledger.finalize(height);
+            assert_reads_agree(&ledger.final_state(), &model);
+            ledger.rollback(height);
+            if height.0 % 7 == 0 {
+                ledger = restore(&ledger.checkpoint(), 1);
+            }
+        }
+        for [before, after] in closed.array_windows() {
+            assert_eq!(after.day.number, before.day.number + 1);
+            assert_eq!(after.day.from_height, before.day.to_height.next());
+            assert!(
+                before
+                    .positions
+                    .iter()
+                    .zip(&after.positions)
+                    .all(|(old, new)| old.closing == new.opening)
+            );
+            settlements += after.positions.iter().filter(|it| it.settled.0 != 0).count();
+            days += 1;
+        }
+    }
+    assert!(days > 100 && settlements > 100, "{days} days, {settlements} settlements");
+}
+
+#[test]
+fn a_scan_misses_no_offer_that_stays_open_while_others_end() {
+    let (member, mut lasted) = (MemberId(1), 0);
+    for seed in 0..10 {
+        let (mut traffic, mut ledger, _) =
+            start(seed, Shape { accounts: 400, batches_max: 200, ..SMALL }, 1);
+        let mut advance = |ledger: &mut Ledger| {
+            extend(&mut traffic, ledger, 2);
+            ledger.finalize(ledger.tip().height.previous());
+        };
+        (0..3).for_each(|_| advance(&mut ledger));
+        let before = offers_of(&ledger.final_state(), member);
+        let mut scan = OfferScan::new(member, None, usize::MAX);
+        while scan.result().is_none() {
+            scan.step(&ledger.final_state(), 8);
+            advance(&mut ledger);
+        }
+        let found =
+            BTreeSet::from_iter(scan.result().unwrap().map(|it| (it.payer, it.id, it.payee)));
+        for offer in
+            offers_of(&ledger.final_state(), member).iter().filter(|it| before.contains(it))
+        {
+            assert!(found.contains(offer), "seed {seed}");
+            lasted += 1;
+        }
+    }
+    assert!(lasted > 20, "only {lasted} offers lasted");
+}
+
+/// In pages of two.
+fn offers_of(state: &FinalState<'_>, member: MemberId) -> Vec<(MemberId, PaymentId, MemberId)> {
+    let mut all = Vec::new();
+    loop {
+        let mut scan = OfferScan::new(member, all.last().map(|&(payer, id, _)| (payer, id)), 2);
+        while scan.result().is_none() {
+            scan.step(state, 3);
+        }
+        let page = Vec::from_iter(scan.result().unwrap().map(|it| (it.payer, it.id, it.payee)));
+        all.extend(&page);
+        if page.len() < 2 {
+            return all;
+        }
+    }
+}
+
+pub(crate) fn assert_listings_agree(state: &FinalState<'_>, model: &Model, member: MemberId) {
+    let mut day = Vec::from_iter(model.open_day().into_iter().filter(|it| it.member == member));
+    day.sort_by_key(|it| it.currency);
+    assert_eq!(state.open_day(member).positions, day);
+
+    let mut later = model.members.iter().map(|it| it.0).skip_while(|id| *id != member);
+    let listed = state.members_after(Some(member)).map(|all| Vec::from_iter(all.map(|it| it.id)));
+    assert_eq!(listed, later.next().map(|_| later.collect()));
+
+    let own = Vec::from_iter(model.accounts.iter().copied().filter(|it| it.owner == member));
+    assert_eq!(Vec::from_iter(state.accounts_of(member, None).unwrap()), own);
+    for account in &model.accounts {
+        let rest = own.iter().position(|it| it == account).map(|nth| own[nth + 1..].to_vec());
+        assert_eq!(state.accounts_of(member, Some(account.id)).map(Vec::from_iter), rest);
+    }
+
+    let open =
+        model.holds.iter().filter(|it| it.member == member && it.expires > model.globals.elapsed.0);
+    let mut after = Default::default();
+    for expected in BTreeSet::from_iter(open.map(|it| (it.expires, it.id))) {
+        let [(expires, hold)] = state.holds_of(member, after, 1)[..] else {
+            panic!("a hold is missing")
+        };
+        assert_eq!(((expires.0, hold.id), Some(hold)), (expected, state.hold(member, hold.id)));
+        after = (expires, hold.id);
+    }
+    assert_eq!(state.holds_of(member, after, 1), []);
+
+    let mut offers = model.open_offers();
+    offers.retain(|(payer, _, payee)| [payer, payee].contains(&&member));
+    offers.sort();
+    assert_eq!(offers_of(state, member), offers);
+}

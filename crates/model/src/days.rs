@@ -1,0 +1,102 @@
+//! Business days. Every figure is counted as it happens, and every balance is summed from the accounts.
+
+use kestrel_types::{
+    Amount, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, LastClose, MemberId,
+    PositionTotals, Refusal::*, Settlement,
+};
+
+use crate::{
+    Model,
+    rules::{Verdict, refuse_if},
+};
+
+pub(crate) fn new_day(
+    member: MemberId,
+    currency: Currency,
+    opening: PositionTotals,
+) -> DayPosition {
+    let (sent, received, issued, withdrawn, settled, closing, held) = Default::default();
+    DayPosition {
+        member,
+        currency,
+        opening,
+        sent,
+        received,
+        issued,
+        withdrawn,
+        settled,
+        closing,
+        held,
+    }
+}
+
+impl Model {
+    /// Every position's open day, as it would close now.
+    pub fn open_day(&self) -> Vec<DayPosition> {
+        let close = |it: &crate::Position| {
+            let balance =
+                Balance(self.balance_of(it.member, it.currency).try_into().expect("fits"));
+            let net_debit = Balance(it.net_debit.try_into().expect("fits"));
+            let held = Amount(self.held_for_others(it.member, it.currency) as u64);
+            DayPosition { closing: PositionTotals { balance, net_debit }, held, ..it.today }
+        };
+        self.positions.iter().map(close).collect()
+    }
+
+    pub(crate) fn close_day(&mut self, date: BusinessDate) -> Verdict {
+        let (last, height) = (self.globals.last_close, self.header.height.next());
+        let hours = self.header.time.0 / 3_600_000_000;
+        refuse_if([
+            (last.date.is_some_and(|last| date <= last), DayAlreadyClosed),
+            (u64::from(date.0) > (hours + 14) / 24, DayNotBegun),
+            (last.height == height, CloseInProgress),
+        ])?;
+        self.globals.last_close = LastClose { number: last.number + 1, date: Some(date), height };
+        Ok(())
+    }
+
+    pub(crate) fn end_day(&mut self, previous: LastClose) -> ClosedDay {
+        let (positions, LastClose { number, date, height }) =
+            (self.open_day(), self.globals.last_close);
+        for (position, ended) in self.positions.iter_mut().zip(&positions) {
+            position.today = new_day(ended.member, ended.currency, ended.closing);
+        }
+        let (previous_date, from_height) = (previous.date, previous.height.next());
+        let day = Day {
+            number,
+            date,
+            previous_date,
+            from_height,
+            to_height: height,
+            time: self.header.time,
+        };
+        let money = self.money.iter().map(|(currency, sum)| (*currency, Amount(*sum as u64)));
+        let closed = ClosedDay { day, positions, money: money.collect() };
+        assert!(closed.totals().values().all(|it| it.is_balanced()), "the trial balance adds up");
+        closed
+    }
+
+    pub(crate) fn record_settlement(&mut self, settlement: &Settlement) -> Verdict {
+        let (Settlement { member, currency, date, .. }, last) =
+            (settlement.clone(), self.globals.last_close);
+        let known = self.positions.iter().find(|it| (it.member, it.currency) == (member, currency));
+        let today =
+            known.map_or(new_day(member, currency, PositionTotals::default()), |it| it.today);
+        let (amount, due) =
+            (i128::from(settlement.amount.0), i128::from(today.opening.net_debit.0));
+        refuse_if([
+            (amount == 0, ZeroAmount),
+            (self.limits(member).is_none(), UnknownMember),
+            (last.date != Some(date), NotLastClose),
+            (last.height > self.header.height, CloseInProgress),
+            (today.settled.0 != 0, AlreadySettled),
+            (amount * due < 0 || amount.abs() > due.abs(), ExceedsPosition),
+            (self.would_overflow(currency, amount.abs()), SupplyExceeded),
+        ])?;
+        *self.retired.entry(currency).or_default() += amount.abs();
+        let position = self.position(member, currency);
+        position.net_debit -= amount;
+        position.today.settled = settlement.amount;
+        Ok(())
+    }
+}
