@@ -23,6 +23,7 @@ pub(crate) fn batch(height: Height, seed: u64) -> Batch {
                 [0, 5, -5, 20, -20, 1 << 61, -1 << 61, i64::MIN][random.random_range(0..8)],
             );
             let (member, currency) = (MemberId(random.random_range(0..7)), Currency::EUR);
+            let date = if random.random_bool(0.3) { BusinessDate(0) } else { date };
             let settlement = Settlement { member, currency, date, amount, reference: "net".into() };
             Admin::RecordSettlement { settlement }
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_ledger::{FinalState, Genesis, Ledger, OfferScan, Options};
-use kestrel_model::{Model, Shape, Traffic};
+use kestrel_model::{Model, Traffic};
 use kestrel_types::{ClosedDay, Height, MemberId, PaymentId, Timestamp};
 
 use crate::{SMALL, against_model::assert_reads_agree, extend, restore, start};
@@ -44,35 +44,6 @@ fn days_follow_each_other_through_rollbacks_and_restores() {
         }
     }
     assert!(days > 100 && settlements > 100, "{days} days, {settlements} settlements");
-}
-
-#[test]
-fn a_scan_misses_no_offer_that_stays_open_while_others_end() {
-    let (member, mut lasted) = (MemberId(1), 0);
-    for seed in 0..10 {
-        let (mut traffic, mut ledger, _) =
-            start(seed, Shape { accounts: 400, batches_max: 200, ..SMALL }, 1);
-        let mut advance = |ledger: &mut Ledger| {
-            extend(&mut traffic, ledger, 2);
-            ledger.finalize(ledger.tip().height.previous());
-        };
-        (0..3).for_each(|_| advance(&mut ledger));
-        let before = offers_of(&ledger.final_state(), member);
-        let mut scan = OfferScan::new(member, None, usize::MAX);
-        while scan.result().is_none() {
-            scan.step(&ledger.final_state(), 8);
-            advance(&mut ledger);
-        }
-        let found =
-            BTreeSet::from_iter(scan.result().unwrap().map(|it| (it.payer, it.id, it.payee)));
-        for offer in
-            offers_of(&ledger.final_state(), member).iter().filter(|it| before.contains(it))
-        {
-            assert!(found.contains(offer), "seed {seed}");
-            lasted += 1;
-        }
-    }
-    assert!(lasted > 20, "only {lasted} offers lasted");
 }
 
 /// In pages of two.

@@ -3,6 +3,7 @@
 //! ```text
 //! MEMBER[.CLIENT][#SEQ][/KEY] OPERATION => EFFECT      a transfer is FROM>TO:AMOUNT
 //! account ID => BALANCE held HELD available AVAILABLE
+//! day MEMBER => NUMBER: BALANCE/NET_DEBIT sent COUNT:SUM received COUNT:SUM to BALANCE/NET_DEBIT
 //! after MILLISECONDS
 //! ```
 
@@ -11,8 +12,9 @@ use std::num::NonZero;
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits, Options};
 use kestrel_model::{block, key};
 use kestrel_types::{
-    Admin, Batch, BlockTime, ClientId, Confirm, Currency, Effect, Hold, KeyId, LimitsChange,
-    MemberId, MemberLimits, Operation, Request, TimelineId, Timestamp, Transfer,
+    Admin, Batch, BlockTime, ClientId, Confirm, Currency, DayPosition, Effect, Hold, KeyId,
+    LimitsChange, MemberId, MemberLimits, Operation, Request, Settlement, TimelineId, Timestamp,
+    Transfer,
 };
 
 /// The tens of an account's id are its member.
@@ -254,6 +256,69 @@ fn what_an_overdraft_has_reserved_for_others_is_not_withdrawn_from_a_second_acco
         1 withdraw 10 47        => settled
         1 withdraw 12 100       => settled
     ");
+}
+
+#[test]
+fn a_day_closes_once_and_not_before_it_has_begun() {
+    run("
+        1 pay 10>20:30          => settled
+        1 pay 10>11:1           => settled
+        1 link 10>20:2 10>30:3  => settled
+        1 link 10>20:2 10>99:3  => refused:unknown_payee
+        2 pay 20>11:4           => settled
+        0 issue 10 50           => settled
+        1 withdraw 10 9         => settled
+        day 1                   => 1: 100/0 sent 3:35 received 1:4 to 110/31
+        day 2                   => 1: 100/0 sent 1:4 received 2:32 to 128/-28
+        1 end 1970-01-01        => refused:not_operator
+        0 end 1970-01-01        => settled
+        0 end 1970-01-01        => refused:day_already_closed
+        day 1                   => 2: 110/31 sent 0:0 received 0:0 to 110/31
+        jump 35999999
+        0 end 1970-01-02        => refused:day_not_begun
+        jump 1
+        0 end 1970-01-02        => settled
+        0 end 1970-01-01        => refused:day_already_closed
+    ");
+}
+
+#[test]
+fn a_settlement_reduces_a_closing_position_once_and_frees_the_cap() {
+    run("
+        0 cap 1 40                 => settled
+        1 pay 10>20:30             => settled
+        0 settle 1 1970-01-01 30   => refused:not_last_close
+        0 end 1970-01-01           => settled
+        1 pay 10>20:10             => settled
+        1 settle 1 1970-01-01 30   => refused:not_operator
+        0 settle 1 1970-01-01 0    => refused:zero_amount
+        0 settle 9 1970-01-01 30   => refused:unknown_member
+        0 settle 1 1970-01-01 31   => refused:exceeds_position
+        0 settle 1 1970-01-01 -1   => refused:exceeds_position
+        0 settle 2 1970-01-01 1    => refused:exceeds_position
+        0 settle 1 1970-01-01 12   => settled
+        0 settle 1 1970-01-01 12   => refused:already_settled
+        0 settle 2 1970-01-01 -30  => settled
+        1 pay 10>20:13             => refused:debit_cap_exceeded
+        1 pay 10>20:12             => settled
+        day 1                      => 2: 70/30 sent 2:22 received 0:0 to 48/40
+        day 2                      => 2: 130/-30 sent 0:0 received 2:22 to 152/-22
+        jump 86400000
+        0 end 1970-01-02           => settled
+        0 settle 1 1970-01-01 12   => refused:not_last_close
+        0 settle 1 1970-01-02 40   => settled
+    ");
+}
+
+#[test]
+fn a_days_sums_may_pass_64_bits() {
+    let to_and_fro =
+        "1 pay 10>20:9000000000000000000 => settled\n2 pay 20>10:9000000000000000000 => settled\n";
+    let sums = "sent 3:27000000000000000000 received 3:27000000000000000000";
+    run(&format!(
+        "0 overdraft 10 9000000000000000000 => settled\n{}day 2 => 1: 100/0 {sums} to 100/0",
+        to_and_fro.repeat(3)
+    ));
 }
 
 #[test]
@@ -514,6 +579,18 @@ fn run_with(sweep_rows_max: u32, table: &str) {
                 let hold = ledger.final_state().hold(parse(member), parse(id));
                 hold.map_or("none".into(), |hold| (hold.expires.0 / 1000).to_string())
             }
+            ["day", member] => {
+                let statement = ledger.final_state().open_day(parse(member));
+                let DayPosition { opening, sent, received, closing, .. } = statement.positions[0];
+                let [opening, closing] =
+                    [opening, closing].map(|it| format!("{}/{}", it.balance, it.net_debit));
+                let [sent, received] =
+                    [sent, received].map(|it| format!("{}:{}", it.count, it.sum));
+                format!(
+                    "{}: {opening} sent {sent} received {received} to {closing}",
+                    statement.day.number
+                )
+            }
             ["account", id] => {
                 let one = ledger.final_state().account(parse(id)).unwrap();
                 format!("{} held {} available {}", one.balance, one.held, one.available())
@@ -583,6 +660,9 @@ fn operation(words: &[&str]) -> Operation {
 }
 
 fn admin(words: &[&str]) -> Admin {
+    if let ["end", date] = words {
+        return Admin::CloseDay { date: parse(date) };
+    }
     let (member, account, currency) = (parse(words[1]), parse(words[1]), Currency::EUR);
     match (words[0], &words[2..]) {
         ("member", []) => Admin::AddMember { member, name: "".into() },
@@ -599,6 +679,12 @@ fn admin(words: &[&str]) -> Admin {
         ("close", []) => Admin::CloseAccount { account },
         ("issue", [amount]) => Admin::Issue { account, amount: parse(amount) },
         ("overdraft", [limit]) => Admin::SetOverdraft { account, limit: parse(limit) },
+        ("settle", [date, amount]) => {
+            let (date, amount, reference) = (parse(date), parse(amount), "".into());
+            Admin::RecordSettlement {
+                settlement: Settlement { member, currency, date, amount, reference },
+            }
+        }
         ("cap", cap) => {
             Admin::SetDebitCap { member, currency, cap: cap.first().copied().map(parse) }
         }
