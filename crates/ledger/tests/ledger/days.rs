@@ -6,7 +6,7 @@ use kestrel_ledger::{FinalState, Genesis, Ledger, OfferScan, Options};
 use kestrel_model::{Model, Traffic};
 use kestrel_types::{ClosedDay, Height, MemberId, PaymentId, Timestamp};
 
-use crate::{SMALL, against_model::assert_reads_agree, extend, restore, start};
+use crate::{SMALL, against_model::assert_reads_agree, extend, restore};
 
 /// The other tests' ledgers are dated 1970-01-01, and so close only one day.
 #[test]

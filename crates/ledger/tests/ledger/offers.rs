@@ -196,3 +196,19 @@ fn many_members_whose_holds_expire_together_share_what_a_block_releases() {
     assert!((1..=members).all(|id| banks.account(id) == (0, each - 128)));
     assert_eq!(banks.run(0, []).events.len() as u64, members * (each - 128));
 }
+
+#[test]
+fn a_scan_misses_no_offer_that_stays_open_while_others_end() {
+    let mut banks = Banks::new();
+    banks.run(0, (1..=100).map(|nth| (1, offer(nth, 1, 1000))));
+    let (mut scan, mut ended) =
+        (kestrel_ledger::OfferScan::new(MemberId(2), None, 1000), Vec::new());
+    while scan.result().is_none() {
+        scan.step(&banks.ledger.final_state(), 7);
+        let ids = [1, 2, 3].map(|nth| id((ended.len() + nth) * 37 % 101));
+        banks.run(0, ids.map(|id| (2, Operation::Accept { payer: MemberId(1), id })));
+        ended.extend(ids);
+    }
+    let found = scan.result().unwrap().map(|it| it.id).filter(|id| !ended.contains(id));
+    assert!(ended.len() > 30 && found.eq((1..=100).map(id).filter(|id| !ended.contains(id))));
+}
