@@ -62,7 +62,7 @@ cases! {
         InvalidName, RulesNotNewer, RulesUnsupported, InvalidClients, AlreadyRetired,
     ]
     V2: [DayAlreadyClosed, DayNotBegun, CloseInProgress, NotLastClose, AlreadySettled, ExceedsPosition,
- InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy, OrderStopped];
+        InvalidOffer, TooManyOffers, OfferCancelled, FloorNotHigher, FloorTooHigh, RosterOutdated, InvalidRoster, InvalidKey, TooManyKeys, InvalidPolicy, OrderStopped, VoterNotReady, NoReadyMajority];
     LedgerFull | OfferExpired | OfferAccepted | OfferRejected | UnknownOffer =>
         "what needs more rows than a golden file can hold, or is told only by a gateway"
 }

@@ -3,7 +3,7 @@
 
 use anyhow::{Result, bail};
 use kestrel_ledger::{Genesis, Ledger, Options};
-use kestrel_model::{Shape, Traffic, attested_block, block};
+use kestrel_model::{Shape, Traffic, attested_block, block, closing_block, next_roster};
 use kestrel_server::Transcript;
 use kestrel_types::*;
 use kestrel_types::{Epoch, Roster};
@@ -55,6 +55,7 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
             ledger.rollback(parent.height);
         }
     }
+    blocks.push(unready_rosters(ledger.tip().height.next(), &mut ledger));
     let activate =
         Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [ReplicaId(2)].into() };
     let support = Support(vec![Some(RulesSet::KNOWN), Some(RulesSet::KNOWN), None]);
@@ -62,6 +63,21 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let batch = operators_batch(1000, vec![floor(1), floor(u64::MAX), floor(2), admin(activate)]);
     blocks.push(attested_block(ledger.tip().height.next(), Timestamp(0), &support, &[batch]));
     blocks
+}
+
+/// Executes and returns a block whose rosters cannot close the epoch.
+fn unready_rosters(height: Height, ledger: &mut Ledger) -> Block {
+    let previous =
+        ledger.globals_proof(height.previous()).expect("it is executed").globals.roster.hash;
+    let propose = |id| admin(Admin::SetRoster { roster: next_roster(Epoch(1), previous, &[id]) });
+    let block = closing_block(
+        height,
+        Timestamp(0),
+        &[],
+        &[operators_batch(900, vec![propose(9), propose(0)])],
+    );
+    ledger.execute(std::slice::from_ref(&block));
+    block
 }
 
 fn admin(command: Admin) -> Operation {
