@@ -202,7 +202,7 @@ pub(crate) struct SubmitStream<I> {
     done: mpsc::UnboundedSender<Finished>,
     finished: mpsc::UnboundedReceiver<Finished>,
     keep_alive: Pin<Box<Sleep>>,
-    routing: watch::Receiver<u16>,
+    routing: watch::Receiver<(kestrel_types::Epoch, u16)>,
     pass: Pass,
 }
 
