@@ -58,6 +58,7 @@ impl Results {
             currencies: Default::default(),
             openings: Vec::new(),
             events: Vec::new(),
+            close: None,
         });
         if let Some(roster) = executed.next_roster() {
             let roster = RosterId { epoch: roster.epoch, hash: roster.hash() };
