@@ -1,6 +1,6 @@
 //! `kestrel salvage`: the way to blocks that only a damaged disk still holds.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use serde_json::json;
@@ -22,15 +22,21 @@ pub(crate) struct Args {
     /// named `cut-*`. Members may have been told that their transfers had settled.
     #[arg(long)]
     give_up_unreachable: bool,
+    /// First copy the snapshots and the history from this data directory of a stopped observer or released
+    /// voter. This replica's own must be empty. If the copy is interrupted, empty it again.
+    #[arg(long, value_name = "DIR")]
+    from: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let config = args.settings.load()?;
     refuse_old_files(&config)?;
+    args.from.iter().try_for_each(|from| kestrel_server::copy_from_replica(&config, from))?;
     let saved = kestrel_server::salvage(&config, args.give_up_unreachable)?;
     let height = saved.map(|header| header.height);
     let mut text = match height {
         Some(height) => format!("Saved a snapshot at height {height}. Start the replica again."),
+        None if args.from.is_some() => "Copied that replica's blocks. Start this one again.".into(),
         None => "The history leads no further than the snapshots do, so nothing was saved.".into(),
     };
     if args.give_up_unreachable {

@@ -30,7 +30,10 @@ pub async fn bootstrap_replica(
     replica: ReplicaId,
     request: pb::BootstrapRequest,
 ) -> Result<pb::BootstrapResponse, Status> {
-    Ok(connect(profile, certificate, replica).await?.bootstrap(request).await?.into_inner())
+    Ok(OperatorClient::new(connect(profile, certificate, replica).await?)
+        .bootstrap(request)
+        .await?
+        .into_inner())
 }
 
 /// Makes one `Operator.Recover` call to one replica. `kestrel recover` knows when that is safe.
@@ -40,7 +43,10 @@ pub async fn recover_replica(
     replica: ReplicaId,
     request: pb::RecoverRequest,
 ) -> Result<pb::RecoverResponse, Status> {
-    Ok(connect(profile, certificate, replica).await?.recover(request).await?.into_inner())
+    Ok(OperatorClient::new(connect(profile, certificate, replica).await?)
+        .recover(request)
+        .await?
+        .into_inner())
 }
 
 /// Makes one `Operator.SetClosed` call to one replica.
@@ -50,14 +56,27 @@ pub async fn set_replica_closed(
     replica: ReplicaId,
     request: pb::SetClosedRequest,
 ) -> Result<pb::SetClosedResponse, Status> {
-    Ok(connect(profile, certificate, replica).await?.set_closed(request).await?.into_inner())
+    Ok(OperatorClient::new(connect(profile, certificate, replica).await?)
+        .set_closed(request)
+        .await?
+        .into_inner())
+}
+
+/// Makes one `Ledger.Ping` call to one replica.
+pub async fn ping_replica(
+    profile: &Profile,
+    certificate: Option<&str>,
+    replica: ReplicaId,
+) -> Result<pb::PingResponse, Status> {
+    let channel = connect(profile, certificate, replica).await?;
+    Ok(crate::link::ledger(channel).ping(pb::PingRequest {}).await?.into_inner())
 }
 
 async fn connect(
     profile: &Profile,
     certificate: Option<&str>,
     replica: ReplicaId,
-) -> Result<OperatorClient<Channel>, Status> {
+) -> Result<Channel, Status> {
     let replicas = profile.all_replicas();
     let found = replicas
         .get(replica)
@@ -65,6 +84,5 @@ async fn connect(
     let endpoint =
         Dialer::new(profile, None, certificate).and_then(|it| it.endpoint(replica, found));
     let endpoint = endpoint.map_err(|it| Status::invalid_argument(it.to_string()))?;
-    let channel = endpoint.connect().await.map_err(|error| Status::from_error(error.into()))?;
-    Ok(OperatorClient::new(channel))
+    endpoint.connect().await.map_err(|error| Status::from_error(error.into()))
 }

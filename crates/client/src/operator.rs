@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use kestrel_api::{Invalid, pb};
 use kestrel_types::{
-    AccountId, Balance, ClientId, DateStatus, Effect, Height, KeyId, ReplicaKey, ReplicaMap,
-    Request, Roster, RulesSet, RulesVersion, Support, TimelineId, Timestamp,
+    AccountId, Balance, ClientId, DateStatus, Effect, Height, KeyId, ReplicaId, ReplicaKey,
+    ReplicaMap, Request, Roster, RulesSet, RulesVersion, Support, TimelineId, Timestamp,
 };
 
 use crate::{Client, Error, Freshness, call::operator};
+
+const LEADER_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// The longest pause between two requests for a seal.
 const SEAL_PAUSE_MAX: Duration = Duration::from_millis(250);
@@ -138,9 +140,19 @@ impl Client {
     }
 
     /// The replicas that could vote in a next epoch, each with the newest key that it holds, as far as the
-    /// replica that answers knows.
+    /// leader knows. It is the leader that names them in a closing block.
     pub async fn ready_replicas(&self) -> Result<ReplicaMap<ReplicaKey>, Error> {
-        let replicas = self.replica_status().await?.ready;
+        let mut status = self.replica_status().await?;
+        if let Some(leader) = status.leader.filter(|leader| *leader != status.replica) {
+            let leader = self.pinned(ReplicaId(leader as u8));
+            // It may have just failed, or be out of this client's reach.
+            if let Ok(Ok(own)) =
+                tokio::time::timeout(LEADER_WAIT_MAX, leader.replica_status()).await
+            {
+                status = own;
+            }
+        }
+        let replicas = status.ready;
         let ready =
             Roster::try_from(pb::Roster { replicas, ..(&Roster::default()).into() })?.replicas;
         Ok(ready.ids().map(|id| ready[id].key.clone()))

@@ -152,6 +152,13 @@ async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
         ensure!(has >= needs.into(), "nothing was sent: the order has {has} of {needs} approvals");
         ensure!(approval.expires >= expiry(0), "nothing was sent: the order has expired");
         earlier = earlier_funding(session, requests[0].operation.payment_id()).await;
+        for Request { operation, .. } in &requests {
+            if let Operation::Admin(admin) = operation
+                && let Admin::SetRoster { roster } = &**admin
+            {
+                super::roster::await_ready(session, roster).await.context("nothing was sent")?;
+            }
+        }
         session.catch_signals().context("nothing was sent")?;
         let sent = session.client.submit_order(timeline, client, &requests, &approval);
         result = session.wait("the answer to the order", sent).await;

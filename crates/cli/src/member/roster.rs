@@ -14,9 +14,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     newcomer::{Newcomer, unused_key},
-    roster_order::{Current, RosterOptions, Wanted, entry_json},
+    roster_order::{Current, RosterOptions, Wanted, entry_json, fetch},
+    session::Session,
 };
 
+const TIMEOUT_S: u32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A voter that has not said in this time whether it has its history is taken to be down.
 const ANSWER_MAX: Duration = Duration::from_secs(3);
@@ -71,7 +73,7 @@ struct Change {
     #[arg(long, requires = "drop")]
     accept_missing: bool,
     /// How long to wait for the replicas to be ready, in seconds.
-    #[arg(long, default_value_t = 10, value_name = "SECONDS")]
+    #[arg(long, default_value_t = TIMEOUT_S, value_name = "SECONDS")]
     timeout: u32,
 }
 
@@ -137,14 +139,10 @@ impl Current {
         self.roster.observers().contains(id)
             && self.roster.key(id).is_some_and(|key| self.profile.keys().has_voted(id, key))
     }
-
-    async fn ready(&self) -> Result<ReplicaMap<ReplicaKey>> {
-        Ok(self.session.wait("the replicas' status", self.session.client.ready_replicas()).await?)
-    }
 }
 
 async fn show(current: &Current) -> Result<ExitCode> {
-    let (mut roster, ready) = (current.whole_roster(), current.ready().await?);
+    let (mut roster, ready) = (current.whole_roster(), ready(&current.session).await?);
     for (id, entry) in roster.replicas.iter_mut().filter(|(_, it)| it.client_address.is_empty()) {
         entry
             .client_address
@@ -208,18 +206,16 @@ impl Change {
         let keys = |roster: &Roster| roster.voters().map(|id| roster.replicas[id].key.clone());
         let (subject, closes) =
             (("voters", list(roster.voters().iter())), keys(&roster) != keys(&before));
-        let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
-        loop {
+        let obstacles = async || {
             let mut obstacles = Vec::from_iter(self.lacking_history(current).await);
             if closes {
-                obstacles.extend(self.unready(&before, &roster, &current.ready().await?));
+                let ready = ready(&current.session).await?;
+                obstacles.extend(unready(&before, &roster, &ready, &self.without));
+                obstacles.extend(self.still_heard(&before, &ready));
             }
-            if obstacles.is_empty() {
-                break;
-            }
-            ensure!(Instant::now() < deadline, "{}", obstacles.join(". Also, "));
-            sleep(POLL_INTERVAL).await;
-        }
+            Ok(obstacles)
+        };
+        wait_out(self.timeout, obstacles).await?;
         if closes {
             roster.epoch.0 += 1;
         } else if roster.epoch == Epoch::FIRST {
@@ -268,46 +264,16 @@ impl Change {
         Ok(roster)
     }
 
-    /// Why the epoch cannot be closed now. The ledger checks again, when the order is executed.
-    fn unready(
-        &self,
-        before: &Roster,
-        next: &Roster,
-        ready: &ReplicaMap<ReplicaKey>,
-    ) -> Vec<String> {
-        let mut obstacles = Vec::new();
-        for id in next.voters().iter() {
-            let stays = before.voting_key(id) == next.voting_key(id);
-            obstacles.push(match ready.get(id) {
-                Some(key) if stays || *key == next.replicas[id].key => continue,
-                None if stays && self.without.contains(&id) => continue,
-                Some(_) => format!(
-                    "replica {id} does not offer that key: put it beside its signing key as \
-                     next-signing.key, and restart it"
-                ),
-                None if stays => {
-                    format!("replica {id} is not ready: start it, or add --without {id}")
-                }
-                None => format!("replica {id} is not ready: start it, and let it catch up"),
-            });
-        }
-        let (count, needed) = (
-            next.voters().iter().filter(|id| ready.get(*id).is_some()).count(),
-            next.voters().quorum(),
-        );
-        if count < needed {
-            obstacles
-                .push(format!("only {count} of the next voters are ready, and they need {needed}"));
-        }
+    /// Why voters cannot be dropped yet.
+    fn still_heard(&self, before: &Roster, ready: &ReplicaMap<ReplicaKey>) -> Option<String> {
         let is_live = |id: &ReplicaId| before.voters().contains(*id) && ready.get(*id).is_some();
         let live = Vec::from_iter(self.drop.iter().copied().filter(is_live));
-        if !live.is_empty() {
-            let live = name_replicas(&live);
-            obstacles.push(format!(
-                "the cluster still hears {live}: use --release, or cut that off first"
-            ));
-        }
-        obstacles
+        (!live.is_empty()).then(|| {
+            format!(
+                "the cluster still hears {}: use --release, or cut that off first",
+                name_replicas(&live)
+            )
+        })
     }
 
     /// Why a released replica cannot be dropped yet.
@@ -354,4 +320,65 @@ impl Change {
         Vec::from_iter(steps.into_iter().filter(|(is_due, _)| *is_due).map(|(_, step)| step))
             .join("; ")
     }
+}
+
+/// Why the epoch cannot be closed now. The ledger checks again, when the order is executed.
+fn unready(
+    before: &Roster,
+    next: &Roster,
+    ready: &ReplicaMap<ReplicaKey>,
+    without: &[ReplicaId],
+) -> Vec<String> {
+    let mut obstacles = Vec::new();
+    for id in next.voters().iter() {
+        let stays = before.voting_key(id) == next.voting_key(id);
+        obstacles.push(match ready.get(id) {
+            Some(key) if stays || *key == next.replicas[id].key => continue,
+            None if stays && without.contains(&id) => continue,
+            Some(_) => format!(
+                "replica {id} does not offer that key: put it beside its signing key as \
+                     next-signing.key, and restart it"
+            ),
+            None if stays => {
+                format!("replica {id} is not ready: start it, or add --without {id}")
+            }
+            None => format!("replica {id} is not ready: start it, and let it catch up"),
+        });
+    }
+    let (count, needed) = (
+        next.voters().iter().filter(|id| ready.get(*id).is_some()).count(),
+        next.voters().quorum(),
+    );
+    if count < needed {
+        obstacles
+            .push(format!("only {count} of the next voters are ready, and they need {needed}"));
+    }
+    obstacles
+}
+
+/// Waits until an approved roster would not be refused as unready, since that would use its order up.
+pub(super) async fn await_ready(session: &Session, next: &Roster) -> Result<()> {
+    let (profile, before) = fetch(session).await?;
+    if next.epoch.0.checked_sub(1) != Some(before.epoch.0) {
+        return Ok(());
+    }
+    let (keys, all) = (profile.keys(), Vec::from_iter(next.voters().iter()));
+    let obstacles = async || Ok(unready(keys.roster(), next, &ready(session).await?, &all));
+    wait_out(TIMEOUT_S, obstacles).await
+}
+
+async fn wait_out(seconds: u32, obstacles: impl AsyncFn() -> Result<Vec<String>>) -> Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(seconds.into());
+    loop {
+        let obstacles = obstacles().await?;
+        if obstacles.is_empty() {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "{}", obstacles.join(". Also, "));
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn ready(session: &Session) -> Result<ReplicaMap<ReplicaKey>> {
+    Ok(session.wait("the replicas' status", session.client.ready_replicas()).await?)
 }

@@ -8,6 +8,7 @@
 
 mod gate;
 mod mandate;
+mod observers;
 mod plan;
 mod report;
 mod uncertified;
@@ -106,7 +107,12 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     }
     let (table, mut summary) =
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
-    let mut text = match replicas.plan(&disks)? {
+    let (plan, mut elsewhere) = (replicas.plan(&disks), String::new());
+    if args.continue_from.is_none() && !matches!(plan, Ok(Plan::Nothing)) {
+        let observed = replicas.ask_observers().await;
+        (summary["observers"], elsewhere) = (observed.json(), observed.advice(&disks));
+    }
+    let mut text = match plan.map_err(|error| anyhow!("{error}{elsewhere}"))? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &layout)?,
         Plan::Branch { best, mut timeline } => {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
@@ -114,7 +120,10 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             summary["continue_from"] = height.0.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
-                let text = format!("{table}\n\n{}", proposal(&disks, best, &uncertified, &args));
+                let text = format!(
+                    "{table}{elsewhere}\n\n{}",
+                    proposal(&disks, best, &uncertified, &args)
+                );
                 return show(as_json, &summary, text).map(|_| ExitCode::FAILURE);
             };
             let effect = "the replicas were only closed to members";
@@ -233,7 +242,16 @@ impl Replicas {
     }
 
     fn plan(&self, disks: &[Disk]) -> Result<Plan> {
-        let plan = Plan::draw(disks, self.profile.cluster, rand::random);
+        let plan = Plan::draw(disks, self.profile.cluster, rand::random).and_then(|plan| {
+            let began = self.profile.handovers.last().map(|it| it.header.id()).unwrap_or_default();
+            ensure!(
+                plan == Plan::Nothing || disks.iter().any(|disk| disk.log_end >= began),
+                "none of these disks reaches block {}, which made their replicas the voters. Give one \
+                 of them an earlier voter's blocks with `kestrel salvage --from`, or restore a backup",
+                began.height
+            );
+            Ok(plan)
+        });
         plan.map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))
     }
 

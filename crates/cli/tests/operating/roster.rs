@@ -251,3 +251,31 @@ async fn a_later_epoch_comes_back_from_a_blackout_and_is_recovered_from_one_disk
     paid += pay_a_while(&cluster).await?;
     assert_nothing_lost(&cluster, paid).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_observers_disk_is_enough_to_recover_from() -> Result<()> {
+    let (mut cluster, mut paid) = moved_cluster().await?;
+    let (observer, voter) = (cluster.add_observer(0, None).await?, ReplicaId(8));
+    paid += pay_a_while(&cluster).await?;
+    assert_eq!(received(&cluster, observer).await?, paid);
+    lost_majority::lose_disks(&cluster, &[7, 8, 9].map(ReplicaId)).await?;
+    let (_, said) = lost_majority::recover(&cluster, "")?;
+    assert!(said.contains("Replica 10, which does not vote, is final up to"), "{said}");
+
+    cluster.kill(voter);
+    let salvage = || {
+        let mut command = cluster.command("salvage", voter)?;
+        anyhow::Ok(command.arg("--from").arg(cluster.data_dir(observer)).output()?)
+    };
+    assert!(text(&salvage()?).contains("is not empty"));
+    cluster.wipe(voter)?;
+    assert!(!salvage()?.status.success(), "the observer still runs");
+    cluster.terminate(observer).await?;
+    let salvaged = salvage()?;
+    assert!(salvaged.status.success(), "{}", text(&salvaged));
+    lost_majority::restart(&cluster).await?;
+    assert!(lost_majority::recover(&cluster, "")?.1.contains("8  lost"), "the copy earns no trust");
+    lost_majority::recover_as_advised(&cluster).await?;
+    paid += pay_a_while(&cluster).await?;
+    assert_nothing_lost(&cluster, paid).await
+}

@@ -12,7 +12,7 @@ use kestrel_node::{ExecutionWork, Work};
 use kestrel_replica::{CallId, Event, Freshness, Listener, Reply, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{
-    Batch, ClusterId, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole,
+    Batch, ClusterId, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole, Verifier,
 };
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
@@ -132,6 +132,9 @@ impl Gateway {
             ReplicaRole::Voter => Ok(()),
             ReplicaRole::Observer if self.identity().is_released() => {
                 Err(turned_away(Retry::Released))
+            }
+            ReplicaRole::Observer if self.keys().voters().contains(self.identity().id) => {
+                Err(turned_away(Retry::CatchingUp))
             }
             ReplicaRole::Observer => Err(turned_away(Retry::Observer)),
         }

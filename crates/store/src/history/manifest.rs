@@ -103,6 +103,20 @@ fn salt_of_blocks(disk: &impl Disk) -> io::Result<Option<Salt>> {
     Ok(None)
 }
 
+/// Makes a copy of another replica's history that of `replica`.
+pub fn reassign_history(disk: &impl Disk, replica: ReplicaId) -> io::Result<()> {
+    for Record { name, owner, floor } in records(disk)? {
+        let owner = HistoryOwner { replica: Some(replica), ..owner };
+        let bytes = if name == MANIFEST {
+            FORMAT.encode(&(owner, floor))
+        } else {
+            FLOOR_FORMAT.encode(&owner)
+        };
+        disk.replace(&name, &bytes)?;
+    }
+    Ok(())
+}
+
 /// The writer's hold on the two files.
 pub(super) struct Manifest {
     pub(super) owner: HistoryOwner,

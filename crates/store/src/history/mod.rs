@@ -37,7 +37,7 @@ mod writer;
 pub use catalog::Extent;
 pub use index::ids::PaymentName;
 use kestrel_types::Height;
-pub use manifest::HistoryOwner;
+pub use manifest::{HistoryOwner, reassign_history};
 pub use query::feed::{Feed, FeedEntry, FeedEvent, FeedQuery, Sent};
 pub use query::find::Finder;
 pub use query::live::FeedNews;

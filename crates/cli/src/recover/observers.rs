@@ -1,0 +1,64 @@
+//! What the observers and the released voters hold. It may be more than any voter's disk that is left.
+
+use futures_util::future::join_all;
+use kestrel_client::{ReplicaProfile, ping_replica};
+use kestrel_types::{Height, ReplicaMap};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::{CALL_TIMEOUT, Replicas, plan::Disk};
+
+/// How far each is final, or `None` if it does not answer.
+pub(super) struct Observed(ReplicaMap<Option<Height>>);
+
+impl Replicas {
+    pub(super) async fn ask_observers(&self) -> Observed {
+        let (mut profile, keys) = (self.profile.clone(), self.profile.keys());
+        for id in
+            keys.roster().observers().iter().filter(|id| self.profile.observers.get(*id).is_none())
+        {
+            let founding = profile.replicas.get(id.index()).map(|it| &it.address);
+            let address = founding.unwrap_or(&keys.roster().replicas[id].client_address).clone();
+            if let Some(&public_key) = keys.roster().key(id) {
+                profile.observers.insert(id, ReplicaProfile { address, public_key });
+            }
+        }
+        let ask = async |id| {
+            let answer =
+                timeout(CALL_TIMEOUT, ping_replica(&profile, self.certificate.as_deref(), id));
+            (id, answer.await.ok().and_then(Result::ok).map(|it| Height(it.final_height)))
+        };
+        let answers = join_all(profile.observers.ids().iter().map(ask)).await.into_iter();
+        // One that only the last handover lists has probably been dropped since.
+        Observed(
+            answers
+                .filter(|(id, it)| it.is_some() || self.profile.observers.get(*id).is_some())
+                .collect(),
+        )
+    }
+}
+
+impl Observed {
+    pub(super) fn json(&self) -> Value {
+        self.0.iter().map(|(id, height)| json!({ "replica": id, "final_height": height })).collect()
+    }
+
+    /// A paragraph for each that holds more than these disks, or may.
+    pub(super) fn advice(&self, disks: &[Disk]) -> String {
+        let kept = super::kept_for_sure(disks);
+        let paragraph = |(id, height): (_, &Option<Height>)| match height {
+            None => format!(
+                "\n\nObserver {id} does not answer, and may hold more than these disks. Start it if you can."
+            ),
+            Some(height) if *height > kept => format!(
+                "\n\nReplica {id}, which does not vote, is final up to height {height}: that is MORE \
+                 THAN THESE DISKS are sure of. To keep those blocks, stop it and one voter whose disk is \
+                 lost, empty that voter's data directory, and run `kestrel salvage --config replica.toml \
+                 --from DIR` there, with a copy of replica {id}'s data directory. Then start both, and \
+                 run this again."
+            ),
+            Some(_) => String::new(),
+        };
+        self.0.iter().map(paragraph).collect()
+    }
+}
