@@ -26,25 +26,30 @@ impl From<&LedgerEvent> for pb::Event {
             currency: event.currency.letters().map(char::from).iter().collect(),
             ..Self::default()
         };
-        let kind = match event.kind {
-            EventKind::HoldExpired(hold) => {
-                (wire.hold, wire.payee) = (Some(hold.0), None);
-                pb::EventKind::HoldExpired
-            }
-            EventKind::Withdrawn => pb::EventKind::Withdrawn,
-            EventKind::Offered { lifetime_ms, .. } => {
-                wire.lifetime_ms = Some(lifetime_ms);
-                pb::EventKind::Offered
-            }
-            EventKind::OfferEnded(_, OfferEnd::Accepted) => pb::EventKind::Accepted,
+        match event.kind {
+            EventKind::HoldExpired(hold) => (wire.hold, wire.payee) = (Some(hold.0), None),
+            EventKind::Offered { lifetime_ms, .. } => wire.lifetime_ms = Some(lifetime_ms),
             EventKind::OfferEnded(_, OfferEnd::Rejected(reason)) => {
                 wire.reason = Some(reason.to_string());
-                pb::EventKind::Rejected
             }
-            EventKind::OfferEnded(_, OfferEnd::Expired) => pb::EventKind::Expired,
-            EventKind::OfferEnded(_, OfferEnd::Cancelled) => pb::EventKind::Cancelled,
-        };
-        Self { kind: kind.into(), ..wire }
+            EventKind::Withdrawn | EventKind::OfferEnded(..) => {}
+        }
+        Self { kind: pb::EventKind::from(event.kind).into(), ..wire }
+    }
+}
+
+impl From<EventKind> for pb::EventKind {
+    #[inline]
+    fn from(kind: EventKind) -> Self {
+        match kind {
+            EventKind::HoldExpired(_) => Self::HoldExpired,
+            EventKind::Withdrawn => Self::Withdrawn,
+            EventKind::Offered { .. } => Self::Offered,
+            EventKind::OfferEnded(_, OfferEnd::Accepted) => Self::Accepted,
+            EventKind::OfferEnded(_, OfferEnd::Rejected(_)) => Self::Rejected,
+            EventKind::OfferEnded(_, OfferEnd::Expired) => Self::Expired,
+            EventKind::OfferEnded(_, OfferEnd::Cancelled) => Self::Cancelled,
+        }
     }
 }
 

@@ -175,6 +175,7 @@ impl Feed {
         let request = pb::FeedRequest {
             cursor: Some(self.cursor.into()),
             only_events: self.only_events.then_some(true),
+            takes_event_columns: Some(true),
             ..Default::default()
         };
         let opened = self.client.call_that_waits(WAIT_FOR_NEWS, request, |to, it| async {
@@ -196,7 +197,14 @@ async fn read(pages: &mut Streaming<pb::FeedPage>) -> Result<pb::FeedPage, Statu
 fn decode(page: pb::FeedPage) -> Result<(FeedPage, Cursor), Invalid> {
     let next = page.next.ok_or(Invalid("a page of a feed needs a cursor"))?;
     let entries = page.entries.into_iter().map(entry).collect::<Result<_, _>>()?;
-    let events = page.events.iter().map(event).collect::<Result<_, _>>()?;
+    let mut events: Vec<_> = page.events.iter().map(event).collect::<Result<_, _>>()?;
+    if let Some(columns) = page.event_columns {
+        events.reserve(columns.kinds.len());
+        for placed in columns.events()? {
+            let (height, time, event) = placed?;
+            events.push(FeedEvent { place: Place { height, index: event.index }, time, event });
+        }
+    }
     Ok((FeedPage { entries, events }, next.into()))
 }
 
@@ -272,8 +280,8 @@ mod tests {
     async fn a_page_that_is_not_understood_is_not_skipped() {
         let page = |height, entries| pb::FeedPage {
             entries,
-            events: Vec::new(),
             next: Some(pb::Cursor { height, index: 0 }),
+            ..Default::default()
         };
         let from_a_later_release = pb::LogEntry { verdict: 99, ..Default::default() };
         let entry = pb::FeedEntry { sent: Some(from_a_later_release), ..Default::default() };

@@ -117,7 +117,9 @@ impl World {
         let limit = self.rng.pick(&[1, 7, 1000]);
         // The pages of these members come from memory if they can, and the others' from the disk.
         if member.0 % 2 == 1 {
-            self.process(replica).node.history.follow(member);
+            let history = &self.process(replica).node.history;
+            history.follow((1..=member.0).step_by(2).map(MemberId));
+            history.feed_news();
         }
         let page = match self.process(replica).node.history.feed(member, from, limit) {
             Ok(page) => page,

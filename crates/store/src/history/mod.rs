@@ -61,9 +61,9 @@ pub struct HistoryOptions {
     pub segment_blocks_max: u32,
     /// How many children a skip index has, from 2 to 16.
     pub skip_fanout: usize,
-    /// Roughly how much memory readers may keep decoded blocks in.
+    /// Roughly how much memory readers may keep decoded blocks in. Feeds that catch up have as much again.
     pub cache_bytes_max: usize,
-    /// Roughly how much memory the newest blocks may take while some followed feed has yet to read them.
+    /// Roughly how much memory the newest blocks' part of the feeds may take while any feed is followed.
     pub live_bytes_max: usize,
     /// A page of a statement or a feed ends early once it has gone through this many requests.
     /// Each further segment that it reads counts for 4,096, because a cold disk makes it as slow.

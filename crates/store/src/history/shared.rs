@@ -11,7 +11,11 @@ use super::{
     catalog::Catalog,
     files::Serial,
     index::id_filter::IdFilter,
-    query::{cache::Cache, live::Live},
+    query::{
+        by_member::FeedBlock,
+        cache::{Cache, Decoded},
+        live::Live,
+    },
 };
 
 pub(super) struct Shared<D> {
@@ -25,7 +29,9 @@ pub(super) struct Shared<D> {
     /// Files in which the operating system has refused a read, for the writer to try again.
     pub(super) unreadable: Mutex<BTreeSet<Serial>>,
     pub(super) id_filter: RwLock<IdFilter>,
-    pub(super) cache: RwLock<Cache>,
+    pub(super) cache: RwLock<Cache<Decoded>>,
+    /// For the feeds that are catching up.
+    pub(super) feed_cache: RwLock<Cache<FeedBlock>>,
     pub(super) live: Live,
     pub(super) newest_event: Mutex<Height>,
     pub(super) copy_progress: Mutex<CopyProgress>,
@@ -38,6 +44,7 @@ impl<D> Shared<D> {
         Self {
             disk,
             id_filter: RwLock::default(),
+            feed_cache: RwLock::default(),
             options,
             live,
             newest_event,

@@ -6,25 +6,21 @@
 use std::{sync::Arc, time::Duration};
 
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
-use kestrel_store::history::{FeedEntry, FeedEvent, FeedQuery, Movement, Sent};
+use kestrel_store::history::{self, FeedEntry, FeedEvent, FeedQuery, Movement, Sent};
 use kestrel_types::{Effect, Height, MemberId, MemberKey, Place, Term};
-use tokio::{
-    sync::watch,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     History, Service,
     access::{View, bad_key, is_recent},
     cursor::place_of,
+    live_feeds::Subscription,
     retryable,
     stream_watcher::Pass,
 };
 
 /// Keeps a page to about 200 KiB.
 const PAGE_TRANSFERS_MAX: usize = 1024;
-/// A feed that is further behind than this may have to wait for the disk, so it is not *live*.
-const LIVE_BLOCKS_MAX: u64 = 512;
 /// The longest between two pages, so that a reader can tell a quiet feed from a dead one.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 
@@ -42,10 +38,10 @@ pub(crate) struct Feed {
     timeline: Term,
     /// A reader that gave no cursor is told at once where it stands.
     owes_cursor: bool,
-    cleared: watch::Receiver<Height>,
-    /// Rises ahead of `cleared` when the member has an event. Unset until the reader first waits.
-    events: Option<watch::Receiver<Height>>,
+    /// Unset until the reader first waits.
+    subscription: Option<Subscription>,
     only_events: bool,
+    takes_columns: bool,
     pass: Pass,
 }
 
@@ -58,7 +54,8 @@ impl Service {
         if request.to_height.is_some() {
             return Err(Invalid("a stream has no end: give `to_height` only to `ReadFeed`").into());
         }
-        self.open_feed(key, request).await
+        let takes_columns = request.takes_event_columns();
+        Ok(Feed { takes_columns, ..self.open_feed(key, request).await? })
     }
 
     async fn open_feed(
@@ -82,8 +79,8 @@ impl Service {
             last: Height(request.to_height.unwrap_or(u64::MAX)),
             timeline,
             owes_cursor: from.is_none(),
-            cleared: self.stream_watcher.cleared(),
-            events: None,
+            subscription: None,
+            takes_columns: false,
             only_events: request.only_events(),
             pass,
         })
@@ -110,7 +107,7 @@ impl Feed {
             && self.next.height <= self.last
             && Instant::now() < deadline
         {
-            let cleared = timeout_at(deadline, self.wait_for_news()).await.ok().flatten();
+            let cleared = self.wait_for_news(deadline).await;
             // A tick marks the revoked before it clears a height, so this must come second.
             if *self.pass.revoked.borrow() {
                 return Err(bad_key());
@@ -128,7 +125,7 @@ impl Feed {
             return Err(retryable(ProblemCode::Stalled, detail));
         }
         // An empty page says that nothing has happened, which a history that stands still cannot know.
-        let is_behind = *self.cleared.borrow() < final_height
+        let is_behind = !self.service.stream_watcher.has_cleared(final_height)
             && self.next.height <= final_height.min(self.last);
         if is_empty(&page) && !at_once && is_behind {
             let detail = "this replica's history has fallen behind the ledger: resume on another";
@@ -140,43 +137,53 @@ impl Feed {
         Ok(pb::FeedPage { next: Some(self.service.cursor_at(self.next, self.timeline)), ..page })
     }
 
-    /// Waits until the member may read the next block, and says how far it may.
-    async fn wait_for_news(&mut self) -> Option<Height> {
-        let next = self.next.height;
-        let events = self.events.get_or_insert_with(|| self.service.live_feeds.follow(self.member));
-        tokio::select! {
-            is_open = async { self.cleared.wait_for(|it| *it >= next).await.is_ok() } => is_open,
-            is_open = async { events.wait_for(|it| *it >= next).await.is_ok() } => is_open,
-        }
-        .then(|| Height::max(*self.cleared.borrow(), *events.borrow()))
+    /// Waits until the member may have something to read, or the deadline. Says how far it may read, if at all.
+    async fn wait_for_news(&mut self, deadline: Instant) -> Option<Height> {
+        let Self { member, only_events, next: Place { height: next, .. }, .. } = *self;
+        let follow = || self.service.live_feeds.follow(member, !only_events);
+        let Subscription { events, ticks, .. } = self.subscription.get_or_insert_with(follow);
+        let needs_ticks = !only_events || self.last.0 < u64::MAX;
+        let revoked = &mut self.pass.revoked;
+        let news = async {
+            tokio::select! {
+                _ = async { ticks.wait_for(|it| *it >= next).await.is_ok() }, if needs_ticks => {}
+                true = async { revoked.wait_for(|it| *it).await.is_ok() } => {}
+                _ = async { events.wait_for(|it| *it >= next).await.is_ok() } => {}
+            }
+        };
+        _ = timeout_at(deadline, news).await;
+        Some(Height::max(*ticks.borrow(), *events.borrow())).filter(|it| *it >= next)
     }
 
     async fn read(&mut self, through: Height) -> Result<pb::FeedPage, Problem> {
-        let Self { member, next: from, only_events, .. } = *self;
+        let Self { member, next: from, only_events, takes_columns, .. } = *self;
         let (service, reader) = (&self.service, self.key.identity.member);
         let query = FeedQuery { member, from, limit: PAGE_TRANSFERS_MAX, only_events };
-        let read = move |history: &History| {
-            let page = history.feed_page(query)?;
-            let next = page.next.min(Place { height: through.next(), index: 0 });
-            let entries = page.entries.into_iter().take_while(|one| one.place < next).map(entry);
-            let events = page.events.iter().take_while(|one| one.height <= through).map(event);
-            Ok((
-                pb::FeedPage { entries: entries.collect(), events: events.collect(), next: None },
-                next,
-            ))
-        };
+        let convert = move |page| convert(page, through, takes_columns);
+        let read = move |history: &History| history.feed_page(query).map(convert);
         let page;
-        (page, self.next) = if through.above(from.height) < LIVE_BLOCKS_MAX {
-            service.live_feeds.read(Box::new(service.scan(reader, read).await)).await?
-        } else {
-            service.read_history(reader, read).await?
+        (page, self.next) = match service.gateway.history().live_page(query, through) {
+            Some(page) => convert(page),
+            None => service.read_history(reader, read).await?,
         };
         Ok(page)
     }
 }
 
+/// The part of a page up to the block `through`, and where the next page starts.
+fn convert(page: history::Feed, through: Height, takes_columns: bool) -> (pb::FeedPage, Place) {
+    let next = page.next.min(Place { height: through.next(), index: 0 });
+    let entries = page.entries.into_iter().take_while(|one| one.place < next).map(entry).collect();
+    let events = &page.events[..page.events.partition_point(|one| one.height <= through)];
+    let mut event_columns = (takes_columns && !events.is_empty())
+        .then(|| Box::new(pb::EventColumns::with_capacity(events.len())));
+    event_columns.take_if(|all| !events.iter().all(|it| all.push(it.height, it.time, &it.event)));
+    let events = events.iter().take_while(|_| event_columns.is_none()).map(event).collect();
+    (pb::FeedPage { entries, events, event_columns, next: None }, next)
+}
+
 fn is_empty(page: &pb::FeedPage) -> bool {
-    page.entries.is_empty() && page.events.is_empty()
+    page.entries.is_empty() && page.events.is_empty() && page.event_columns.is_none()
 }
 
 pub(super) fn event(FeedEvent { height, time, event }: &FeedEvent) -> pb::FeedEvent {

@@ -1,165 +1,257 @@
-//! What all feeds that keep up with the log share: a thread that reads their pages, and a task that
-//! wakes them for events.
+//! What all feeds that keep up with the log share: a thread that groups each new block by member, and a task
+//! that wakes them.
 //!
 //! Entries wait for the stream watcher's tick. An event may need an answer, so it wakes its members'
-//! feeds at once, and no others.
+//! feeds sooner, and no others. A page costs as much as a hundred events in it, so those members take turns,
+//! at a steady pace. That also spreads their answers evenly over time.
 
-use std::{collections::HashMap, sync::Arc, thread, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    mem,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
-use kestrel_api::{Problem, pb};
-use kestrel_replica::Retry;
-use kestrel_store::history::{FeedNews, Unavailable};
-use kestrel_types::{Height, MemberId, Place};
+use kestrel_store::history::FeedNews;
+use kestrel_types::{Height, MemberId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep},
 };
 
-use super::{History, history::unavailable, stream_watcher::StreamWatcher, turned_away};
+use super::{History, stream_watcher::StreamWatcher};
 use crate::Gateway;
 
-const JOBS_QUEUED_MAX: usize = 1024;
-/// A page costs far more than an event in it. So each feed that a round wakes puts off the next round
-/// by this much, up to the bound below.
-const PAUSE_PER_FEED: Duration = Duration::from_micros(50);
-const PAUSE_MAX: Duration = Duration::from_millis(40);
-/// A member is followed for one to two of these after its last reader has gone, since a reader that
+/// The time between two members' turns.
+const TURN: Duration = Duration::from_micros(160);
+/// How much time that had no turn may be made up for at once.
+const UNUSED_MAX: Duration = Duration::from_millis(8);
+/// A member goes out of turn once it has waited this long, or has this many events.
+const WAIT_MAX: Duration = Duration::from_millis(100);
+const EVENTS_WAITING_MAX: u32 = 128;
+/// How often turns are given while no block comes.
+const ROUND_MAX: Duration = Duration::from_millis(4);
+/// A member is followed for at least this long after a reader has come, since a reader that
 /// polls comes straight back.
 const LINGER: Duration = Duration::from_secs(2);
 
 pub(super) struct LiveFeeds {
-    jobs: mpsc::Sender<Job>,
     followers: Arc<Mutex<Followers>>,
+    /// The stream watcher's tick, once the history's window reaches it.
+    ticked: watch::Sender<Height>,
+}
+
+/// One reader's interest in a member's feed. Each height is one up to which it may read.
+pub(super) struct Subscription {
+    /// Rises when the member has had an event.
+    pub(super) events: watch::Receiver<Height>,
+    /// Rises at every tick.
+    pub(super) ticks: watch::Receiver<Height>,
+    _entries: Option<Arc<()>>,
 }
 
 #[derive(Default)]
 struct Followers {
     members: HashMap<MemberId, Follower, foldhash::fast::RandomState>,
-    /// Whom the history is yet to be told to follow, or to follow no more, in order.
-    changes: Vec<(MemberId, bool)>,
-    /// The height up to which the last round let its feeds read.
+    /// Whether the history is yet to be told of a change in what is followed.
+    has_changed: bool,
+    /// The members that have events, each with the time of the first. One that has gone out of turn keeps its place.
+    queue: VecDeque<(MemberId, Instant)>,
+    /// The time that the turns so far have used up.
+    turns_until: Option<Instant>,
+    /// All news up to this height has been taken, and feeds may read that far.
     cleared: Height,
 }
 
 struct Follower {
     cleared: watch::Sender<Height>,
+    /// Each reader of entries holds a clone.
+    entries: Option<Arc<()>>,
+    events_waiting: u32,
+    is_queued: bool,
     was_idle: bool,
 }
 
-enum Job {
-    Read(Read, oneshot::Sender<Page>),
-    News(oneshot::Sender<FeedNews>),
-    /// Only starts a round, which passes on the changes of followers.
-    Refresh,
-}
-
-type Read = Box<dyn FnOnce(&History) -> Page + Send>;
-type Page = Result<(pb::FeedPage, Place), Unavailable>;
-
 impl LiveFeeds {
     pub(super) fn start(gateway: &Gateway, watcher: Arc<StreamWatcher>) -> Arc<Self> {
-        let (jobs, queue) = mpsc::channel(JOBS_QUEUED_MAX);
-        let feeds = Arc::new(Self { jobs, followers: Arc::default() });
+        let (jobs, queue) = mpsc::channel(1);
+        let ticked = watch::Sender::new(Height(0));
+        let feeds = Arc::new(Self { followers: Arc::default(), ticked });
         let (history, followers) = (gateway.history().clone(), feeds.followers.clone());
         let run = move || work(&history, &followers, queue);
         thread::Builder::new().name("feeds".into()).spawn(run).expect("a thread can be started");
-        tokio::spawn(feeds.clone().wake_for_events(gateway.clone(), watcher));
+        tokio::spawn(feeds.clone().keep_waking(gateway.clone(), watcher, jobs));
         feeds
     }
 
-    /// Gives the height up to which the member may read, whenever it has an event.
-    pub(super) fn follow(&self, member: MemberId) -> watch::Receiver<Height> {
-        let Followers { members, changes, cleared } = &mut *self.followers.lock();
-        let follower = members.entry(member).or_insert_with(|| {
-            changes.push((member, true));
-            Follower { cleared: watch::Sender::new(*cleared), was_idle: false }
+    pub(super) fn follow(&self, member: MemberId, has_entries: bool) -> Subscription {
+        let Followers { members, has_changed, cleared, .. } = &mut *self.followers.lock();
+        *has_changed |= members.is_empty();
+        let follower = members.entry(member).or_insert_with(|| Follower {
+            cleared: watch::Sender::new(*cleared),
+            entries: None,
+            events_waiting: 0,
+            is_queued: false,
+            was_idle: false,
         });
         follower.was_idle = false;
-        follower.cleared.subscribe()
-    }
-
-    pub(super) async fn read(&self, read: Read) -> Result<(pb::FeedPage, Place), Problem> {
-        let (sender, page) = oneshot::channel();
-        _ = self.jobs.send(Job::Read(read, sender)).await;
-        page.await.map_err(|_| turned_away(Retry::Draining))?.map_err(unavailable)
+        *has_changed |= has_entries && follower.entries.is_none();
+        Subscription {
+            events: follower.cleared.subscribe(),
+            ticks: self.ticked.subscribe(),
+            _entries: has_entries.then(|| follower.entries.get_or_insert_default().clone()),
+        }
     }
 
     /// Ends when the replica stops.
-    async fn wake_for_events(
+    async fn keep_waking(
         self: Arc<Self>,
         gateway: Gateway,
         watcher: Arc<StreamWatcher>,
+        jobs: mpsc::Sender<oneshot::Sender<FeedNews>>,
     ) -> Option<()> {
         let (mut archived, mut ticks) = (gateway.archived(), watcher.cleared());
         let (mut pruned_at, mut event_at) = (Instant::now(), None::<Instant>);
-        let (mut told, mut swept) = (Height(0), Height(0));
+        let (mut swept, mut has_queue) = (Height(0), false);
+        ticks.mark_changed();
         loop {
             // A ledger that has no events is not watched block by block.
             let is_eventful = event_at.is_some_and(|at| at.elapsed() < LINGER);
-            if is_eventful { &mut archived } else { &mut ticks }.changed().await.ok()?;
-            let (now, height) = (Instant::now(), *archived.borrow_and_update());
-            if now >= pruned_at + LINGER {
-                pruned_at = now;
-                if self.followers.lock().prune() {
-                    self.jobs.send(Job::Refresh).await.ok()?;
+            tokio::select! {
+                changed = ticks.changed() => changed.ok()?,
+                changed = archived.changed(), if is_eventful => changed.ok()?,
+                () = sleep(ROUND_MAX), if has_queue => {}
+            }
+            let (now, tick) = (Instant::now(), *ticks.borrow_and_update());
+            let (has_events, is_followed) = {
+                let mut followers = self.followers.lock();
+                if now >= pruned_at + LINGER {
+                    pruned_at = now;
+                    followers.prune();
                 }
+                let is_followed = followers.has_changed || !followers.members.is_empty();
+                if !is_followed {
+                    followers.cleared = followers.cleared.max(tick);
+                }
+                (gateway.history().newest_event() > followers.cleared, is_followed)
+            };
+            if is_followed && (has_events || tick > *self.ticked.borrow()) {
+                let (sender, news) = oneshot::channel();
+                jobs.send(sender).await.ok()?;
+                let news = news.await.ok()?;
+                // The final state is known to hold a block only once the archive has reported it.
+                archived.clone().wait_for(|it| *it >= news.newest).await.ok()?;
+                if news.keys_changed_at > swept && !watcher.has_cleared(news.keys_changed_at) {
+                    watcher.sweep(&gateway).await?;
+                    swept = news.newest;
+                }
+                self.followers.lock().take(&news, now);
+                event_at = has_events.then_some(now).or(event_at);
             }
-            if gateway.history().newest_event() <= told || self.followers.lock().members.is_empty()
-            {
-                continue;
-            }
-            let (sender, news) = oneshot::channel();
-            self.jobs.send(Job::News(sender)).await.ok()?;
-            let FeedNews { newest, keys_changed_at, members } = news.await.ok()?;
-            // The final state is known to hold a block only once the archive has reported it.
-            archived.wait_for(|it| *it >= newest).await.ok()?;
-            archived.mark_changed();
-            if keys_changed_at > swept && !watcher.has_cleared(keys_changed_at) {
-                watcher.sweep(&gateway).await?;
-                swept = newest;
-            }
-            self.followers.lock().wake(&members, newest);
-            (told, event_at) = (height.max(newest), Some(now));
-            sleep_until(now + PAUSE_MAX.min(PAUSE_PER_FEED * members.len() as u32)).await;
+            self.ticked.send_if_modified(|it| mem::replace(it, tick) != tick);
+            has_queue = self.followers.lock().give_turns(Instant::now());
         }
+    }
+}
+
+impl Follower {
+    fn wake(&mut self, cleared: Height) {
+        self.events_waiting = 0;
+        self.cleared.send_replace(cleared);
     }
 }
 
 impl Followers {
-    fn wake(&mut self, members: &[MemberId], cleared: Height) {
-        self.cleared = cleared;
-        for follower in members.iter().filter_map(|member| self.members.get(member)) {
-            follower.cleared.send_replace(cleared);
+    fn take(&mut self, news: &FeedNews, now: Instant) {
+        self.cleared = self.cleared.max(news.newest);
+        let all = Vec::from_iter(self.members.keys().take_while(|_| news.is_partial).copied());
+        let mut full = Vec::new();
+        for member in news.readers.iter().chain(&all) {
+            let Some(follower) = self.members.get_mut(member) else { continue };
+            follower.events_waiting += 1;
+            if !mem::replace(&mut follower.is_queued, true) {
+                self.queue.push_back((*member, now));
+            }
+            if follower.events_waiting == EVENTS_WAITING_MAX {
+                full.push(*member);
+            }
+        }
+        for member in full {
+            self.members.entry(member).and_modify(|it| it.wake(self.cleared));
         }
     }
 
-    /// Forgets the members that have had no reader since the last call. Says whether there were any.
-    fn prune(&mut self) -> bool {
-        let is_gone = |_: &MemberId, it: &mut Follower| {
-            std::mem::replace(&mut it.was_idle, it.cleared.is_closed())
-        };
-        self.changes.extend(self.members.extract_if(is_gone).map(|(member, _)| (member, false)));
-        !self.changes.is_empty()
+    /// Wakes the members whose turn has come, and says whether any others wait.
+    fn give_turns(&mut self, now: Instant) -> bool {
+        let earliest = now.checked_sub(UNUSED_MAX).unwrap_or(now);
+        let until =
+            self.turns_until.insert(self.turns_until.map_or(earliest, |it| it.max(earliest)));
+        while let Some((member, _)) =
+            self.queue.pop_front_if(|(_, since)| *until < now || *since + WAIT_MAX <= now)
+        {
+            let Some(follower) = self.members.get_mut(&member) else { continue };
+            follower.is_queued = false;
+            if follower.events_waiting > 0 {
+                follower.wake(self.cleared);
+                *until = now.min(*until + TURN);
+            }
+        }
+        !self.queue.is_empty()
+    }
+
+    /// Forgets what no reader has asked for since the last call.
+    fn prune(&mut self) {
+        self.members.retain(|_, it| {
+            let was_idle = mem::replace(&mut it.was_idle, true);
+            let unread = it.entries.take_if(|it| was_idle && Arc::strong_count(it) == 1);
+            let is_gone = was_idle && it.cleared.is_closed();
+            self.has_changed |= is_gone || unread.is_some();
+            !is_gone
+        });
     }
 }
 
-/// Does the jobs in rounds. Feeds wake together, and a page takes less time than the two thread
-/// switches that it would cost to read each by itself.
-fn work(history: &History, followers: &Mutex<Followers>, mut queue: mpsc::Receiver<Job>) {
-    let (mut round, mut pages) = (Vec::new(), Vec::new());
-    while queue.blocking_recv_many(&mut round, JOBS_QUEUED_MAX) > 0 {
-        let changes = std::mem::take(&mut followers.lock().changes);
-        for (member, is_followed) in changes {
-            if is_followed { history.follow(member) } else { history.unfollow(member) }
-        }
-        for job in round.drain(..) {
-            match job {
-                Job::Read(read, to) => pages.push((to, read(history))),
-                Job::News(to) => _ = to.send(history.feed_news()),
-                Job::Refresh => {}
+fn work(
+    history: &History,
+    followers: &Mutex<Followers>,
+    mut jobs: mpsc::Receiver<oneshot::Sender<FeedNews>>,
+) {
+    while let Some(to) = jobs.blocking_recv() {
+        let mut followers = followers.lock();
+        if mem::take(&mut followers.has_changed) {
+            let with_entries = followers.members.iter().filter(|(_, it)| it.entries.is_some());
+            match followers.members.is_empty() {
+                true => history.unfollow(),
+                false => history.follow(with_entries.map(|(member, _)| *member)),
             }
         }
-        pages.drain(..).for_each(|(to, page)| _ = to.send(page));
+        drop(followers);
+        _ = to.send(history.feed_news());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn members_take_turns_unless_they_have_a_full_page_or_have_waited_too_long() {
+        let feeds = LiveFeeds { followers: Arc::default(), ticked: watch::Sender::new(Height(0)) };
+        let readers = Vec::from_iter((0..2001).map(|it| feeds.follow(MemberId(it), false)));
+        let woken = || readers.iter().filter(|it| *it.events.borrow() == Height(5)).count();
+        let told = (0..2000).chain([1999; EVENTS_WAITING_MAX as usize]).map(MemberId).collect();
+        let news = FeedNews { newest: Height(5), readers: told, ..FeedNews::default() };
+        let (followers, now) = (&mut *feeds.followers.lock(), Instant::now() + LINGER);
+
+        followers.take(&news, now);
+        assert_eq!(woken(), 1);
+        assert_eq!((followers.give_turns(now), woken()), (true, 51));
+        assert_eq!((followers.give_turns(now + 10 * TURN), woken()), (true, 61));
+        assert_eq!((followers.give_turns(now + WAIT_MAX), woken()), (false, 2000));
+
+        followers.take(&FeedNews { is_partial: true, ..FeedNews::default() }, now);
+        assert_eq!((followers.give_turns(now + WAIT_MAX), woken()), (false, 2001));
     }
 }

@@ -37,7 +37,7 @@ pub(in crate::history) enum Key {
 }
 
 #[inline]
-pub(super) fn mix(word: u64) -> u64 {
+pub(in crate::history) fn mix(word: u64) -> u64 {
     let product = u128::from(word) * 0x9e37_79b9_7f4a_7c15;
     product as u64 ^ (product >> 64) as u64
 }

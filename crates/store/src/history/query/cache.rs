@@ -1,14 +1,10 @@
 //! Blocks that were read lately, decoded.
 //!
-//! Appending puts nothing here, so a replica that nobody reads pays nothing. The first few feeds that
-//! want a block scan it. The next builds a table of all members' entries, and the rest find it done.
+//! Appending puts nothing here, so a replica that nobody reads pays nothing.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU32, Ordering},
-    },
+    sync::{Arc, OnceLock},
 };
 
 use hashbrown::HashMap;
@@ -22,8 +18,6 @@ use crate::history::Movement;
 /// About what a decoded block takes in memory, and each request in it, with all tables built.
 const BLOCK_BYTES: usize = 1024;
 const REQUEST_BYTES: usize = 320;
-/// Sorting a block by member costs about as much as this many scans for one member.
-const SCANS_MAX: u32 = 4;
 
 /// A block, with tables that are built when they are first needed.
 pub(in crate::history) struct Decoded {
@@ -32,10 +26,6 @@ pub(in crate::history) struct Decoded {
     batch_starts: Vec<u32>,
     /// The owner of each account whose balance changed.
     owners: OnceLock<HashMap<AccountId, MemberId>>,
-    /// How many feeds have read the block.
-    scans: AtomicU32,
-    /// Sorted: the indexes that belong in each member's feed.
-    parties: OnceLock<Vec<(MemberId, u32)>>,
 }
 
 /// A request that used up its number.
@@ -59,17 +49,11 @@ impl Decoded {
     pub(in crate::history) fn new(block: FinalBlock) -> Self {
         let sizes = block.executed.body.batches.iter().map(|batch| batch.requests.len() as u32);
         let batch_starts = sizes.scan(0, |next, size| Some(std::mem::replace(next, *next + size)));
-        Self {
-            batch_starts: batch_starts.collect(),
-            block,
-            owners: OnceLock::new(),
-            scans: AtomicU32::new(0),
-            parties: OnceLock::new(),
-        }
+        Self { batch_starts: batch_starts.collect(), block, owners: OnceLock::new() }
     }
 
     /// About how much memory it takes.
-    fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         let Executed { block, events, .. } = &*self.block.executed;
         BLOCK_BYTES
             + REQUEST_BYTES * self.requests()
@@ -124,27 +108,6 @@ impl Decoded {
         openings.map(|one| (one.account, one.owner)).collect()
     }
 
-    /// The indexes of the requests and the events in this member's feed, rising.
-    pub(super) fn involving(&self, member: MemberId) -> Vec<u32> {
-        let mut own = Vec::new();
-        if self.parties.get().is_none() && self.scans.fetch_add(1, Ordering::Relaxed) < SCANS_MAX {
-            let accounts = self.accounts_of(|owner| owner == member);
-            let owner = |account| accounts.get(&account).copied();
-            self.each_party(owner, |of, index| own.extend((of == member).then_some(index)));
-            own.dedup();
-            return own;
-        }
-        let parties = self.parties.get_or_init(|| {
-            let mut parties = Vec::new();
-            self.each_party(|account| self.owner(account), |of, index| parties.push((of, index)));
-            parties.sort_unstable();
-            parties.dedup();
-            parties
-        });
-        let start = parties.partition_point(|one| one.0 < member);
-        parties[start..].iter().take_while(|one| one.0 == member).map(|one| one.1).collect()
-    }
-
     /// The request at this index, if it was recorded.
     pub(super) fn at(&self, index: u32) -> Option<Recorded<'_>> {
         if index as usize >= self.requests() {
@@ -170,34 +133,39 @@ impl Decoded {
 }
 
 /// By height, first in, first out.
-#[derive(Default)]
-pub(in crate::history) struct Cache {
-    blocks: BTreeMap<Height, Arc<Decoded>>,
+pub(in crate::history) struct Cache<T> {
+    /// Each with its size in memory.
+    blocks: BTreeMap<Height, (Arc<T>, usize)>,
     arrivals: VecDeque<Height>,
     bytes: usize,
 }
 
-impl Cache {
-    pub(in crate::history) fn get(&self, height: Height) -> Option<Arc<Decoded>> {
-        self.blocks.get(&height).cloned()
+impl<T> Default for Cache<T> {
+    fn default() -> Self {
+        Self { blocks: BTreeMap::new(), arrivals: VecDeque::new(), bytes: 0 }
+    }
+}
+
+impl<T> Cache<T> {
+    pub(in crate::history) fn get(&self, height: Height) -> Option<Arc<T>> {
+        self.blocks.get(&height).map(|(block, _)| Arc::clone(block))
     }
 
-    /// Adds a block and returns those that had to go, to be freed outside the lock.
+    /// Adds a block of so many bytes. Returns those that had to go, to be freed outside the lock.
     pub(in crate::history) fn insert(
         &mut self,
         height: Height,
-        new: &Arc<Decoded>,
+        (new, bytes): (&Arc<T>, usize),
         bytes_max: usize,
-    ) -> Vec<Arc<Decoded>> {
-        if self.blocks.insert(height, Arc::clone(new)).is_none() {
-            self.arrivals.push_back(height);
-            self.bytes += new.bytes();
-        }
-        let mut evicted = Vec::new();
+    ) -> Vec<(Arc<T>, usize)> {
+        let replaced = self.blocks.insert(height, (Arc::clone(new), bytes));
+        self.arrivals.extend(replaced.is_none().then_some(height));
+        self.bytes = self.bytes + bytes - replaced.as_ref().map_or(0, |(_, bytes)| *bytes);
+        let mut evicted = Vec::from_iter(replaced);
         while self.bytes > bytes_max
             && let Some(oldest) = self.arrivals.pop_front().and_then(|old| self.blocks.remove(&old))
         {
-            self.bytes -= oldest.bytes();
+            self.bytes -= oldest.1;
             evicted.push(oldest);
         }
         evicted

@@ -4,15 +4,19 @@
 use kestrel_types::{
     ClientId, Header, Height, LedgerEvent, MemberId, Outcome, Place, Request, Timestamp,
 };
+use serde::{Deserialize, Serialize};
 
-use super::cache::{Decoded, Recorded};
+use super::{
+    by_member::FeedBlock,
+    cache::{Decoded, Recorded},
+};
 use crate::{
     Disk,
     history::{HistoryReader, Movement, Unavailable, index::mentions::Key},
 };
 
 /// A member's own request.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sent {
     /// Which of its clients sent it.
     pub client: ClientId,
@@ -23,7 +27,7 @@ pub struct Sent {
 }
 
 /// All that a member may see of one request. Repeats are left out.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedEntry {
     /// Where the request stands.
     pub place: Place,
@@ -74,6 +78,12 @@ pub struct Feed {
 }
 
 impl FeedEntry {
+    /// What the member may see of the request at one index of a block, if anything.
+    pub(super) fn at(member: MemberId, decoded: &Decoded, index: u32) -> Option<Self> {
+        let entry = Self::new(member, decoded, &decoded.at(index)?);
+        (entry.sent.is_some() || !entry.received.is_empty()).then_some(entry)
+    }
+
     fn new(member: MemberId, decoded: &Decoded, recorded: &Recorded<'_>) -> Self {
         let Recorded { place, client, request, outcome, .. } = *recorded;
         let received = recorded.movements().filter(|one| decoded.owner(one.to) == Some(member));
@@ -114,37 +124,50 @@ impl PageBuilder {
         self.transfers >= self.query.limit
     }
 
-    /// Adds what the member may see at one index of a block.
-    pub(super) fn add(&mut self, decoded: &Decoded, index: u32) {
-        self.add_for(self.query.member, decoded, index);
-    }
-
-    /// Likewise for any member.
+    /// Adds what any member may see at one index of a block.
     pub(super) fn add_for(&mut self, member: MemberId, decoded: &Decoded, index: u32) {
+        let Header { height, time, .. } = decoded.block.executed.header;
+        FeedEntry::at(member, decoded, index).into_iter().for_each(|entry| self.add_entry(entry));
         let event = decoded.block.executed.event(index);
-        self.add_entry(member, decoded, index);
-        self.add_event(decoded, event.filter(|it| it.readers().any(|it| it == member)));
+        if let Some(&event) = event.filter(|it| it.readers().any(|it| it == member)) {
+            self.add_event(FeedEvent { height, time, event });
+        }
     }
 
-    pub(super) fn add_entry(&mut self, member: MemberId, decoded: &Decoded, index: u32) {
-        if !self.query.only_events
-            && let Some(recorded) = decoded.at(index)
-        {
-            let entry = FeedEntry::new(member, decoded, &recorded);
-            let sent = entry.sent.as_ref().map(|sent| sent.request.operation.cost() as usize);
-            if sent.is_some() || !entry.received.is_empty() {
-                self.transfers += sent.unwrap_or(entry.received.len());
-                self.page.entries.push(entry);
+    /// Adds the member's part of a block. If the page fills up first, it gives the place to go on from.
+    pub(super) fn add_block(&mut self, block: &FeedBlock) -> Option<Place> {
+        let (FeedQuery { member, from, only_events, .. }, height) = (self.query, block.height);
+        let mut entries =
+            (!only_events).then(|| block.entries(member)).into_iter().flatten().peekable();
+        let mut events = block.events(member).peekable();
+        loop {
+            let indexes =
+                [entries.peek().map(|it| it.place.index), events.peek().map(|it| it.index)];
+            let place = Place { height, index: indexes.into_iter().flatten().min()? };
+            let entry = entries.next_if(|it| it.place == place);
+            let event = events.next_if(|it| it.index == place.index);
+            if place < from {
+                continue;
+            } else if self.is_full() {
+                return Some(place);
+            }
+            entry.into_iter().for_each(|entry| self.add_entry(entry));
+            if let Some(event) = event {
+                self.add_event(FeedEvent { height, time: block.time, event });
             }
         }
     }
 
-    pub(super) fn add_event(&mut self, decoded: &Decoded, event: Option<&LedgerEvent>) {
-        if let Some(&event) = event {
-            let Header { height, time, .. } = decoded.block.executed.header;
-            self.page.events.push(FeedEvent { height, time, event });
-            self.transfers += 1;
-        }
+    fn add_entry(&mut self, entry: FeedEntry) {
+        let sent = entry.sent.as_ref().map(|sent| sent.request.operation.cost() as usize);
+        self.transfers += sent.unwrap_or(entry.received.len());
+        self.page.entries.push(entry);
+    }
+
+    #[inline]
+    fn add_event(&mut self, event: FeedEvent) {
+        self.page.events.push(event);
+        self.transfers += 1;
     }
 
     /// The page, with more to read from `next` on.
@@ -167,31 +190,27 @@ impl<D: Disk> HistoryReader<D> {
 
     /// One page of a feed.
     pub fn feed_page(&self, query: FeedQuery) -> Result<Feed, Unavailable> {
-        if let Some(page) = self.live_page(query) {
+        let (FeedQuery { member, from, .. }, newest) = (query, self.newest());
+        if let Some(page) = self.live_page(query, newest) {
             return Ok(page);
         }
-        let (FeedQuery { member, from, .. }, newest) = (query, self.newest());
         let (mut page, mut next) = (PageBuilder::new(query), from);
         let mut blocks = self.mentions(Key::Member(member), from.height.max(Height(1)), newest);
-        while let Some(decoded) = blocks.next() {
-            let decoded = match decoded {
-                Ok(decoded) => decoded,
+        loop {
+            let block = match blocks.next_for(&query) {
+                Ok(Some(block)) => block,
+                Ok(None) => return Ok(page.complete(newest)),
                 Err(_) if next > from => return Ok(page.cut(next)),
                 Err(error) => return Err(error),
             };
-            let height = decoded.block.executed.header.height;
-            let places = decoded.involving(member).into_iter().map(|index| Place { height, index });
-            for place in places.filter(|place| *place >= from) {
-                if page.is_full() {
-                    return Ok(page.cut(place));
-                }
-                page.add(&decoded, place.index);
+            if let Some(place) = page.add_block(&block) {
+                return Ok(page.cut(place));
             }
-            next = Place { height: height.next(), index: 0 };
-            if blocks.is_page_spent() {
+            next = Place { height: block.height.next(), index: 0 };
+            if blocks.is_page_spent() || self.shared.live.serves(FeedQuery { from: next, ..query })
+            {
                 return Ok(page.cut(next));
             }
         }
-        Ok(page.complete(newest))
     }
 }

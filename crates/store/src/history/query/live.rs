@@ -1,230 +1,175 @@
-//! The newest blocks in memory, with a list of places for each member whose feed is being followed.
+//! The newest blocks' part of the feeds, in memory.
 //!
-//! Each block is gone through once, whatever the number of feeds. A page then costs only its own
-//! entries, and touches neither the disk nor the history's index. A reader that has fallen out of these
-//! blocks reads the history, from the same cursor. While nobody follows a feed, nothing is kept.
+//! The window has every member's events, so that a payee which comes from a failed replica goes on at once.
+//! It has the entries of only those members that follow theirs here. It is a cache: a reader that it cannot serve
+//! reads the history, from the same cursor. While nobody follows a feed, nothing is kept.
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
-use hashbrown::HashMap;
-use kestrel_types::{Executed, FinalBlock, Height, LedgerEvent, MemberId, Operation, Place};
-use parking_lot::Mutex;
+use kestrel_types::{Executed, FinalBlock, Height, MemberId, Operation, Place};
+use parking_lot::{Mutex, RwLock};
 
 use super::{
+    by_member::{FeedBlock, Members, Scope},
     cache::Decoded,
     feed::{Feed, FeedQuery, PageBuilder},
 };
 use crate::{Disk, history::HistoryReader};
 
-/// About what a kept block takes in memory, and each request in it besides its encoding.
-const BLOCK_BYTES: usize = 1024;
-const REQUEST_BYTES: usize = 200;
-/// Only this part of the memory may go to blocks that every feed has read.
-const READ_SHARE_DIVISOR: usize = 8;
-/// Two to four seconds of a busy ledger.
-const BLOCKS_MAX: usize = 1024;
+/// A client takes about three seconds to leave a silent replica. Older blocks may take only a part of the memory.
+const YOUNG_US: u64 = 6_000_000;
+const OLD_SHARE_DIVISOR: usize = 16;
+/// About a minute of a busy ledger.
+const BLOCKS_MAX: usize = 1 << 14;
+/// Blocks that wait to enter the window are dropped beyond about so many requests.
+const ARRIVED_REQUESTS_MAX: usize = 1 << 19;
+const REQUESTS_PER_BLOCK_MIN: usize = 256;
 
 #[derive(Default)]
 pub(in crate::history) struct Live {
-    /// Blocks that no reader has taken yet, or `None` while nobody follows a feed. The writer takes only
-    /// this lock, so no reader holds it up.
-    arrivals: Mutex<Option<Window<Arc<Executed>>>>,
-    index: Mutex<LiveIndex>,
+    /// `None` while nobody follows a feed. The writer takes only this lock, so no reader holds it up.
+    arrivals: Mutex<Option<Arrivals>>,
+    /// The last news, without its members. It is held while arrivals enter the window.
+    told: Mutex<FeedNews>,
+    window: RwLock<Window>,
 }
 
-/// Consecutive blocks, each with its size in memory.
-struct Window<T> {
-    blocks: VecDeque<(T, usize)>,
-    bytes: usize,
-    /// The height after the last block.
-    end: Height,
+struct Arrivals {
+    scope: Scope,
+    blocks: VecDeque<Arc<Executed>>,
+    requests: usize,
 }
 
+/// Consecutive blocks.
 #[derive(Default)]
-struct LiveIndex {
-    window: Window<Decoded>,
-    followed: HashMap<MemberId, Followed>,
-    news: FeedNews,
+struct Window {
+    blocks: VecDeque<FeedBlock>,
+    bytes: usize,
 }
 
-struct Followed {
-    /// From this height on, `places` has all of the member's that are in the window.
-    since: Height,
-    places: VecDeque<Listed>,
-    /// Where the last page that was asked for began.
-    read_from: Height,
-    /// Whether the member is listed in the news.
-    has_news: bool,
-}
-
-/// A place in a member's feed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Listed {
-    height: Height,
-    index: u32,
-    /// The position among the block's events of the one that the member sees there, or else `u32::MAX`. A
-    /// search for it would miss the cache at every step.
-    event: u32,
-}
-
-impl Listed {
-    fn place(self) -> Place {
-        Place { height: self.height, index: self.index }
-    }
-}
-
-/// What has reached the followed feeds.
+/// What has reached the feeds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedNews {
     /// The newest block.
     pub newest: Height,
     /// No block above this height, up to the newest, can have revoked a key.
     pub keys_changed_at: Height,
-    /// The followed members that have had an event since the last news.
-    pub members: Vec<MemberId>,
+    /// Each reader of each event since the last news.
+    pub readers: Vec<MemberId>,
+    /// Whether some blocks were missed, so that any member may have had an event.
+    pub is_partial: bool,
 }
 
-impl<T> Default for Window<T> {
-    fn default() -> Self {
-        Self { blocks: VecDeque::new(), bytes: 0, end: Height(0) }
-    }
+fn weight(executed: &Executed) -> usize {
+    (executed.effects.len().max(executed.events.len())).max(REQUESTS_PER_BLOCK_MIN)
 }
 
-impl<T> Window<T> {
-    fn first(&self) -> Height {
-        Height(self.end.0 - self.blocks.len() as u64)
-    }
-
-    fn get(&self, height: Height) -> &T {
-        &self.blocks[height.above(self.first()) as usize].0
-    }
-
-    fn shrink_while(&mut self, is_too_large: impl Fn(&Self) -> bool) {
-        while is_too_large(self)
-            && let Some((_, freed)) = self.blocks.pop_front()
-        {
-            self.bytes -= freed;
-        }
-    }
-
-    /// Adds `item` for this block. If that is not the next one, the window starts anew.
-    fn push(&mut self, executed: &Executed, item: T, bytes_max: usize) {
-        if executed.header.height != self.end {
+impl Window {
+    /// If the block is not the next one, the window starts anew.
+    fn push(&mut self, block: FeedBlock, bytes_max: usize) {
+        if self.blocks.back().is_some_and(|last| last.height.next() != block.height) {
             *self = Self::default();
         }
-        let bytes = BLOCK_BYTES
-            + REQUEST_BYTES * executed.effects.len()
-            + size_of::<LedgerEvent>() * executed.events.len()
-            + executed.block.bytes.len();
-        self.shrink_while(|it| it.bytes + bytes > bytes_max || it.blocks.len() >= BLOCKS_MAX);
-        self.blocks.push_back((item, bytes));
-        (self.bytes, self.end) = (self.bytes + bytes, executed.header.height.next());
+        self.bytes += block.bytes();
+        while let Some(oldest) = self.blocks.front() {
+            let is_old = block.time.0.saturating_sub(oldest.time.0) > YOUNG_US;
+            let allowed = if is_old { bytes_max / OLD_SHARE_DIVISOR } else { bytes_max };
+            if self.bytes <= allowed && self.blocks.len() < BLOCKS_MAX {
+                break;
+            }
+            self.bytes -= oldest.bytes();
+            self.blocks.pop_front();
+        }
+        self.blocks.push_back(block);
+    }
+
+    /// The blocks from the query's first on, as far as they serve it.
+    fn serving(&self, query: FeedQuery) -> Option<impl Iterator<Item = &FeedBlock>> {
+        let start = query.from.height.0.checked_sub(self.blocks.front()?.height.0)?;
+        let start = usize::try_from(start).ok().filter(|it| *it < self.blocks.len())?;
+        let blocks = self.blocks.range(start..).take_while(move |it| it.serves(&query));
+        self.blocks[start].serves(&query).then_some(blocks)
     }
 }
 
 impl Live {
     /// Keeps a block that was appended, if anybody follows a feed.
-    pub(in crate::history) fn push(&self, executed: &Arc<Executed>, bytes_max: usize) {
-        if let Some(arrivals) = &mut *self.arrivals.lock() {
-            arrivals.push(executed, Arc::clone(executed), bytes_max);
+    pub(in crate::history) fn push(&self, executed: &Arc<Executed>) {
+        if let Some(Arrivals { blocks, requests, .. }) = &mut *self.arrivals.lock() {
+            while let Some(dropped) = blocks.pop_front_if(|_| *requests > ARRIVED_REQUESTS_MAX) {
+                *requests -= weight(&dropped);
+            }
+            blocks.push_back(Arc::clone(executed));
+            *requests += weight(executed);
         }
     }
 
-    fn take_arrivals(&self, index: &mut LiveIndex, bytes_max: usize) {
-        let arrivals = self.arrivals.lock().as_mut().map(mem::take).unwrap_or_default();
-        arrivals.blocks.into_iter().for_each(|(executed, _)| index.add(executed, bytes_max));
+    pub(in crate::history) fn clear(&self) {
+        *self.window.write() = Window::default();
+    }
+
+    pub(super) fn serves(&self, query: FeedQuery) -> bool {
+        self.window.read().serving(query).is_some()
     }
 }
 
-impl LiveIndex {
-    fn add(&mut self, executed: Arc<Executed>, bytes_max: usize) {
-        let Self { window, followed, news } = self;
-        let height = executed.header.height;
-        let may_revoke = |operation: &Operation| matches!(operation, Operation::Admin(admin) if admin.account().is_none());
-        if height != window.end || executed.body.requests().any(|(_, it)| may_revoke(&it.operation))
-        {
-            news.keys_changed_at = height;
-        }
-        news.newest = height;
-        if height < window.end {
-            followed.values_mut().for_each(|it| it.places.clear());
-        }
+impl FeedNews {
+    fn miss_through(&mut self, height: Height) {
+        (self.newest, self.keys_changed_at, self.is_partial) = (height, height, true);
+    }
 
-        let block = FinalBlock { executed: Arc::clone(&executed), certificate: None };
-        window.push(&executed, Decoded::new(block), bytes_max);
-        let is_large = |window: &Window<_>| window.bytes > bytes_max / READ_SHARE_DIVISOR;
-        if is_large(window) {
-            let readers =
-                followed.values().map(|it| it.read_from).filter(|it| *it >= window.first());
-            let needed = readers.fold(height, Height::min);
-            window.shrink_while(|it| is_large(it) && it.first() < needed);
+    fn add(&mut self, Executed { header, body, events, .. }: &Executed) {
+        if header.height != self.newest.next() {
+            self.miss_through(header.height);
         }
-        let decoded = window.get(height);
-        let (first, accounts) =
-            (window.first(), decoded.accounts_of(|it| followed.contains_key(&it)));
-        let owner = |account| accounts.get(&account).copied();
-        let mut nth_event = 0;
-        decoded.each_party(owner, |member, index| {
-            let Some(Followed { places, has_news, .. }) = followed.get_mut(&member) else { return };
-            let events = &executed.events;
-            while events.get(nth_event).is_some_and(|it| it.index < index) {
-                nth_event += 1;
-            }
-            let event = events.get(nth_event).filter(|it| it.index == index);
-            let is_told = event.is_some_and(|it| it.readers().any(|it| it == member));
-            let listed =
-                Listed { height, index, event: if is_told { nth_event as u32 } else { u32::MAX } };
-            if places.back() != Some(&listed) {
-                while places.pop_front_if(|place| place.height < first).is_some() {}
-                places.push_back(listed);
-            }
-            if is_told && !*has_news {
-                *has_news = true;
-                news.members.push(member);
-            }
-        });
-        // A member's list would otherwise stay as large as its greatest burst.
-        if height.0.is_multiple_of(BLOCKS_MAX as u64) {
-            for Followed { places, .. } in followed.values_mut() {
-                places.drain(..places.partition_point(|place| place.height < first));
-                places.shrink_to(2 * places.len());
-            }
+        let may_revoke = |operation: &Operation| matches!(operation, Operation::Admin(admin) if admin.account().is_none());
+        if body.requests().any(|(_, it)| may_revoke(&it.operation)) {
+            self.keys_changed_at = header.height;
         }
+        self.newest = header.height;
+        events.iter().for_each(|event| event.readers().for_each(|it| self.readers.push(it)));
     }
 }
 
 impl<D: Disk> HistoryReader<D> {
-    /// Keeps this member's newest entries and events at hand, from the next block on.
-    pub fn follow(&self, member: MemberId) {
-        let index = &mut *self.shared.live.index.lock();
-        let new = Followed {
-            since: index.window.end,
-            places: VecDeque::new(),
-            read_from: index.window.end,
-            has_news: false,
-        };
-        index.followed.entry(member).or_insert(new);
-        self.shared.live.arrivals.lock().get_or_insert_default();
-    }
-
-    /// Undoes [`follow`](Self::follow), however often that was called.
-    pub fn unfollow(&self, member: MemberId) {
-        let mut index = self.shared.live.index.lock();
-        index.followed.remove(&member);
-        if index.followed.is_empty() {
-            (*index, *self.shared.live.arrivals.lock()) = Default::default();
+    /// Keeps all members' newest events at hand, and the entries of these members.
+    pub fn follow(&self, entries: impl IntoIterator<Item = MemberId>) {
+        let scope = Scope { entries: Members::only(entries), events: Members::All };
+        match &mut *self.shared.live.arrivals.lock() {
+            Some(arrivals) => arrivals.scope = scope,
+            none => *none = Some(Arrivals { scope, blocks: VecDeque::new(), requests: 0 }),
         }
     }
 
-    /// What has reached the followed feeds since the last call.
+    /// Undoes [`follow`](Self::follow).
+    pub fn unfollow(&self) {
+        let _arrivals = self.shared.live.arrivals.lock().take();
+        self.shared.live.clear();
+    }
+
+    /// Brings the blocks that have been appended since the last call into the window, and says what they hold.
     pub fn feed_news(&self) -> FeedNews {
-        let index = &mut *self.shared.live.index.lock();
-        self.shared.live.take_arrivals(index, self.shared.options.live_bytes_max);
-        let members = mem::take(&mut index.news.members);
-        for member in &members {
-            index.followed.entry(*member).and_modify(|it| it.has_news = false);
+        let Live { arrivals, told, window } = &self.shared.live;
+        let news = &mut *told.lock();
+        // A block is pushed before it counts as the newest.
+        let newest = self.newest();
+        let arrived = arrivals.lock().as_mut().map(|it| {
+            it.requests = 0;
+            (mem::take(&mut it.blocks), it.scope.clone())
+        });
+        if let Some((blocks, scope)) = arrived {
+            for executed in blocks {
+                news.add(&executed);
+                let decoded = Decoded::new(FinalBlock { executed, certificate: None });
+                let block = FeedBlock::new(&decoded, scope.clone());
+                window.write().push(block, self.shared.options.live_bytes_max);
+            }
         }
-        FeedNews { members, ..index.news }
+        if news.newest < newest {
+            news.miss_through(newest);
+        }
+        let is_partial = mem::take(&mut news.is_partial);
+        FeedNews { readers: mem::take(&mut news.readers), is_partial, ..*news }
     }
 
     /// The height of the newest block that was appended with an event, or zero.
@@ -232,29 +177,17 @@ impl<D: Disk> HistoryReader<D> {
         *self.shared.newest_event.lock()
     }
 
-    /// The page, if the member is followed and the page starts within the window.
-    pub(super) fn live_page(&self, query: FeedQuery) -> Option<Feed> {
+    /// One page of a feed, with no block above `through`, if the window has its start. It never waits for the disk.
+    pub fn live_page(&self, query: FeedQuery, through: Height) -> Option<Feed> {
         self.require_retained(query.from.height).ok()?;
-        // A block is pushed before it counts as the newest, so the window must reach this one.
-        let newest = self.newest();
-        let mut index = self.shared.live.index.lock();
-        self.shared.live.take_arrivals(&mut index, self.shared.options.live_bytes_max);
-        let LiveIndex { window, followed, .. } = &mut *index;
-        let Followed { since, places, read_from, .. } = followed.get_mut(&query.member)?;
-        if query.from.height < window.first().max(*since) || window.end <= newest {
-            return None;
-        }
-        *read_from = query.from.height;
-        let mut page = PageBuilder::new(query);
-        let wanted = places.range(places.partition_point(|it| it.place() < query.from)..);
-        for listed in wanted.take_while(|it| it.height <= newest) {
-            if page.is_full() {
-                return Some(page.cut(listed.place()));
+        let (newest, window) = (self.newest(), self.shared.live.window.read());
+        let (mut page, mut next) = (PageBuilder::new(query), query.from);
+        for block in window.serving(query)?.take_while(|it| it.height <= through.min(newest)) {
+            if let Some(place) = page.add_block(block) {
+                return Some(page.cut(place));
             }
-            let decoded = window.get(listed.height);
-            page.add_entry(query.member, decoded, listed.index);
-            page.add_event(decoded, decoded.block.executed.events.get(listed.event as usize));
+            next = Place { height: block.height.next(), index: 0 };
         }
-        Some(page.complete(newest))
+        Some(if next.height > newest { page.complete(newest) } else { page.cut(next) })
     }
 }

@@ -1,5 +1,6 @@
 //! Lookups in the history: blocks, requests, statements and feeds.
 
+pub(super) mod by_member;
 pub(super) mod cache;
 pub(super) mod feed;
 pub(super) mod find;

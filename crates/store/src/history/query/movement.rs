@@ -3,7 +3,7 @@
 use kestrel_types::{AccountId, Amount, Executed, Operation, PaymentId};
 
 /// Money that reached one account.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Movement<Text = Box<str>> {
     /// Its position among the payments of its request.
     pub leg: u8,

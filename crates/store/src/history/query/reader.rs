@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use kestrel_types::{FinalBlock, Finality, Header, Height, Timestamp};
 
-use super::{cache::Decoded, visit::Visit};
+use super::{by_member::FeedBlock, cache::Decoded, feed::FeedQuery, visit::Visit};
 use crate::{
     Disk,
     history::{Extent, StoredBlock, Unavailable, index::mentions::Key, shared::Shared},
@@ -213,7 +213,7 @@ impl<D: Disk> Mentions<'_, D> {
         scanned >= self.visit.shared.options.page_scan_requests_max
     }
 
-    fn advance(&mut self) -> Result<Option<Arc<Decoded>>, Unavailable> {
+    fn next_height(&mut self) -> Result<Option<Height>, Unavailable> {
         while self.heights.is_empty() {
             self.from = self.visit.skip_up(self.key, self.from, self.through);
             if self.from > self.through {
@@ -229,7 +229,22 @@ impl<D: Disk> Mentions<'_, D> {
             self.visit.prefetch(&self.heights[self.heights.len() - self.prefetched..]);
         }
         self.prefetched -= 1;
-        let decoded = self.heights.pop().map(|height| self.visit.decoded(height)).transpose()?;
+        Ok(self.heights.pop())
+    }
+
+    /// The next block in the form that serves this query.
+    pub(super) fn next_for(
+        &mut self,
+        query: &FeedQuery,
+    ) -> Result<Option<Arc<FeedBlock>>, Unavailable> {
+        let Some(height) = self.next_height()? else { return Ok(None) };
+        let (block, requests) = self.visit.feed_block(height, query)?;
+        self.requests += requests.max(1);
+        Ok(Some(block))
+    }
+
+    fn advance(&mut self) -> Result<Option<Arc<Decoded>>, Unavailable> {
+        let decoded = self.next_height()?.map(|height| self.visit.decoded(height)).transpose()?;
         self.requests += decoded.as_deref().map_or(0, Decoded::requests);
         Ok(decoded)
     }

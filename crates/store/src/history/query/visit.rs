@@ -4,7 +4,11 @@ use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc};
 
 use kestrel_types::{ClientId, Height, Seq};
 
-use super::cache::Decoded;
+use super::{
+    by_member::{FeedBlock, Members, Scope},
+    cache::Decoded,
+    feed::FeedQuery,
+};
 use crate::{
     Disk, File,
     history::{
@@ -299,10 +303,34 @@ impl<'a, D: Disk> Visit<'a, D> {
         }
         let block = self.stored(height)?.decode().ok_or(Unavailable::Missing(height))?;
         let decoded = Arc::new(Decoded::new(block));
-        let evicted =
-            self.shared.cache.write().insert(height, &decoded, self.shared.options.cache_bytes_max);
-        drop(evicted);
+        let (sized, bytes_max) = ((&decoded, decoded.bytes()), self.shared.options.cache_bytes_max);
+        let _evicted = self.shared.cache.write().insert(height, sized, bytes_max);
         Ok(decoded)
+    }
+
+    /// A block in the form that serves this query, and how many requests had to be decoded for that.
+    ///
+    /// The first feed that needs a block keeps only its own part. The second keeps that of every member, since
+    /// feeds fall behind together.
+    pub(super) fn feed_block(
+        &mut self,
+        height: Height,
+        query: &FeedQuery,
+    ) -> Result<(Arc<FeedBlock>, usize), Unavailable> {
+        self.shared.catalog.read().require_retained(height)?;
+        let cached = self.shared.feed_cache.read().get(height);
+        let (events, has_entries) = match cached {
+            Some(cached) if cached.serves(query) => return Ok((cached, 0)),
+            Some(cached) => (Members::All, !query.only_events || !cached.scope.entries.is_empty()),
+            None => (Members::only([query.member]), !query.only_events),
+        };
+        let entries = if has_entries { events.clone() } else { Members::only([]) };
+        let decoded =
+            Decoded::new(self.stored(height)?.decode().ok_or(Unavailable::Missing(height))?);
+        let block = Arc::new(FeedBlock::new(&decoded, Scope { entries, events }));
+        let (sized, bytes_max) = ((&block, block.bytes()), self.shared.options.cache_bytes_max);
+        let _evicted = self.shared.feed_cache.write().insert(height, sized, bytes_max);
+        Ok((block, decoded.requests()))
     }
 
     pub(in crate::history) fn stored(
