@@ -34,7 +34,11 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, submission: Submission) -> Wo
     }
     let mut batch: Batch = codec::decode(submission.bytes()).expect("this replica encoded it");
     let ids = Vec::from_iter(ids_of(&batch));
-    let screening = history.screen_ids(batch.client.member, ids.iter().map(|(_, id)| *id));
+    let screening = history.screen_ids(
+        batch.client.member,
+        ids.iter().map(|(_, id)| *id),
+        submission.since.unwrap_or_default(),
+    );
     batch.annex.absent_through = screening.absent_through;
     let doubtful = screening.doubtful.iter().rev().map(|nth| ids[*nth]).collect();
     let search = IdSearch { submission, batch, doubtful, found: Vec::new(), has_failed: false };
@@ -63,7 +67,11 @@ impl IdSearch {
         let Some((at, id)) = self.doubtful.pop_if(|_| !self.submission.is_abandoned()) else {
             return;
         };
-        match finder.is_id_used(self.batch.client.member, id) {
+        match finder.is_id_used(
+            self.batch.client.member,
+            id,
+            self.submission.since.unwrap_or_default(),
+        ) {
             Ok(is_used) => self.found.extend(is_used.then_some(at)),
             // The sender has said that the id cannot be in that gap.
             Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}

@@ -55,7 +55,7 @@ fn payment(
     id: PaymentId,
     attempt: &Attempt,
 ) -> Checked {
-    let screening = history.screen_ids(payer, [id].into_iter());
+    let screening = history.screen_ids(payer, [id].into_iter(), Height(0));
     let is_retained = (history.oldest()..=screening.absent_through).contains(&attempt.place.height);
     assert!(!is_retained || screening.doubtful == [0]);
     assert_eq!(history.finder().find_id(payer, id)?, is_retained.then_some(attempt));

@@ -3,11 +3,11 @@
 //!
 //! One filter takes ids until it is full, and the next is larger (a *scalable* Bloom filter). Each knows
 //! the heights whose ids it was given, and is freed once those are past retention. When the budget is
-//! spent the last one is overfilled, so that more and more lookups go to the disk. They stay right.
+//! spent the oldest is freed too, and a lookup that needs its heights reads the disk.
 //!
 //! Nothing here is stored. After a start, the filters are [loaded](super::id_loader) from the indexes.
 
-use std::ops::RangeInclusive;
+use std::{hint::black_box, ops::RangeInclusive};
 
 use kestrel_types::Height;
 use rangemap::RangeInclusiveSet;
@@ -23,44 +23,71 @@ const LARGEST_SHARE: usize = 8;
 /// One line of the cache. An id sets one bit in each of its words (a *split block* Bloom filter).
 type Block = [u64; 8];
 
+/// How many blocks are fetched from memory together.
+const BURST: usize = 64;
+
 struct Bloom {
     blocks: Vec<Block>,
     /// How many more ids it is meant for.
     room: usize,
     /// All its ids are of these heights.
     heights: RangeInclusive<u64>,
+    /// Whether it takes new blocks, or else old ones that are loaded or copied. One that took both would
+    /// never be the oldest.
+    is_rising: bool,
+}
+
+#[inline]
+fn spread(key: Posting) -> u64 {
+    key.hash().wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+/// An id's bit in each word of its block.
+#[inline]
+fn bits(key: Posting) -> impl Iterator<Item = u64> {
+    let bits = (spread(key) ^ spread(key) >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    (0..8).map(move |word| 1 << (bits >> (16 + 6 * word) & 63))
 }
 
 impl Bloom {
-    fn new(bytes: usize, heights: RangeInclusive<u64>) -> Self {
+    fn new(bytes: usize, heights: RangeInclusive<u64>, is_rising: bool) -> Self {
         let blocks = vec![Block::default(); bytes.div_ceil(size_of::<Block>()).max(1)];
-        Self { room: 8 * size_of_val(&blocks[..]) / BITS_PER_ID, blocks, heights }
+        Self { room: 8 * size_of_val(&blocks[..]) / BITS_PER_ID, blocks, heights, is_rising }
     }
 
     fn bytes(&self) -> usize {
         size_of_val(&self.blocks[..])
     }
 
-    /// The block of an id, and its bits in that.
     #[inline]
-    fn locate(&self, key: Posting) -> (usize, Block) {
-        let spread = key.hash().wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let bits = (spread ^ spread >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
-        let block = (u128::from(spread) * self.blocks.len() as u128) >> 64;
-        (block as usize, std::array::from_fn(|word| 1 << (bits >> (16 + 6 * word) & 63)))
+    fn block_of(&self, key: Posting) -> usize {
+        ((u128::from(spread(key)) * self.blocks.len() as u128) >> 64) as usize
     }
 
+    /// Brings the blocks of these ids into the cache. The loads stand close together, so their misses overlap.
+    fn fetch(&self, keys: &[Posting]) {
+        for keys in keys.chunks(BURST) {
+            let (mut blocks, mut count) = ([0; BURST], 0);
+            for key in keys {
+                blocks[count] = self.block_of(*key);
+                count += usize::from(is_id(key));
+            }
+            black_box(blocks[..count].iter().fold(0, |any, block| any | self.blocks[*block][0]));
+        }
+    }
+
+    /// An id that it holds already, as that of an offer which ends, takes no room.
     #[inline]
     fn insert(&mut self, key: Posting) {
-        let (block, bits) = self.locate(key);
-        self.blocks[block].iter_mut().zip(bits).for_each(|(word, bit)| *word |= bit);
-        self.room = self.room.saturating_sub(1);
+        self.room -= usize::from(!self.may_hold(key));
+        let block = self.block_of(key);
+        self.blocks[block].iter_mut().zip(bits(key)).for_each(|(word, bit)| *word |= bit);
     }
 
     #[inline]
     fn may_hold(&self, key: Posting) -> bool {
-        let (block, bits) = self.locate(key);
-        self.blocks[block].iter().zip(bits).fold(0, |unset, (word, bit)| unset | bit & !word) == 0
+        let words = self.blocks[self.block_of(key)].iter().zip(bits(key));
+        words.fold(0, |unset, (word, bit)| unset | bit & !word) == 0
     }
 }
 
@@ -71,9 +98,18 @@ pub(in crate::history) struct IdFilter {
     covered: RangeInclusiveSet<u64>,
     /// The first retained height.
     oldest: Height,
+    /// The budget has no room for this height or any below it.
+    dropped_through: Height,
+    /// The greatest height that it has been given.
+    newest: u64,
 }
 
 impl IdFilter {
+    /// Fetches what the next block's `keys` will change, so that [`insert`](Self::insert) holds its lock briefly.
+    pub(in crate::history) fn fetch_for_insert(&self, keys: &[Posting]) {
+        self.blooms.iter().rfind(|it| it.is_rising).inspect(|bloom| bloom.fetch(keys));
+    }
+
     /// Adds the ids among `keys`, which are some of those at these heights.
     pub(in crate::history) fn insert(
         &mut self,
@@ -81,41 +117,69 @@ impl IdFilter {
         heights: RangeInclusive<u64>,
         bytes_max: usize,
     ) {
+        let is_rising = *heights.start() > self.newest;
+        self.newest = self.newest.max(*heights.end());
         let mut ids = keys.iter().copied().filter(is_id).peekable();
-        while ids.peek().is_some() {
-            let bloom = self.open_bloom(&heights, bytes_max);
+        while ids.peek().is_some()
+            && let Some(bloom) = self.open_bloom(&heights, is_rising, bytes_max)
+        {
             bloom.heights = *bloom.heights.start().min(heights.start())
                 ..=*bloom.heights.end().max(heights.end());
-            let count = if bloom.room == 0 { usize::MAX } else { bloom.room };
-            ids.by_ref().take(count).for_each(|key| bloom.insert(key));
+            ids.by_ref().take(bloom.room).for_each(|key| bloom.insert(key));
         }
     }
 
     /// Notes that all ids at these heights have been inserted.
     pub(in crate::history) fn cover(&mut self, heights: RangeInclusive<u64>) {
         self.covered.insert(heights);
+        self.covered.remove(0..=self.dropped_through.0);
     }
 
-    fn open_bloom(&mut self, heights: &RangeInclusive<u64>, bytes_max: usize) -> &mut Bloom {
-        let bytes = match self.blooms.last() {
-            None => Some(FIRST_BYTES),
-            Some(last) if last.room > 0 => None,
-            // It has outlasted some of its ids, so it is large enough for all that are retained.
-            Some(last) if *last.heights.start() < self.oldest.0 => Some(last.bytes()),
-            Some(last) => Some(4 * last.bytes()),
-        };
-        if let Some(bytes) = bytes.map(|bytes| bytes.min(bytes_max / LARGEST_SHARE))
-            && (self.blooms.is_empty() || self.bytes() + bytes <= bytes_max)
-        {
-            self.blooms.push(Bloom::new(bytes, heights.clone()));
+    /// A filter that has room, unless the budget is spent on later heights.
+    fn open_bloom(
+        &mut self,
+        heights: &RangeInclusive<u64>,
+        is_rising: bool,
+        bytes_max: usize,
+    ) -> Option<&mut Bloom> {
+        if *heights.end() <= self.dropped_through.0 {
+            return None;
         }
-        self.blooms.last_mut().expect("there is one now")
+        let bytes = match self.blooms.iter().rposition(|it| it.is_rising == is_rising) {
+            None => FIRST_BYTES,
+            Some(last) if self.blooms[last].room > 0 => return Some(&mut self.blooms[last]),
+            // It has outlasted some of its ids, so it is large enough for all that are retained.
+            Some(last) if *self.blooms[last].heights.start() < self.oldest.0 => {
+                self.blooms[last].bytes()
+            }
+            Some(last) => 4 * self.blooms[last].bytes(),
+        };
+        let bytes = bytes.min(bytes_max / LARGEST_SHARE);
+        while self.bytes() + bytes > bytes_max {
+            let ends = self.blooms.iter().map(|it| *it.heights.end());
+            let through = ends.fold(*heights.end(), u64::min);
+            self.dropped_through = self.dropped_through.max(Height(through));
+            self.forget_through(through);
+            if through == *heights.end() {
+                return None;
+            }
+        }
+        self.blooms.push(Bloom::new(bytes, heights.clone(), is_rising));
+        self.blooms.last_mut()
+    }
+
+    fn forget_through(&mut self, height: u64) {
+        self.covered.remove(0..=height);
+        self.blooms.retain(|bloom| *bloom.heights.end() > height);
+    }
+
+    pub(in crate::history) fn dropped_through(&self) -> Height {
+        self.dropped_through
     }
 
     /// Frees what is only about heights below `oldest`.
     pub(in crate::history) fn trim(&mut self, oldest: Height) {
-        self.covered.remove(0..=oldest.previous().0);
-        self.blooms.retain(|bloom| *bloom.heights.end() >= oldest.0);
+        self.forget_through(oldest.previous().0);
         self.oldest = oldest;
     }
 
@@ -129,6 +193,18 @@ impl IdFilter {
         heights: &RangeInclusive<u64>,
     ) -> Vec<RangeInclusive<u64>> {
         if heights.is_empty() { Vec::new() } else { self.covered.gaps(heights).collect() }
+    }
+
+    /// The positions of those `keys` that [match](Self::matches) any filter, rising.
+    pub(in crate::history) fn suspects(&self, keys: &[Posting]) -> Vec<usize> {
+        let mut suspects = Vec::new();
+        for (burst, keys) in keys.chunks(BURST).enumerate() {
+            self.blooms.iter().for_each(|bloom| bloom.fetch(keys));
+            let matching =
+                keys.iter().zip(burst * BURST..).filter(|it| self.matches(*it.0).next().is_some());
+            suspects.extend(matching.map(|(_, nth)| nth));
+        }
+        suspects
     }
 
     /// The covered heights at which this id may have been used, and perhaps others.
@@ -162,7 +238,9 @@ mod tests {
             filter.cover(height..=height);
             filter.trim(Height(height.saturating_sub(retained) + 1));
         }
-        for height in heights.saturating_sub(retained) + 1..=heights {
+        let first = heights.saturating_sub(retained).max(filter.dropped_through.0) + 1;
+        assert_eq!(Vec::from_iter(filter.covered.iter().cloned()), [first..=heights]);
+        for height in first..=heights {
             assert!(
                 keys(height).iter().all(|key| filter.matches(*key).any(|it| it.contains(&height)))
             );
@@ -182,6 +260,8 @@ mod tests {
     #[test]
     fn memory_follows_retention_and_stays_within_its_budget() {
         assert!(filled(2000, 10, 1 << 30).bytes() <= 2 * FIRST_BYTES);
-        assert!(filled(2000, u64::MAX, 1 << 20).bytes() <= 1 << 20);
+        let spent = filled(2000, u64::MAX, 1 << 20);
+        assert!(spent.bytes() <= 1 << 20 && spent.dropped_through < Height(1650));
+        assert!(spent.suspects(&keys(3000)).len() < 10, "no filter is overfilled");
     }
 }

@@ -1,4 +1,6 @@
 //! Fills the [filters](super::id_filter) from the segments that they do not cover, a slice at a time.
+//!
+//! The newest come first, since the budget may not reach the oldest.
 
 use std::io;
 
@@ -21,8 +23,8 @@ const SEGMENT_ROWS: usize = 16;
 /// How far the loading has got.
 #[derive(Default)]
 pub(in crate::history) struct IdLoader {
-    /// Heights up to this one are loaded, missing or unreadable.
-    passed: Height,
+    /// Heights from this one on are loaded, missing or unreadable.
+    passed: Option<Height>,
     /// The segment that is partly loaded, and its next row.
     next: Option<(Serial, Posting)>,
 }
@@ -33,15 +35,18 @@ impl IdLoader {
         let mut rows = 0;
         while rows < SLICE_ROWS {
             let catalog = shared.catalog.read();
-            let wanted = catalog.oldest().max(self.passed.next()).0..=catalog.newest().0;
-            let uncovered = shared.id_filter.read().uncovered(&wanted);
-            let Some(segment) = uncovered.iter().find_map(|heights| {
-                catalog
-                    .segments_from(Height(*heights.start()))
-                    .next()
-                    .filter(|it| it.summary.first.0 <= *heights.end())
+            let filter = shared.id_filter.read();
+            let lowest = catalog.oldest().max(filter.dropped_through().next());
+            let highest = self.passed.map_or(catalog.newest(), Height::previous);
+            let uncovered = filter.uncovered(&(lowest.0..=highest.0));
+            drop(filter);
+            let Some(segment) = uncovered.iter().rev().find_map(|heights| {
+                let end = Height(*heights.end());
+                let segment =
+                    catalog.segment(end).or_else(|_| catalog.segment(catalog.held_below(end)));
+                segment.ok().filter(|it| it.summary.last.0 >= *heights.start())
             }) else {
-                self.passed = Height(0);
+                self.passed = None;
                 return false;
             };
             let Summary { serial, first, last, .. } = segment.summary;
@@ -69,7 +74,7 @@ impl IdLoader {
                 Ok(Some(next)) => self.next = Some((serial, next)),
                 Ok(None) => filter.cover(first.0..=last.0),
                 // A lookup that needs the segment will report it.
-                Err(_) => self.passed = last,
+                Err(_) => self.passed = Some(first),
             }
         }
         true

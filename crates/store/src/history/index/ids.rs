@@ -98,7 +98,8 @@ pub(in crate::history) fn keys_of(names: &[(MemberId, PaymentName<'_>)]) -> Vec<
         let hashes = &mut [Node::default(); HASHES_AT_ONCE][..names.len()];
         DOMAIN.hash_each(messages.iter(), hashes);
         keys.extend(names.iter().zip(hashes).map(|((payer, name), hash)| {
-            let [first, second] = [0, 1].map(|nth| u64::from_le_bytes(hash.as_chunks().0[nth]));
+            let word = |nth: usize| u64::from_le_bytes(hash.as_chunks().0[nth]);
+            let (first, second) = (word(0), word(1));
             let kind = u64::from(matches!(name, PaymentName::Reference(_)));
             let of_name = kind << NAME_BITS | first >> (u64::BITS - NAME_BITS);
             Posting::of_hash(

@@ -1,6 +1,8 @@
 //! Finding payments by id or by reference: for a gateway, which must know that an id is new, and for
 //! the parties.
 
+use std::ops::RangeInclusive;
+
 use hashbrown::{HashMap, HashSet};
 use kestrel_types::{EventKind, Height, MemberId, OfferEnd, PaymentId, Place};
 use rangemap::RangeInclusiveSet;
@@ -55,11 +57,18 @@ pub(super) type OfferEnds = HashMap<(MemberId, MemberId, PaymentId), (OfferEnd, 
 impl<D: Disk> Finder<'_, D> {
     /// Whether a retained block has the request that used up this id, or the end of its offer. Were the id
     /// free once only the end is left, an answer to a second offer would be told of the first one's end.
-    pub fn is_id_used(&mut self, payer: MemberId, id: PaymentId) -> Result<bool, Unavailable> {
+    ///
+    /// The id was first sent after the height `since`. Earlier blocks are searched only as far as the filters reach.
+    pub fn is_id_used(
+        &mut self,
+        payer: MemberId,
+        id: PaymentId,
+        since: Height,
+    ) -> Result<bool, Unavailable> {
         self.lookups += 1;
         if !self.used_ids.contains(&(payer, id)) {
             let mut used = UsedIds::new();
-            self.search_payment(payer, id, |decoded| {
+            self.search_payment_since(payer, id, since, |decoded| {
                 used.clear();
                 ids_of(&decoded.block.executed, |it| {
                     used.extend((it.payer == payer).then_some((payer, it.id)));
@@ -121,13 +130,24 @@ impl<D: Disk> Finder<'_, D> {
         &mut self,
         payer: MemberId,
         id: PaymentId,
+        is_wanted: impl FnMut(&Decoded) -> bool,
+    ) -> Result<(), Unavailable> {
+        self.search_payment_since(payer, id, Height(0), is_wanted)
+    }
+
+    fn search_payment_since(
+        &mut self,
+        payer: MemberId,
+        id: PaymentId,
+        since: Height,
         mut is_wanted: impl FnMut(&Decoded) -> bool,
     ) -> Result<(), Unavailable> {
         let (shared, key) = (self.visit.shared, keys_of(&[(payer, PaymentName::Id(id))])[0]);
         let retained = shared.catalog.read().retained();
         let filter = shared.id_filter.read();
-        let suspects =
-            RangeInclusiveSet::from_iter(filter.matches(key).chain(filter.uncovered(&retained)));
+        let suspects = RangeInclusiveSet::from_iter(
+            filter.matches(key).chain(filter.uncovered(&above(since, &retained))),
+        );
         drop(filter);
 
         let mut verdict = Ok(());
@@ -158,6 +178,10 @@ impl<D: Disk> Finder<'_, D> {
     }
 }
 
+fn above(since: Height, heights: &RangeInclusive<u64>) -> RangeInclusive<u64> {
+    since.0.saturating_add(1).max(*heights.start())..=*heights.end()
+}
+
 fn offer_ends_of(payee: MemberId, decoded: &Decoded) -> OfferEnds {
     let (height, events) = (decoded.block.executed.header.height, &decoded.block.executed.events);
     let own = events.iter().filter(|it| it.payee == payee).filter_map(|it| match it.kind {
@@ -179,16 +203,21 @@ fn attempts_of(payer: MemberId, decoded: &Decoded) -> AttemptsById {
 }
 
 impl<D: Disk> HistoryReader<D> {
-    /// Rules out those of a payer's ids that the filters can. It never waits for the disk.
-    pub fn screen_ids(&self, payer: MemberId, ids: impl Iterator<Item = PaymentId>) -> Screening {
+    /// Rules out those of a payer's ids that the filters can. It never waits for the disk. `since` is as for
+    /// [`Finder::is_id_used`].
+    pub fn screen_ids(
+        &self,
+        payer: MemberId,
+        ids: impl Iterator<Item = PaymentId>,
+        since: Height,
+    ) -> Screening {
         let keys = keys_of(&Vec::from_iter(ids.map(|id| (payer, PaymentName::Id(id)))));
         let retained = self.shared.catalog.read().retained();
         let filter = self.shared.id_filter.read();
-        let is_covered = filter.uncovered(&retained).is_empty();
-        let is_doubtful = |nth: &usize| !is_covered || filter.matches(keys[*nth]).next().is_some();
+        let is_covered = filter.uncovered(&above(since, &retained)).is_empty();
         Screening {
             absent_through: Height(*retained.end()),
-            doubtful: (0..keys.len()).filter(is_doubtful).collect(),
+            doubtful: if is_covered { filter.suspects(&keys) } else { (0..keys.len()).collect() },
         }
     }
 
