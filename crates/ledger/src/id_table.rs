@@ -54,6 +54,8 @@ impl Row for IdRow {
     type Index = IdIndex;
     type Leaf = [u8; 64];
 
+    const BUSY_ROWS: usize = ID_ROWS_MAX;
+
     fn blank() -> Self {
         Self::default()
     }
@@ -118,7 +120,7 @@ impl IdQueue<'_> {
 impl Table<IdRow> {
     #[inline]
     pub(crate) fn holds(&self, key: IdKey) -> bool {
-        self.slots().candidates(key).any(|slot| self[slot].key == key)
+        self.slots().find(key, |slot| self[slot].key == key).is_some()
     }
 
     /// Starts to fetch the index entries of the next `count` rows that will be overwritten.
@@ -174,20 +176,26 @@ impl IdIndex {
         (hash as usize % SHARDS, (hash >> 32) as u32)
     }
 
+    /// The first slot that may hold the key, and that the caller `confirms`.
     #[inline]
-    pub(crate) fn candidates(&self, key: IdKey) -> impl Iterator<Item = Slot> {
+    pub(crate) fn find(&self, key: IdKey, confirms: impl Fn(Slot) -> bool) -> Option<Slot> {
         let (shard, tag) = self.locate(key);
         let shard = &self.shards[shard];
-        let cluster =
-            shard.probe(tag).map(|at| shard.entries[at]).take_while(|entry| *entry != VACANT);
-        cluster.filter(move |entry| entry.tag == tag).map(|entry| entry.slot)
+        let mut at = shard.home(tag);
+        loop {
+            let entry = shard.entries.get(at).filter(|entry| **entry != VACANT)?;
+            if entry.tag == tag && confirms(entry.slot) {
+                return Some(entry.slot);
+            }
+            at = shard.after(at);
+        }
     }
 
     #[inline]
     pub(crate) fn prefetch(&self, key: IdKey) {
         let (shard, tag) = self.locate(key);
         let shard = &self.shards[shard];
-        shard.entries[shard.home(tag)..].first_chunk::<5>().inspect(|cluster| prefetch(*cluster));
+        shard.entries[shard.home(tag)..].first_chunk::<8>().inspect(|cluster| prefetch(*cluster));
     }
 }
 
@@ -208,6 +216,14 @@ impl Index<IdKey> for IdIndex {
         let (shard, tag) = self.locate(key);
         self.shards[shard].remove(Entry { tag, slot });
     }
+
+    #[inline]
+    fn moved(&mut self, key: IdKey, from: Slot, to: Slot) {
+        let (shard, tag) = self.locate(key);
+        let shard = &mut self.shards[shard];
+        let at = shard.position(Entry { tag, slot: from });
+        shard.entries[at].slot = to;
+    }
 }
 
 impl Shard {
@@ -216,17 +232,28 @@ impl Shard {
         ((u64::from(tag) * self.entries.len() as u64) >> 32) as usize
     }
 
-    /// Every position, starting at the home of `tag`.
     #[inline]
-    fn probe(&self, tag: u32) -> impl Iterator<Item = usize> + use<> {
-        let (home, len) = (self.home(tag), self.entries.len());
-        (home..home + len).map(move |at| if at < len { at } else { at - len })
+    fn after(&self, at: usize) -> usize {
+        if at + 1 < self.entries.len() { at + 1 } else { 0 }
+    }
+
+    #[inline]
+    fn position(&self, entry: Entry) -> usize {
+        let mut at = self.home(entry.tag);
+        while self.entries[at] != entry {
+            assert!(self.entries[at] != VACANT, "the id is indexed");
+            at = self.after(at);
+        }
+        at
     }
 
     #[inline]
     fn place(&mut self, entry: Entry) {
-        let vacancy = self.probe(entry.tag).find(|at| self.entries[*at] == VACANT);
-        self.entries[vacancy.expect("a shard is never full")] = entry;
+        let mut at = self.home(entry.tag);
+        while self.entries[at] != VACANT {
+            at = self.after(at);
+        }
+        self.entries[at] = entry;
     }
 
     #[cold]
@@ -238,9 +265,10 @@ impl Shard {
     /// Backward-shift deletion, which leaves no tombstone.
     #[inline]
     fn remove(&mut self, entry: Entry) {
-        let (mut positions, capacity) = (self.probe(entry.tag), self.entries.len());
-        let mut hole = positions.find(|at| self.entries[*at] == entry).expect("the id is indexed");
-        for at in positions {
+        let (mut hole, capacity) = (self.position(entry), self.entries.len());
+        let mut at = hole;
+        loop {
+            at = self.after(at);
             let later = self.entries[at];
             if later == VACANT {
                 break;

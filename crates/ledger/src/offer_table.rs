@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     id_table::{IdIndex, IdKey},
     rows::leaf,
-    storage::{Index, Row, Slot, Table},
+    storage::{Index, Row, Slot, Table, prefetch},
 };
 
 /// A deadline, and the block that made the offers. No cohort is larger than a block.
@@ -21,8 +21,9 @@ type Cohort = (Elapsed, Height);
 
 const NO_SLOT: Slot = Slot::MAX;
 
-/// An open offer, in 120 bytes.
+/// An open offer, in two lines of the cache.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[repr(align(64))]
 pub(crate) struct OfferRow {
     pub(crate) name: IdKey,
     /// The slots of its accounts, which never move.
@@ -39,6 +40,8 @@ impl Row for OfferRow {
     type Key = (IdKey, Cohort);
     type Index = OfferIndex;
     type Leaf = [u8; 128];
+
+    const BUSY_ROWS: usize = 1 << 21;
 
     fn blank() -> Self {
         Self::default()
@@ -79,6 +82,19 @@ impl OfferIndex {
         self.deadlines.first().map(|(expires, _)| *expires)
     }
 
+    #[inline]
+    pub(crate) fn prefetch_links(&self, slot: Slot) {
+        prefetch(&self.links[slot as usize]);
+    }
+
+    /// Starts to fetch those of its neighbours in its cohort.
+    #[inline]
+    pub(crate) fn prefetch_neighbours(&self, slot: Slot) {
+        for neighbour in self.links[slot as usize] {
+            self.links.get(neighbour as usize).inspect(|links| prefetch(*links));
+        }
+    }
+
     /// How many of the offers this member has made.
     #[inline]
     pub(crate) fn count(&self, payer: Slot) -> u32 {
@@ -116,6 +132,21 @@ impl Index<(IdKey, Cohort)> for OfferIndex {
             self.deadlines.remove(&cohort);
         }
     }
+
+    #[inline]
+    fn moved(&mut self, (name, cohort): (IdKey, Cohort), from: Slot, to: Slot) {
+        self.by_name.moved(name, from, to);
+        let links @ [previous, next] = self.links[from as usize];
+        self.links[to as usize] = links;
+        if next != NO_SLOT {
+            self.links[next as usize][0] = to;
+        }
+        if previous != NO_SLOT {
+            self.links[previous as usize][1] = to;
+        } else {
+            self.heads.insert(cohort, to);
+        }
+    }
 }
 
 #[inline]
@@ -129,7 +160,7 @@ fn grown<T: Clone + Default>(items: &mut Vec<T>, slot: Slot) -> &mut T {
 impl Table<OfferRow> {
     #[inline]
     pub(crate) fn find(&self, name: IdKey) -> Option<Slot> {
-        self.slots().by_name.candidates(name).find(|slot| self[*slot].name == name)
+        self.slots().by_name.find(name, |slot| self[slot].name == name)
     }
 
     /// The first offers whose time has come, by their deadlines, their blocks and their names.

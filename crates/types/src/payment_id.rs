@@ -75,8 +75,14 @@ impl FromStr for PaymentId {
         } else {
             digits = text.try_into().map_err(|_| InvalidPaymentId)?;
         }
-        let id = hex::FromHex::from_hex(digits).ok().map(Self);
-        id.filter(|id| *id != Self::default()).ok_or(InvalidPaymentId)
+        // A branch on the kind of each digit would be mispredicted a dozen times for a random id.
+        let is_hex = digits.iter().fold(true, |all, digit| all & digit.is_ascii_hexdigit());
+        let value = |digit: u8| (digit & 0xf) + 9 * (digit >> 6 & 1);
+        let mut id = Self::default();
+        for (byte, [high, low]) in id.0.iter_mut().zip(digits.as_chunks().0) {
+            *byte = value(*high) << 4 | value(*low);
+        }
+        Some(id).filter(|id| is_hex && *id != Self::default()).ok_or(InvalidPaymentId)
     }
 }
 
@@ -258,7 +264,8 @@ mod tests {
             assert_eq!(text.parse::<PaymentId>().unwrap().to_string(), UETR);
         }
         let misplaced = UETR.replacen("9-", "-9", 1);
-        for text in ["", &UETR[1..], &misplaced, &"0".repeat(32), &"é".repeat(16)] {
+        for text in ["", &UETR[1..], &misplaced, &"0".repeat(32), &"é".repeat(16), &"g".repeat(32)]
+        {
             assert_eq!(text.parse::<PaymentId>(), Err(InvalidPaymentId), "{text}");
         }
     }

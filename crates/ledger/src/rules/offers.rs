@@ -14,7 +14,7 @@ use kestrel_types::{
 };
 
 use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
-use crate::{offer_table::OfferRow, storage::Slot};
+use crate::{offer_table::OfferRow, state::State, storage::Slot};
 
 /// Open offers take about 150 bytes each, so this many take 1.3 GB.
 const CROWDED_OFFERS: usize = 1 << 23;
@@ -99,37 +99,35 @@ impl Rules<'_> {
         Ok(())
     }
 
-    /// An answer takes three trips to memory, one after another: to the index, the row and the accounts.
-    /// This makes each kind of trip for many answers at once, so that they overlap.
+    /// An answer takes four trips to memory, one after another: to the index, the row, the accounts and their
+    /// positions. This makes each kind of trip for many answers at once, so that they overlap.
     pub(crate) fn prefetch_offers(&self, batches: &[Batch]) {
-        let state = &*self.state;
-        if state.offers.rows().is_empty() {
+        let State { offers, accounts, positions, .. } = &*self.state;
+        if offers.rows().is_empty() {
             return;
         }
-        let (index, mut answered) = (
-            &state.offers.slots().by_name,
-            Vec::with_capacity(batches.iter().map(|it| it.requests.len()).sum()),
-        );
-        let requests = batches.iter().flat_map(|it| it.requests.iter().map(|one| (it.client, one)));
-        for (client, request) in requests {
-            if let Some((payer, id, _)) = request.operation.answer() {
-                answered.extend(
-                    state.member(payer).map(|it| (it, id)).inspect(|it| index.prefetch(*it)),
-                );
-            } else if let Operation::Offer { .. } = request.operation.inner() {
-                state
-                    .member(client.member)
-                    .zip(request.operation.payment_id())
-                    .inspect(|it| index.prefetch(*it));
+        let requests = batches.iter().map(|it| it.requests.len()).sum();
+        let (index, mut answered) = (offers.slots(), Vec::with_capacity(requests));
+        for batch in batches {
+            for (payer, id, _) in batch.requests.iter().filter_map(|it| it.operation.answer()) {
+                answered.push((self.state.member(payer).unwrap_or_default(), id));
             }
         }
-
-        let slots = Vec::from_iter(answered.iter().filter_map(|it| index.candidates(*it).next()));
-        slots.iter().for_each(|slot| state.offers.prefetch(*slot));
-        for account in
-            slots.iter().flat_map(|slot| [state.offers[*slot].from, state.offers[*slot].to])
-        {
-            state.accounts.prefetch(account);
+        answered.iter().for_each(|name| index.by_name.prefetch(*name));
+        let mut slots = Vec::with_capacity(answered.len());
+        slots.extend(answered.iter().filter_map(|name| index.by_name.find(*name, |_| true)));
+        for &slot in &slots {
+            offers.prefetch(slot);
+            index.prefetch_links(slot);
+        }
+        for &slot in &slots {
+            accounts.prefetch(offers[slot].from);
+            accounts.prefetch(offers[slot].to);
+            index.prefetch_neighbours(slot);
+        }
+        for &slot in &slots {
+            positions.prefetch(accounts[offers[slot].from].position);
+            positions.prefetch(accounts[offers[slot].to].position);
         }
     }
 

@@ -11,7 +11,7 @@ use kestrel_types::{Batch, Effect, Identified, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX
 use super::Rules;
 use crate::{
     id_table::{ID_ROWS_MAX, IdQueue},
-    storage::Slot,
+    storage::{BURST, Slot},
 };
 
 impl Rules<'_> {
@@ -67,14 +67,18 @@ impl Rules<'_> {
 
     /// Starts to fetch the index entries that a block's ids will need, so that those trips to memory overlap.
     pub(crate) fn prefetch_ids(&self, batches: &[Batch]) {
-        let (table, mut count) = (&self.state.payment_ids, 0);
+        let mut keys = Vec::new();
         for batch in batches.iter().filter(|batch| batch.annex.absent_through.0 > 0) {
             let Some(payer) = self.state.member(batch.client.member) else { continue };
-            for id in batch.requests.iter().filter_map(|request| request.operation.payment_id()) {
-                table.slots().prefetch((payer, id));
-                count += 1;
-            }
+            keys.reserve(batch.requests.len().max(BURST));
+            let ids = batch.requests.iter().filter_map(|request| request.operation.payment_id());
+            ids.for_each(|id| keys.push((payer, id)));
         }
-        table.prefetch_oldest(&self.globals.payment_ids, count);
+        let (table, offers) = (&self.state.payment_ids, &self.state.offers.slots().by_name);
+        for &key in &keys {
+            table.slots().prefetch(key);
+            offers.prefetch(key);
+        }
+        table.prefetch_oldest(&self.globals.payment_ids, keys.len());
     }
 }

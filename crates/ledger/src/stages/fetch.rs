@@ -36,6 +36,15 @@ pub(super) fn fetch_batches(rules: &Rules<'_>, batches: &[Batch]) -> usize {
     batches().filter_map(member).for_each(|slot| members.prefetch(*slot));
     let range = |batch: &Batch| rules.highest_range(batch.client);
     batches().filter_map(range).for_each(|slot| ranges.prefetch(slot));
+    // Another thread may have decoded the block, and a request with an id lies in two more allocations.
+    let searched = || batches().filter(|batch| batch.annex.absent_through.0 > 0);
+    let identified =
+        || searched().flat_map(|it| &it.requests).filter_map(|it| it.operation.identified());
+    identified().for_each(prefetch);
+    identified().for_each(|it| {
+        let reference = it.operation.transfers().first().and_then(|it| it.reference.as_deref());
+        reference.and_then(|text| text.as_bytes().first()).inspect(|byte| prefetch(*byte));
+    });
     rules.prefetch_ids(window);
     rules.prefetch_offers(window);
     window.len()
