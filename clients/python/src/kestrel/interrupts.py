@@ -6,7 +6,9 @@ thread, so the main thread has another make its call, and itself waits only in C
 """
 
 import _thread
+import contextlib
 import math
+import os
 import queue
 import sys
 import threading
@@ -16,6 +18,14 @@ from concurrent.futures import Future
 from typing import TypeVar
 
 T = TypeVar("T")
+Job = tuple[Callable[[], None], queue.SimpleQueue[None]]
+
+# Starting a thread costs more than a read, so one that has made a call waits this long for another.
+IDLE_MAX_S = 1.0
+# The inbox of each thread that waits so.
+_idle = list[queue.SimpleQueue[Job]]()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_idle.clear)
 
 
 class Deadline:
@@ -40,11 +50,9 @@ def shielded(call: Callable[[Deadline], T], deadline_s: float) -> T:
             end.set_result(call(deadline))
         except BaseException as error:
             end.set_exception(error)
-        is_done.put(None)
 
     try:
-        # Unlike `Thread.start`, this is a single step that takes no lock.
-        _thread.start_new_thread(run, ())
+        _hand_over((run, is_done))
         is_done.get()
     except RuntimeError as error:
         # Python may refuse a thread, as it does to the handlers that run at exit.
@@ -54,3 +62,31 @@ def shielded(call: Callable[[Deadline], T], deadline_s: float) -> T:
     finally:
         deadline.at = -math.inf
     return end.result()
+
+
+def _hand_over(job: Job) -> None:
+    """Takes no lock, so an exception between two of its steps can at worst strand a thread."""
+    try:
+        inbox = _idle.pop()
+    except IndexError:
+        inbox = queue.SimpleQueue[Job]()
+        inbox.put(job)
+        _thread.start_new_thread(_serve, (inbox,))
+    else:
+        inbox.put(job)
+
+
+def _serve(inbox: queue.SimpleQueue[Job]) -> None:
+    while True:
+        try:
+            run, is_done = inbox.get(timeout=IDLE_MAX_S)
+        except queue.Empty:
+            # If the inbox has just been taken, a job is on its way.
+            with contextlib.suppress(ValueError):
+                return _idle.remove(inbox)
+            continue
+        run()
+        # A client is closed once nothing refers to it.
+        del run
+        _idle.append(inbox)
+        is_done.put(None)
