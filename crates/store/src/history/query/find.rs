@@ -3,6 +3,7 @@
 use kestrel_types::{ClientId, Height, Seq};
 
 use super::{
+    originals::Originals,
     payments::{AttemptsById, OfferEnds, UsedIds},
     visit::Visit,
 };
@@ -29,6 +30,8 @@ pub struct Finder<'a, D: Disk> {
     pub(super) used_ids: UsedIds,
     /// Those of the block in which the last end of an offer was found.
     pub(super) offer_ends: OfferEnds,
+    /// Those of the block in which the last returned payment was found.
+    pub(super) originals: Originals,
     pub(super) lookups: usize,
     /// The size of the blocks that it has gone through whole.
     pub(super) scanned_bytes: usize,
@@ -85,6 +88,7 @@ impl<D: Disk> HistoryReader<D> {
             by_id: AttemptsById::new(),
             used_ids: UsedIds::new(),
             offer_ends: OfferEnds::new(),
+            originals: Originals::new(),
             lookups: 0,
             scanned_bytes: 0,
         }
