@@ -36,6 +36,8 @@ enum Command {
     Floor(kestrel_lab::floor::Args),
     /// Measure what one replica's history costs to write, and how fast it answers
     History(kestrel_lab::history::Args),
+    /// Measure what offers and acceptances cost one replica, stage by stage
+    Offers(kestrel_lab::history::offers::Args),
     /// Measure how fast a replica with an empty disk copies the history, under load
     Rebuild(Box<bench::rebuild::Args>),
     /// Run whole clusters under a seeded network, disk and clock, and check every promise
@@ -54,6 +56,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Exec(args) => print(&kestrel_lab::exec::run(&args)?, json),
         Command::Floor(args) => print(&kestrel_lab::floor::run(&args)?, json),
         Command::History(args) => print(&kestrel_lab::history::run(&args)?, json),
+        Command::Offers(args) => print(&kestrel_lab::history::offers::run(&args)?, json),
         Command::Rebuild(args) => print(&bench::rebuild::run(&args)?, json),
         Command::Sim(args) => print(&kestrel_lab::sim::run(&args)?, json),
     }

@@ -16,7 +16,7 @@ use kestrel_types::{Block, Effect, Header, Height, Outcome};
 pub use report::Comparison;
 use report::{Case, Rivals};
 use rustix::time::{ClockId, clock_gettime};
-use workload::Source;
+pub(crate) use workload::Source;
 pub use workload::Workload;
 
 use crate::progress::Progress;

@@ -56,7 +56,7 @@ pub enum Workload {
 }
 
 /// Makes a workload's genesis and blocks.
-pub(super) struct Source {
+pub(crate) struct Source {
     workload: Workload,
     accounts: u64,
     random: StdRng,
@@ -68,7 +68,7 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub(super) fn new(workload: Workload, accounts: u64, seed: u64) -> Self {
+    pub(crate) fn new(workload: Workload, accounts: u64, seed: u64) -> Self {
         let (random, next_seqs) = (StdRng::seed_from_u64(seed), vec![0; MEMBERS as usize + 1]);
         Self {
             workload,
@@ -81,7 +81,7 @@ impl Source {
         }
     }
 
-    pub(super) fn genesis(&self) -> Genesis {
+    pub(crate) fn genesis(&self) -> Genesis {
         let keys = vec![(KeyId(0), Digest::default())];
         let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
         let accounts = (1..=self.accounts).map(AccountId).map(|id| {
@@ -111,7 +111,7 @@ impl Source {
     }
 
     /// A block of `size` requests, with each member's together as a gateway would batch them.
-    pub(super) fn block(&mut self, size: usize) -> Block {
+    pub(crate) fn block(&mut self, size: usize) -> Block {
         if self.workload == Workload::Chains {
             let operations = self.chains(size);
             return self.pack(operations);

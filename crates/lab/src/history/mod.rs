@@ -2,6 +2,7 @@
 
 pub mod blocks;
 mod cold;
+pub mod offers;
 
 use std::{
     fmt,
