@@ -15,18 +15,28 @@
 //!
 //! A monotonic clock that has jumped ahead would raise both bounds. So after a [gap](gaps) in its readings, a
 //! replica reports and stamps nothing until its peers' clocks bear the gap out. If they do not, it forgets both.
+//!
+//! A stolen replica may lie in its blocks and in its reports. So while a majority of the clocks agree, voters
+//! [bound](bounds) each block's times by them, and no [peer's word](hearsay) counts for more than they allow.
 
+mod bounds;
 mod gaps;
+mod hearsay;
+mod suspicion;
 mod wall_clocks;
 
 use std::time::Duration;
 
 use kestrel_types::{
-    BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, ReplicaId, ReplicaSet, TimeState, Timestamp,
+    Block, BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, Header, ReplicaId, ReplicaSet, Term, TimeState, Timestamp,
 };
 
+pub(crate) use self::suspicion::Hearing;
 use self::{
+    bounds::{Bounds, Now, TOLERANCE},
     gaps::Gaps,
+    hearsay::{EXCESS_MAX, Hearsay},
+    suspicion::{Suspicion, Timing},
     wall_clocks::{Interval, READING_AGE_MAX, WallClocks},
 };
 use crate::{interface::Clock, message::TimeReport};
@@ -78,6 +88,11 @@ pub(crate) struct LedgerClock {
     me: ReplicaId,
     walls: WallClocks,
     gaps: Gaps,
+    hearsay: Hearsay,
+    bounds: Bounds,
+    suspicion: Suspicion,
+    /// When it last found no majority of the wall clocks in agreement, by the raw clock.
+    disagreed_at: Duration,
     /// On the true date, since the Unix epoch. It is right as long as a majority of wall clocks is.
     date_min: Option<LowerBound>,
     /// The highest bound that a peer has lately reported. Just after a pause, readings from before it still
@@ -100,6 +115,10 @@ impl LedgerClock {
             me,
             walls: WallClocks::new(voters),
             gaps: Gaps::new(voters.quorum(), clock.raw),
+            hearsay: Hearsay::default(),
+            bounds: Bounds::default(),
+            suspicion: Suspicion::default(),
+            disagreed_at: clock.raw,
             date_min: None,
             peers_date_min: None,
             is_first_hand: false,
@@ -116,8 +135,8 @@ impl LedgerClock {
     }
 
     /// Whether [`block_time`](Self::block_time) and a batch's date can be relied on.
-    pub(crate) fn may_stamp(&self) -> bool {
-        !self.gaps.is_open()
+    pub(crate) fn may_stamp(&self, clock: Clock) -> bool {
+        !self.gaps.is_open() && !self.hearsay.is_undecided(clock.raw)
     }
 
     /// Takes note of the log's last stamp. This must come between any change of the log and the next
@@ -132,6 +151,68 @@ impl LedgerClock {
         }
     }
 
+    /// Takes note of the log's final header, its end, and the blocks between the two.
+    pub(crate) fn follow_blocks<'a>(
+        &mut self,
+        ends: (&Header, BlockId),
+        blocks: impl Iterator<Item = &'a Block>,
+        clock: Clock,
+    ) {
+        if !self.bounds.has_followed(ends) {
+            self.bounds.follow(ends.0, blocks, self.now(clock));
+        }
+    }
+
+    /// Whether the log's times are fit to sign. Blocks can get there without passing
+    /// [`hear_leader`](Self::hear_leader), as those of a catch-up do.
+    pub(crate) fn may_vote(&self, clock: Clock) -> bool {
+        self.bounds.may_vote(clock.raw)
+    }
+
+    /// Judges a message from the leader of `term`, with the blocks that it holds and their parent.
+    pub(crate) fn hear_leader(
+        &mut self,
+        term: Term,
+        (parent, blocks): (BlockId, &[Block]),
+        clock: Clock,
+    ) -> Hearing {
+        let is_stale = |date: Timestamp| {
+            let reach = since_epoch(date.max(self.stamp.date)) + TOLERANCE;
+            self.date_min.is_some_and(|bound| reach < bound.at(clock.raw))
+                && self.walls.agreed(clock.raw).is_some_and(|it| reach < it.earliest)
+        };
+        let timing = match blocks.iter().rev().find_map(Block::times) {
+            None => Timing::None,
+            Some(_) if !self.bounds.admits(parent, blocks, self.now(clock)) => Timing::Ahead,
+            Some(times) if is_stale(times.time) => Timing::Stale,
+            Some(_) => Timing::Plausible,
+        };
+        self.suspicion.hear(term, timing, clock.raw)
+    }
+
+    /// Takes a peer's lower bound on the date, and returns as much of it as the clocks allow.
+    pub(crate) fn hear_date(&mut self, date_min: Timestamp, clock: Clock) -> Timestamp {
+        self.hearsay.hear(since_epoch(date_min), self.hearsay_max(clock), clock.raw);
+        self.credible(date_min, clock)
+    }
+
+    fn credible(&self, date: Timestamp, clock: Clock) -> Timestamp {
+        self.hearsay_max(clock).map_or(date, |it| date.min(timestamp(it + EXCESS_MAX)))
+    }
+
+    fn hearsay_max(&self, clock: Clock) -> Option<Duration> {
+        self.now(clock).date_max.filter(|it| !self.is_ledger_far_past(*it))
+    }
+
+    /// Whether the log itself shows that clocks which say this `date` have been set far back.
+    fn is_ledger_far_past(&self, date: Duration) -> bool {
+        since_epoch(self.stamp.date) > date + DATE_JUMP_MAX / 2
+    }
+
+    fn now(&self, Clock { raw, .. }: Clock) -> Now {
+        Now { raw, date_max: self.walls.agreed(raw).map(|it| it.latest) }
+    }
+
     pub(crate) fn on_executed(&mut self, state: TimeState) {
         self.state = state;
     }
@@ -140,7 +221,7 @@ impl LedgerClock {
     pub(crate) fn report(&mut self, clock: Clock) -> TimeReport {
         self.walls.read(self.me, (clock.wall, self.is_first_hand), Duration::ZERO, clock.raw);
         self.consult_walls(clock.raw);
-        let counted = |bound: LowerBound| self.may_stamp().then(|| bound.at(clock.raw));
+        let counted = |bound: LowerBound| self.may_stamp(clock).then(|| bound.at(clock.raw));
         TimeReport {
             wall: clock.wall,
             raw_ms: clock.raw.as_millis() as u64,
@@ -172,6 +253,7 @@ impl LedgerClock {
             let raised = |bound: Option<LowerBound>| {
                 Some(bound.map_or(LowerBound { value, as_of: now }, |it| it.at_least(value, now)))
             };
+            self.hearsay.hear(value, self.hearsay_max(clock), now);
             self.date_min = raised(self.date_min);
             self.peers_date_min = raised(self.recent_peers_date_min(now));
         }
@@ -197,7 +279,10 @@ impl LedgerClock {
         let first = || (self.stamp.date == Timestamp(0)).then(|| self.walls.agreed(clock.raw))?;
         let heard = self.recent_peers_date_min(clock.raw).map(|bound| bound.at(clock.raw));
         let known = self.date_min.map(|bound| bound.at(clock.raw).max(heard.unwrap_or_default()));
-        known.or_else(|| Some(first()?.earliest)).map(timestamp)
+        let date = known.or_else(|| Some(first()?.earliest)).map(timestamp)?;
+        // Its own bound has been held to the clocks already, which spares most batches that work.
+        let is_hearsay = heard > self.date_min.map(|own| own.at(clock.raw) + LEAD_MAX);
+        Some(if is_hearsay && !self.hearsay.is_undecided(clock.raw) { self.credible(date, clock) } else { date })
     }
 
     fn recent_peers_date_min(&self, now: Duration) -> Option<LowerBound> {
@@ -206,13 +291,15 @@ impl LedgerClock {
 
     /// The times for a block that is cut now.
     pub(crate) fn block_time(&self, clock: Clock) -> BlockTime {
-        let (last, elapsed) = (since_epoch(self.stamp.date), self.stamp_age.at(clock.raw));
-        let date = match self.date_min(clock).map(since_epoch) {
+        let (last, age) = (since_epoch(self.stamp.date), self.stamp_age.at(clock.raw));
+        let date_min = self.date_min(clock).map(since_epoch);
+        let date = |elapsed: Duration| match date_min {
             Some(min) => since_epoch(clock.wall).clamp(min, min + LEAD_MAX).max(last + elapsed / 2),
             None if last.is_zero() => last,
             None => last + elapsed,
         };
-        BlockTime { time: timestamp(date), elapsed_us: micros(elapsed) }
+        let elapsed = age.min(self.bounds.elapsed_max(date(age), self.disagreed_at, self.now(clock)));
+        BlockTime { time: timestamp(date(elapsed)), elapsed_us: micros(elapsed) }
     }
 
     /// Whether a leader whose blocks are all final should cut one that only moves the time.
@@ -233,7 +320,12 @@ impl LedgerClock {
 
     /// Corrects the bound on the date by the wall clocks, if a majority of them agree.
     fn consult_walls(&mut self, now: Duration) {
-        let Some(Interval { earliest, latest }) = self.walls.agreed(now) else { return };
+        let agreed = self.walls.agreed(now);
+        self.hearsay.review(agreed.map(|it| it.latest), now);
+        let Some(Interval { earliest, latest }) = agreed else {
+            self.disagreed_at = now;
+            return;
+        };
         let known = self.date_min.map(|bound| bound.at(now));
         if since_epoch(self.state.confirmed_date).abs_diff(earliest) > DATE_JUMP_MAX {
             if known.is_some_and(|known| self.overrules(known, earliest, now)) {
@@ -254,9 +346,11 @@ impl LedgerClock {
 
     /// Whether the `known` date stands although most clocks agree on one that is far from it. A majority
     /// of the machines must have counted the time since the clocks last agreed with it, because a minority
-    /// may have been paused. And one clock must still be near it, because all may have been.
+    /// may have been paused. And one clock must still be near it, because all may have been. A later date may be
+    /// one peer's lie, so the log must bear it out.
     fn overrules(&self, known: Duration, agreed: Duration, now: Duration) -> bool {
         known.abs_diff(agreed) > DATE_JUMP_MAX
+            && (known < agreed || self.is_ledger_far_past(agreed))
             && self.walls.are_most_first_hand(now)
             && self.walls.any_within(DATE_JUMP_MAX, known, now)
     }

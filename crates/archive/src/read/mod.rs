@@ -4,6 +4,7 @@
 //! as one.
 
 mod fill;
+mod receipt;
 mod seals;
 mod statement;
 
@@ -16,14 +17,14 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_format1::AnyLedger;
 use kestrel_store::backup::Manifest;
-use kestrel_types::{ClusterKeys, Finality, Header, Height, Place, Receipt};
+use kestrel_types::{ClusterKeys, Finality, Header, Height};
 use parking_lot::Mutex;
 
 pub use self::statement::ArchivedStatement;
 use crate::{
     Archive, Backup, progress,
     storage::{Snapshot, finality_of},
-    verify::{Blocks, Contents, check},
+    verify::{Blocks, Contents},
 };
 
 /// An archive as it stood when it was opened. Only its last header has been checked.
@@ -218,17 +219,5 @@ impl Reader {
             signatures,
             forgeries,
         })
-    }
-
-    /// The whole receipt of the request at `place`, as its sender would get it.
-    pub fn receipt(&self, place: Place) -> Result<Receipt> {
-        let blocks = self.archive.blocks_at(place.height)?;
-        let block = check(&blocks[0], &self.keys)?;
-        let receipt = Receipt::build(&block.executed, place.index, finality_of(&blocks)?);
-        let receipt = receipt.with_context(|| {
-            format!("block {} holds only {} requests", place.height, block.executed.effects.len())
-        })?;
-        receipt.verify(&self.keys)?;
-        Ok(receipt)
     }
 }

@@ -4,9 +4,9 @@ use std::mem;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use kestrel_ledger::{Checkpoint, Ledger, Restore};
+use kestrel_ledger::{Checkpoint, Ledger, Manifest, Restore};
 use kestrel_store::snapshot::{Anchor, Summary};
-use kestrel_types::{BlockId, Header, Height, RulesSet, Term, Timestamp, codec};
+use kestrel_types::{BlockId, Credential, Header, Height, Identity, RulesSet, Term, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, copies::numbers};
@@ -83,6 +83,22 @@ impl Archive {
     /// The state in a snapshot. The proof of its header is the caller's to check.
     pub(crate) fn load(&self, head: &Head) -> Result<Ledger> {
         assemble(&head.summary, head.parts.iter().map(|name| self.copies.get(name)))
+    }
+
+    /// The members' keys in a snapshot. It is read from the end, since the accounts come first and fill most of it.
+    pub(crate) fn keys_in(&self, head: &Head) -> Result<Vec<(Identity, Credential)>> {
+        let damaged = || format!("snapshot {} is damaged", head.summary.anchor.header().height);
+        let manifest: Manifest = codec::decode(&head.summary.manifest).with_context(damaged)?;
+        let (wanted, mut first, mut keys) = (manifest.key_chunks(), manifest.chunks(), Vec::new());
+        let mut parts = head.parts.iter().rev();
+        while first > wanted.start {
+            let chunks: Vec<Bytes> = self.copies.get(parts.next().with_context(damaged)?)?;
+            first = first.checked_sub(chunks.len()).with_context(damaged)?;
+            for (index, chunk) in (first..).zip(chunks).filter(|(it, _)| wanted.contains(it)) {
+                keys.extend(manifest.keys(index, &chunk).with_context(damaged)?);
+            }
+        }
+        Ok(keys)
     }
 
     /// Stores a state, and returns its size. Each write goes through `persist`, which may try it again. That lets the

@@ -225,3 +225,18 @@ fn a_receipt_shows_its_signer_and_no_part_of_that_can_be_changed() {
     let twin = Receipt { authorisation: receipt(1).authorisation, ..receipt(2) };
     assert_eq!(twin.verify(&keys), Err(Invalid::NotSigned), "an equal transfer has its own");
 }
+
+/// Registering a key takes no proof that one holds it. Here member 2 registers member 1's, with its very salt.
+#[test]
+fn registering_anothers_public_key_gains_none_of_its_signatures_and_takes_none_away() {
+    let (victim, borrowed) = (key(1), signing_key(MemberId(2), 2).identity);
+    let registration = commands(&key(2), [Admin::adding(borrowed, victim.credential(Role::Full))]);
+    let mut claimed = payment(&victim, 1);
+    (claimed.client.member, claimed.key) = (borrowed.member, borrowed.key);
+    let revoke = Admin::RevokeKey { member: borrowed.member, key: borrowed.key };
+    let revocation = unsigned(&key(2), 1, vec![Operation::Admin(revoke.into())]);
+    let revocation = key(2).signed(revocation, CLUSTER, EXPIRES);
+    let batches = [registration, claimed, payment(&victim, 1), revocation, payment(&victim, 2)];
+    let executed = ledger(1).execute(&[block(Height(1), NOW, &batches)]).remove(0);
+    assert_eq!(executed.effects, [SETTLED, FORGED, SETTLED, SETTLED, SETTLED]);
+}

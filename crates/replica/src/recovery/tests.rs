@@ -2,6 +2,7 @@
 
 mod elapsed;
 mod flapping;
+mod lies;
 mod replicas;
 mod restored;
 mod star;

@@ -229,6 +229,10 @@ fn describe(notice: Notice) -> (&'static str, String) {
         Notice::RolledBack { blocks } => {
             ("rollback", format!("rolled back {blocks} speculative blocks"))
         }
+        Notice::MistimedBlock { leader } => (
+            "mistimed_block",
+            format!("refused a block of leader {leader}, because most clocks contradict its times"),
+        ),
         Notice::Disputed { height } => (
             "disputed",
             format!(

@@ -9,7 +9,7 @@ use crate::*;
 
 const HOUR: Duration = Duration::from_hours(1);
 
-fn start(id: u8) -> Machine {
+pub(super) fn start(id: u8) -> Machine {
     Machine::one_of(3, id, Incarnation(u64::from(id) + 1), disk(Current))
 }
 
@@ -38,7 +38,7 @@ fn run_on(
     }
 }
 
-fn empty_batch() -> Event {
+pub(super) fn empty_batch() -> Event {
     let client = ClientId { member: MemberId(1), number: 1 };
     let batch = Batch {
         client,
@@ -48,6 +48,10 @@ fn empty_batch() -> Event {
         annex: Annex::default(),
     };
     Event::Submit(Submission::new(CallId(1), &batch))
+}
+
+pub(super) fn leader_of(machines: &[Machine], now: Duration) -> usize {
+    machines[0].replica.status(Clock::at(now)).leader.unwrap().index()
 }
 
 fn last_times(machine: &Machine) -> BlockTime {
@@ -64,28 +68,31 @@ fn an_idle_cluster_orders_one_block_a_minute_and_loses_only_the_drift() {
     assert!((59_988_000..60_100_000).contains(&last_times(&machines[0]).elapsed_us));
 }
 
-/// The followers say that the last block is an hour old, as they would to a leader that has restarted.
+/// The leader's machine stands still for an hour with all its clocks, while the other processes are stopped.
 #[test]
 fn a_leader_counts_the_time_for_which_a_peer_has_held_the_last_block() {
     let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
-    run(&mut machines, &mut now, 5, |message| {
-        if let Message::Heartbeat(heartbeat) = message {
-            heartbeat.time.stamp_age_us = HOUR.as_micros() as u64;
-        }
-    });
+    run(&mut machines, &mut now, 10, |_| ());
+    let leader = leader_of(&machines, now);
+    let clock = |id, now| Clock { monotonic: now, ..Clock::at(now + u32::from(id != leader) * HOUR) };
+    run_on(clock, &mut machines, &mut now, 5, |_| ());
+    assert_eq!(leader_of(&machines, now), leader);
     assert!(last_times(&machines[0]).elapsed_us >= HOUR.as_micros() as u64);
 }
 
-/// The gateway says that an hour has passed, as it would to a leader that has just woken from a pause.
+/// The gateway says that an hour has passed, as it would to a leader that has just woken from a pause. No two
+/// clocks agree, so nothing contradicts it.
 #[test]
 fn a_batch_is_dated_no_earlier_than_its_gateway_took_it() {
     let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
     run(&mut machines, &mut now, 10, |_| ());
-    let leader = machines[0].replica.status(Clock::at(now)).leader.unwrap();
-    machines[(leader.index() + 1) % 3].replica.handle(Clock::at(now), empty_batch());
-    run(&mut machines, &mut now, 1, |message| {
+    let gateway = (leader_of(&machines, now) + 1) % 3;
+    let clock = |id, now| Clock { wall: Clock::at(now + id as u32 * HOUR / 6).wall, ..Clock::at(now) };
+    run_on(clock, &mut machines, &mut now, 2, |_| ());
+    machines[gateway].replica.handle(clock(gateway, now), empty_batch());
+    run_on(clock, &mut machines, &mut now, 1, |message| {
         if let Message::Forward(forward) = message {
-            assert!(forward.date_min >= Clock::at(9 * SECOND).wall);
+            assert!(forward.date_min >= Clock::at(11 * SECOND).wall);
             forward.date_min = Clock::at(HOUR).wall;
         }
     });

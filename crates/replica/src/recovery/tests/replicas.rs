@@ -43,7 +43,11 @@ pub(super) struct Machine {
     pub(super) history: Vec<FinalBlock>,
     pub(super) halt: Option<Halt>,
     fetches_hang: bool,
+    /// What a thief does to each block before executing it.
+    pub(super) alter: Option<Box<Alteration>>,
 }
+
+type Alteration = dyn Fn(&mut Block);
 
 impl Machine {
     fn new(id: u8, disk: Recovered) -> Self {
@@ -64,8 +68,8 @@ impl Machine {
         let synced =
             vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
         let replica = Replica::new(config(replicas, id, incarnation), disk, Clock::default());
-        let (sync_time, history, halt) = Default::default();
-        Self { replica, sync_time, unsynced, synced, headers, history, halt, fetches_hang: false }
+        let (sync_time, history, halt, alter) = Default::default();
+        Self { replica, sync_time, unsynced, synced, headers, history, halt, fetches_hang: false, alter }
     }
 
     /// Replaces the process of an idle replica of three, all of whose blocks are final.
@@ -126,7 +130,8 @@ impl Machine {
         sent
     }
 
-    fn execute(&mut self, block: Block) -> Arc<Executed> {
+    fn execute(&mut self, mut block: Block) -> Arc<Executed> {
+        self.alter.iter().for_each(|alter| alter(&mut block));
         let BlockId { term, height } = block.id;
         self.headers.truncate(height.0 as usize);
         let parent = self.headers[height.0 as usize - 1];

@@ -1,0 +1,158 @@
+//! Holds the times in the log to the clocks on which a majority agrees, since a stolen leader may lie.
+//!
+//! A tolerance for each block would add up, because a leader can cut thousands in a second. So each time has
+//! a *lead*: how far it has run ahead of the time that has passed, over any run of blocks that ends here
+//! (a leaky bucket). The time that has passed between two blocks is read from their dates, as far as the
+//! clocks have reached those. So it does not matter when a block arrives, or whether this replica ran meanwhile.
+//!
+//! Without agreement nothing is judged. A minority of wrong clocks therefore cannot stall the ledger.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kestrel_types::{Block, BlockId, BlockTime, Header};
+
+use super::since_epoch;
+
+/// The greatest lead that a voter accepts. While the date is ahead of the clocks, a voter that has just
+/// started cannot account for the minute between two blocks of an idle ledger, so it must be more than that.
+pub(super) const TOLERANCE: Duration = Duration::from_secs(90);
+/// The greatest lead that an honest leader causes, whatever its peers say. Two leaders' dates differ by less.
+const HONEST_LEAD_MAX: Duration = Duration::from_secs(10);
+/// A lead shrinks by one part in this many of the time that passes, so none stays at the tolerance for good.
+const LEAK_DIVISOR: u32 = 100;
+
+/// What the clocks say at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct Now {
+    pub(super) raw: Duration,
+    /// The latest that the true date can be, if a majority agrees.
+    pub(super) date_max: Option<Duration>,
+}
+
+/// The times as of one block.
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    block: BlockId,
+    date: Duration,
+    /// When this replica learnt of the last block that carries times, by its raw clock.
+    seen_at: Duration,
+    date_lead: Duration,
+    elapsed_lead: Duration,
+}
+
+impl Entry {
+    /// The most time that can have passed between this block and one of this `date`.
+    fn passed(&self, date: Duration, raw: Duration, date_max: Duration) -> Duration {
+        let age = raw.saturating_sub(self.seen_at).max(date_max.saturating_sub(self.date));
+        age.saturating_sub(date_max.saturating_sub(date))
+    }
+
+    fn then(self, block: &Block, now: Now) -> Self {
+        let Some(BlockTime { time, elapsed_us }) = block.times() else {
+            return Self { block: block.id, ..self };
+        };
+        let date = self.date.max(since_epoch(time));
+        let next = Self { block: block.id, date, seen_at: now.raw, ..self };
+        let Some(date_max) = now.date_max else { return next };
+        let passed = self.passed(date, now.raw, date_max);
+        let lead = |claimed: Duration| claimed.saturating_sub(passed + passed / LEAK_DIVISOR);
+        let date_lead = self.date_lead.saturating_add(date - self.date).saturating_sub(passed);
+        Self {
+            date_lead: date_lead.min(date.saturating_sub(date_max)),
+            elapsed_lead: lead(self.elapsed_lead.saturating_add(Duration::from_micros(elapsed_us))),
+            ..next
+        }
+    }
+
+    fn lead(&self) -> Duration {
+        self.date_lead.max(self.elapsed_lead)
+    }
+
+    /// When the time that it claims beyond the tolerance will have passed. The clocks move a little between
+    /// a block's admission and its entry, hence the margin.
+    fn due_at(&self) -> Option<Duration> {
+        Some(self.seen_at.saturating_add(self.lead().checked_sub(TOLERANCE + HONEST_LEAD_MAX)?))
+    }
+}
+
+/// An entry for the final block, and one for each block above it.
+#[derive(Default)]
+pub(super) struct Bounds {
+    entries: VecDeque<Entry>,
+    /// The latest [`Entry::due_at`] above the final block.
+    due_at: Option<Duration>,
+}
+
+impl Bounds {
+    /// Whether it knows of the log that has this final header and this end.
+    pub(super) fn has_followed(&self, (header, end): (&Header, BlockId)) -> bool {
+        let ends = [self.entries.front(), self.entries.back()].map(|it| Some(it?.block));
+        ends == [Some(header.id()), Some(end)]
+    }
+
+    /// Takes note of a log that has these `blocks` above its final header, however they got there.
+    pub(super) fn follow<'a>(
+        &mut self,
+        header: &Header,
+        blocks: impl Iterator<Item = &'a Block>,
+        now: Now,
+    ) {
+        self.finalize(header, now.raw);
+        let mut length = 1;
+        for block in blocks {
+            if self.entries.get(length).is_none_or(|it| it.block != block.id) {
+                self.entries.truncate(length);
+                self.entries.push_back(self.entries[length - 1].then(block, now));
+            }
+            length += 1;
+        }
+        self.entries.truncate(length);
+        self.due_at = self.entries.iter().skip(1).filter_map(Entry::due_at).max();
+    }
+
+    fn finalize(&mut self, header: &Header, raw: Duration) {
+        let before = self.entries.front().copied().unwrap_or_default();
+        let position = self.entries.iter().position(|it| it.block == header.id());
+        // Where a majority has certified what this replica doubts, it starts afresh from their word.
+        let kept = position.filter(|it| self.entries[*it].due_at() <= Some(raw));
+        if let Some(position) = kept {
+            self.entries.drain(..position);
+        } else {
+            let known = position.map_or(before, |it| self.entries[it]);
+            self.entries = VecDeque::from([Entry {
+                block: header.id(),
+                date: since_epoch(header.time),
+                seen_at: raw,
+                date_lead: known.date_lead.min(TOLERANCE),
+                elapsed_lead: known.elapsed_lead.min(TOLERANCE),
+            }]);
+        }
+    }
+
+    /// Whether these blocks may follow `parent`. Blocks that leave a gap are judged as if they left none.
+    pub(super) fn admits(&self, parent: BlockId, blocks: &[Block], now: Now) -> bool {
+        let (Some(first), Some(_)) = (self.entries.front(), now.date_max) else { return true };
+        let at = |id: BlockId| self.entries.get(id.height.above(first.block.height) as usize);
+        let Some(mut entry) = at(parent).or(self.entries.back()).copied() else { return true };
+        blocks.iter().filter(|it| it.id.height > first.block.height).all(|block| {
+            let known = at(block.id).filter(|it| it.block == block.id);
+            entry = known.copied().unwrap_or_else(|| entry.then(block, now));
+            known.is_some() || block.times().is_none() || entry.lead() <= TOLERANCE
+        })
+    }
+
+    /// Whether no block above the final one claims too much time.
+    pub(super) fn may_vote(&self, raw: Duration) -> bool {
+        self.due_at <= Some(raw)
+    }
+
+    /// The most elapsed time that an honest leader gives a block of this `date`. Its voters can account only
+    /// for the time `since` it has been in touch with them, and for what the dates show.
+    pub(super) fn elapsed_max(&self, date: Duration, since: Duration, now: Now) -> Duration {
+        let (Some(last), Some(date_max)) = (self.entries.back(), now.date_max) else {
+            return Duration::MAX;
+        };
+        let last = Entry { seen_at: last.seen_at.max(since), ..*last };
+        (last.passed(date, now.raw, date_max) + HONEST_LEAD_MAX).saturating_sub(last.elapsed_lead)
+    }
+}
