@@ -153,6 +153,19 @@ tests:
           - exp_labels: { job: kestrel, severity: page, gateway: "4" }
             exp_annotations: { summary: "Replica 4 is the gateway of a forged batch." }
 
+  - name: a replica refuses one mistimed block at 10m
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_events_total{job="kestrel", instance="a", event="mistimed_block"}', values: _x40 1x300 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: KestrelMistimedBlock }
+      - { eval_time: 75m, alertname: KestrelMistimedBlock }
+      - eval_time: 11m
+        alertname: KestrelMistimedBlock
+        exp_alerts:
+          - exp_labels: { job: kestrel, severity: page, instance: a, event: mistimed_block }
+            exp_annotations: { summary: "a refused a block whose times most clocks contradict." }
+
   - name: nobody is refused, but one cluster has a standing queue from 10m, and another only a burst
     interval: 15s
     input_series:

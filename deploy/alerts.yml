@@ -177,6 +177,12 @@ groups:
         annotations:
           summary: "Replica {{ $labels.gateway }} is the gateway of a forged batch."
 
+      - alert: KestrelMistimedBlock
+        expr: kestrel_events_total{event="mistimed_block"} > 0 unless kestrel_events_total{event="mistimed_block"} == kestrel_events_total{event="mistimed_block"} offset 1h
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refused a block whose times most clocks contradict."
+
       - alert: KestrelUnreadableBlock
         expr: increase(kestrel_events_total{event="unread"}[1h]) > 0
         labels: { severity: ticket }

@@ -409,3 +409,23 @@ async fn an_observer_is_admitted_and_shut_out_only_by_an_approved_order() -> Res
     }
     Ok(())
 }
+
+/// The first key is in the archive's snapshot. The second is at first only in its blocks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_from_the_archive_bears_the_same_signature_as_one_from_a_replica() -> Result<()> {
+    let cluster = launch(1).await?;
+    run(&cluster, "member keys add 1 --as 1 --out new.key")?;
+    let paid = [run(&cluster, &format!("{PAY} --as 1"))?, run(&cluster, &format!("{PAY} --key new.key"))?];
+    run(&cluster, "member keys revoke 1 1 --key new.key")?;
+    for snapshot_seconds in [3600, 0] {
+        run(&cluster, &format!("archive --once --to a --snapshot-seconds {snapshot_seconds}"))?;
+        for answer in &paid {
+            let place = format!("{}:{}", answer["height"], answer["index"]);
+            let archived = run(&cluster, &format!("archive receipt {place} --from a"))?;
+            let live = run(&cluster, &format!("receipt {place} --key new.key"))?;
+            assert!(archived["authorisation"].is_object(), "{archived}");
+            assert_eq!(archived["authorisation"], live["authorisation"]);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! Chooses the field arithmetic by the processor.
+
+use std::sync::{Arc, OnceLock};
+
+#[cfg(target_arch = "x86_64")]
+use crate::field::ifma::Ifma;
+use crate::{
+    comb::{self, Equation, Table},
+    field::{Field, Job, portable::Portable},
+};
+
+/// Field arithmetic that this processor can run.
+#[derive(Clone, Copy, Debug)]
+pub struct Engine(Kind);
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Ifma(Ifma),
+}
+
+impl Engine {
+    /// One signature at a time, on any processor.
+    pub const PORTABLE: Self = Self(Kind::Portable);
+
+    /// All that this processor can run, the fastest last.
+    pub fn available() -> impl Iterator<Item = Self> {
+        #[cfg(target_arch = "x86_64")]
+        let fast = Ifma::detect().map(|it| Self(Kind::Ifma(it)));
+        #[cfg(not(target_arch = "x86_64"))]
+        let fast = None;
+        [Self::PORTABLE].into_iter().chain(fast)
+    }
+
+    pub(crate) fn best() -> Self {
+        Self::available().last().unwrap_or(Self::PORTABLE)
+    }
+
+    pub(crate) fn run<J: Job>(self, job: J) -> J::Output {
+        match self.0 {
+            Kind::Portable => job.run(Portable),
+            #[cfg(target_arch = "x86_64")]
+            Kind::Ifma(ifma) => ifma.run(job),
+        }
+    }
+
+    /// See [`comb::key_table`].
+    pub(crate) fn table(self, key: &[u8; 32]) -> Option<Arc<Table>> {
+        self.run(KeyTable(self.base(), key))
+    }
+
+    /// See [`comb::solve`].
+    pub(crate) fn solve(self, equations: &[Equation<'_>]) -> Vec<[u8; 32]> {
+        if equations.is_empty() { Vec::new() } else { self.run(Solve(self.base(), equations)) }
+    }
+
+    fn base(self) -> &'static Table {
+        static BASE: OnceLock<Arc<Table>> = OnceLock::new();
+        BASE.get_or_init(|| comb::base_table(Portable))
+    }
+}
+
+struct KeyTable<'a>(&'a Table, &'a [u8; 32]);
+
+impl Job for KeyTable<'_> {
+    type Output = Option<Arc<Table>>;
+
+    #[inline(always)]
+    fn run<F: Field>(self, field: F) -> Self::Output {
+        comb::key_table(field, self.0, self.1)
+    }
+}
+
+struct Solve<'a>(&'a Table, &'a [Equation<'a>]);
+
+impl Job for Solve<'_> {
+    type Output = Vec<[u8; 32]>;
+
+    #[inline(always)]
+    fn run<F: Field>(self, field: F) -> Self::Output {
+        comb::solve(field, self.0, self.1)
+    }
+}

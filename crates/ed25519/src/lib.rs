@@ -1,0 +1,101 @@
+//! Ed25519 verification for keys that sign again and again.
+//!
+//! Each key gets a [table](comb) of its multiples, with which a signature is checked by itself in 87 point
+//! operations. With AVX-512 IFMA, eight signatures take them together.
+//!
+//! The tables are only a shortcut to "valid". They accept exactly what `verify_strict` of ed25519-dalek accepts
+//! under a key of prime order, and the [library](library) decides whatever they do not accept. So no verdict depends on
+//! the processor, on which keys have tables, or on how signatures are grouped.
+//!
+//! Every input is public, so nothing here runs in constant time. Never use it with a secret.
+
+mod cache;
+mod comb;
+mod curve;
+pub mod differential;
+mod engine;
+mod field;
+mod library;
+#[cfg(test)]
+mod tests;
+
+use std::sync::LazyLock;
+
+use ed25519_dalek::Signature;
+
+use self::{cache::Cache, comb::Equation};
+pub use self::engine::Engine;
+
+/// The most keys that have tables at one time. Each takes 8 KiB, so all take 256 MiB.
+const TABLES_MAX: usize = 1 << 15;
+
+/// One signature to check.
+#[derive(Clone, Copy, Debug)]
+pub struct Signed<'a> {
+    /// The public key.
+    pub key: &'a [u8; 32],
+    /// What it is said to have signed.
+    pub message: &'a [u8],
+    /// The signature.
+    pub signature: &'a Signature,
+}
+
+/// Which signatures are valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// Those that `verify_strict` accepts, as every library does.
+    Strict,
+    /// Those of [ZIP 215](https://zips.z.cash/zip-0215), which include the strict ones.
+    Zip215,
+}
+
+/// Checks signatures, and keeps the tables of the keys that it has seen.
+pub struct Verifier {
+    engine: Engine,
+    tables: Cache,
+}
+
+impl Verifier {
+    /// One that keeps at most this many tables.
+    pub fn new(engine: Engine, tables_max: usize) -> Self {
+        Self { engine, tables: Cache::new(tables_max) }
+    }
+
+    /// The one that the whole process shares, so that its gateway and its ledgers need one table for a key.
+    pub fn shared() -> &'static Self {
+        static SHARED: LazyLock<Verifier> = LazyLock::new(|| Verifier::new(Engine::best(), TABLES_MAX));
+        &SHARED
+    }
+
+    /// Builds the tables of these keys before they are needed, as far as there is room.
+    pub fn prepare(&self, keys: impl IntoIterator<Item = [u8; 32]>) {
+        for key in keys.into_iter().take_while(|_| !self.tables.is_full()) {
+            self.tables.get(self.engine, [&key].into_iter());
+        }
+    }
+
+    /// Whether each signature is valid.
+    pub fn verify(&self, rule: Rule, all: &[Signed<'_>]) -> Vec<bool> {
+        let mut verdicts = self.accepted_by_tables(all);
+        for (verdict, signed) in verdicts.iter_mut().zip(all) {
+            *verdict = *verdict || library::verify(rule, signed);
+        }
+        verdicts
+    }
+
+    fn accepted_by_tables(&self, all: &[Signed<'_>]) -> Vec<bool> {
+        let tables = self.tables.get(self.engine, all.iter().map(|it| it.key));
+        let (mut positions, mut equations) = (Vec::with_capacity(all.len()), Vec::with_capacity(all.len()));
+        for (position, (signed, table)) in all.iter().zip(&tables).enumerate() {
+            if let Some(equation) = table.as_ref().and_then(|it| Equation::new(it, signed)) {
+                positions.push(position);
+                equations.push(equation);
+            }
+        }
+        let mut verdicts = vec![false; all.len()];
+        for (position, r) in positions.into_iter().zip(self.engine.solve(&equations)) {
+            verdicts[position] = r == *all[position].signature.r_bytes();
+        }
+        verdicts
+    }
+}
