@@ -4,9 +4,10 @@
 //! A key's credential never changes. So what passes here cannot be forged in the eyes of execution, and
 //! a forged batch in the log shows that a replica is at fault.
 
+use kestrel_ed25519::{Rule, Signed, Verifier};
 use kestrel_types::{
     Batch, ClusterId, Credential, Digest, MemberId, Operation, Policy, PublicKey, Role, Signature,
-    SignedMessage, VerifyingKey,
+    SignedMessage,
 };
 
 use crate::Refusal;
@@ -15,10 +16,10 @@ use crate::Refusal;
 #[derive(Clone, Debug, Default)]
 pub struct SignatureCheck {
     role: Role,
-    signer: Option<(ClusterId, Digest, VerifyingKey)>,
+    signer: Option<(ClusterId, Digest, PublicKey)>,
 }
 
-/// The part of a batch's check that takes curve arithmetic, and so tens of microseconds.
+/// The part of a batch's check that takes curve arithmetic, and so some ten microseconds.
 pub(crate) struct Unverified {
     message: SignedMessage,
     signature: Signature,
@@ -30,9 +31,7 @@ pub(crate) struct Unverified {
 impl SignatureCheck {
     /// For a key that the ledger of this cluster has accepted.
     pub fn new(cluster: ClusterId, Credential { hash, role, public_key }: Credential) -> Self {
-        // The default key has small order, so no strict signature passes under it.
-        let key = public_key.map(|key| VerifyingKey::from_bytes(&key.0.0).unwrap_or_default());
-        Self { role, signer: key.map(|key| (cluster, hash, key)) }
+        Self { role, signer: public_key.map(|key| (cluster, hash, key)) }
     }
 
     /// Refuses a batch that no policy would let its key send.
@@ -64,7 +63,10 @@ impl SignatureCheck {
 
     pub(crate) fn verify(&self, rest: &Unverified) -> Result<(), Refusal> {
         let (.., key) = self.signer.as_ref().ok_or(Refusal::BadSignature)?;
-        key.verify_strict(&rest.message, &rest.signature).map_err(|_| Refusal::BadSignature)?;
+        let signed = Signed { key: &key.0.0, message: &rest.message, signature: &rest.signature };
+        if Verifier::shared().verify(Rule::Strict, &[signed]) != [true] {
+            return Err(Refusal::BadSignature);
+        }
         let is_weak = rest.new_key.is_some_and(|it| it.checked().is_none());
         if is_weak { Err(Refusal::BadRegistration) } else { Ok(()) }
     }

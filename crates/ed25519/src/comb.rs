@@ -14,13 +14,15 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use crate::{
     Signed,
     curve::{self, Point},
-    field::{Entry, Field, LANES_MAX, prefetch},
+    field::{Entry, Field, LANES_MAX, portable::Portable, prefetch},
 };
 
 const ROWS: usize = 12;
 const COLUMNS: usize = 22;
 /// A key has two blocks of six rows, and so 64 entries. The base point has one block, of 2,048 entries.
 const KEY_TEETH: usize = 6;
+/// Those three blocks each add one entry for each column.
+const BLOCKS: usize = 3;
 /// A key's table is seldom in the processor's caches, so its entries are fetched this many columns early.
 const COLUMNS_AHEAD: usize = 2;
 /// The order of the base point, least significant half first.
@@ -82,8 +84,11 @@ impl<'a> Equation<'a> {
         let s = signed.signature.s_bytes();
         // The order is just over 2^252, so the first test settles nearly every honest signature.
         let is_reduced = s[31] < 0x10 || signed.s().is_some();
-        (is_reduced && *signed.signature.r_bytes() != NEUTRAL)
-            .then(|| Self { table, h: Signs::new(signed.h().as_bytes()), s: Signs::new(s) })
+        (is_reduced && *signed.signature.r_bytes() != NEUTRAL).then(|| Self {
+            table,
+            h: Signs::new(signed.h().as_bytes()),
+            s: Signs::new(s),
+        })
     }
 }
 
@@ -113,25 +118,34 @@ impl<'a> Step<'a> {
 /// The encoding of each equation's `s B - h A`.
 #[inline(always)]
 pub(crate) fn solve<F: Field>(f: F, base: &Table, equations: &[Equation<'_>]) -> Vec<[u8; 32]> {
+    // Where lanes would be idle, each block gets one of its own. That halves the work for a lone signature.
+    let is_spread = equations.len() * BLOCKS <= F::LANES;
+    let steps_per_column = if is_spread { 1 } else { BLOCKS };
     let mut points = Vec::with_capacity(equations.len().div_ceil(F::LANES));
     for group in equations.chunks(F::LANES) {
-        // A lane with no equation computes some multiple of the base point, which nobody reads.
-        let mut plan = [[Step { entries: [&base[0]; LANES_MAX], negative: 0 }; 3]; COLUMNS];
-        for (lane, Equation { table, h, s }) in (0..F::LANES).zip(group) {
-            let ((low, high), h, s) = (table.split_at(1 << (KEY_TEETH - 1)), h.columns(), s.columns());
-            for (column, steps) in plan.iter_mut().enumerate() {
-                steps[0].choose::<ROWS>(lane, base, s[column]);
+        // An idle lane computes some multiple of the base point, which nobody reads.
+        let mut plan = [[Step { entries: [&base[0]; LANES_MAX], negative: 0 }; BLOCKS]; COLUMNS];
+        for (nth, Equation { table, h, s }) in group.iter().enumerate() {
+            let (low, high) = table.split_at(1 << (KEY_TEETH - 1));
+            let (h, s) = (h.columns(), s.columns());
+            let (steps, lanes) = match is_spread {
+                true => ([0; BLOCKS], [0, 1, 2].map(|block| BLOCKS * nth + block)),
+                false => ([0, 1, 2], [nth; BLOCKS]),
+            };
+            for (column, planned) in plan.iter_mut().enumerate() {
+                planned[steps[0]].choose::<ROWS>(lanes[0], base, s[column]);
                 // Inverting every sign negates `h`.
-                steps[1].choose::<KEY_TEETH>(lane, low, !h[column]);
-                steps[2].choose::<KEY_TEETH>(lane, high, !h[column] >> KEY_TEETH);
+                planned[steps[1]].choose::<KEY_TEETH>(lanes[1], low, !h[column]);
+                planned[steps[2]].choose::<KEY_TEETH>(lanes[2], high, !h[column] >> KEY_TEETH);
             }
         }
         plan[COLUMNS - COLUMNS_AHEAD..].iter().flatten().for_each(Step::prefetch::<F>);
         let mut sum = Point::neutral(f);
         for (column, steps) in plan.iter().enumerate().rev() {
-            for (step, later) in steps.iter().zip(&plan[column.saturating_sub(COLUMNS_AHEAD)]) {
-                later.prefetch::<F>();
-                sum = sum.add_entry(f, f.gather(&step.entries), step.negative);
+            let later = &plan[column.saturating_sub(COLUMNS_AHEAD)];
+            for nth in 0..steps_per_column {
+                later[nth].prefetch::<F>();
+                sum = sum.add_entry(f, f.gather(&steps[nth].entries), steps[nth].negative);
             }
             if column > 0 {
                 sum = sum.double(f);
@@ -139,9 +153,19 @@ pub(crate) fn solve<F: Field>(f: F, base: &Table, equations: &[Equation<'_>]) ->
         }
         points.push(sum);
     }
+    if let (true, [point]) = (is_spread, &points[..]) {
+        return add_blocks(&point.unpack(f)[..equations.len() * BLOCKS]);
+    }
     let mut encoded = curve::encode_all(f, &points);
     encoded.truncate(equations.len());
     encoded
+}
+
+fn add_blocks(lanes: &[Point<Portable>]) -> Vec<[u8; 32]> {
+    let add =
+        |sum: Point<Portable>, next: Point<Portable>| sum.add(Portable, &next.addend(Portable), 0);
+    let sums = lanes.chunks(BLOCKS).filter_map(|blocks| blocks.iter().copied().reduce(add));
+    curve::encode_all(Portable, &Vec::from_iter(sums))
 }
 
 /// `None` unless the key is the canonical encoding of a point of prime order, which [`Signs::new`] relies on.

@@ -3,14 +3,16 @@
 //! The formulas are those of RFC 8032, section 5.1.4. They are complete, so `z` is never zero.
 
 use crate::field::{
-    Entry, Field, Limbs,
+    Entry, Field, LANES_MAX, Limbs,
     portable::{Portable, from_bytes, to_bytes},
 };
 
 /// The curve's constant, -121665 / 121666.
-const D: Limbs = [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
+const D: Limbs =
+    [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
 /// A square root of -1.
-const I: Limbs = [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
+const I: Limbs =
+    [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
 
 /// The point (x / z, y / z), where x y = z t.
 #[derive(Clone, Copy)]
@@ -41,6 +43,17 @@ impl<F: Field> Point<F> {
         Self { x: zero, y: one, z: one, t: zero }
     }
 
+    /// The point in each lane.
+    #[inline(always)]
+    pub(crate) fn unpack(&self, f: F) -> [Point<Portable>; LANES_MAX] {
+        let coordinates = [f.unpack(self.x), f.unpack(self.y), f.unpack(self.z), f.unpack(self.t)];
+        std::array::from_fn(|lane| {
+            let [x, y, z, t] =
+                coordinates.each_ref().map(|it| Portable.term(Portable.splat(it[lane])));
+            Point { x, y, z, t }
+        })
+    }
+
     #[inline(always)]
     pub(crate) fn addend(&self, f: F) -> Addend<F> {
         let t2d = f.product(f.add(self.t, self.t), f.splat(D));
@@ -51,7 +64,11 @@ impl<F: Field> Point<F> {
     /// Adds `other`, or subtracts it in the lanes whose bits are set in `negative`.
     #[inline(always)]
     pub(crate) fn add(&self, f: F, other: &Addend<F>, negative: u8) -> Self {
-        Self { z: f.mul(f.factor(self.z), other.twice_z), ..*self }.add_entry(f, other.parts, negative)
+        Self { z: f.mul(f.factor(self.z), other.twice_z), ..*self }.add_entry(
+            f,
+            other.parts,
+            negative,
+        )
     }
 
     /// Likewise, for the parts of an addend that have been divided already.
@@ -82,7 +99,12 @@ impl<F: Field> Point<F> {
         (x, under_x): (F::Factor, F::Factor),
         (y, under_y): (F::Factor, F::Factor),
     ) -> Self {
-        Self { x: f.mul(x, under_y), y: f.mul(y, under_x), t: f.mul(x, y), z: f.mul(under_x, under_y) }
+        Self {
+            x: f.mul(x, under_y),
+            y: f.mul(y, under_x),
+            t: f.mul(x, y),
+            z: f.mul(under_x, under_y),
+        }
     }
 }
 
@@ -120,7 +142,9 @@ pub(crate) fn entries<F: Field>(f: F, points: &[Point<F>]) -> Vec<Entry> {
     /// (p + 1) / 2, which is 2^254 - 9.
     const HALF: Limbs = [(1 << 51) - 9, (1 << 51) - 1, (1 << 51) - 1, (1 << 51) - 1, (1 << 50) - 1];
     let mut out = vec![Entry::new([[0; 5]; 3]); points.len() * F::LANES];
-    for ((point, over_z), lanes) in points.iter().zip(invert_zs(f, points)).zip(out.chunks_mut(F::LANES)) {
+    for ((point, over_z), lanes) in
+        points.iter().zip(invert_zs(f, points)).zip(out.chunks_mut(F::LANES))
+    {
         let scale = f.product(over_z, f.splat(HALF));
         for (nth, part) in point.addend(f).parts.into_iter().enumerate() {
             for (entry, limbs) in lanes.iter_mut().zip(f.unpack(f.mul(part, scale))) {
@@ -144,7 +168,8 @@ pub(crate) fn decode(bytes: &[u8; 32]) -> Option<[Limbs; 2]> {
     let (u, v) = (f.sub(yy, one), f.add(f.mul(f.factor(yy), f.splat(D)), one));
     // If u / v has a square root, this is one of them but for a fourth root of unity.
     let first = f.mul(u, f.pow_p58(f.product(u, v)));
-    let mut candidates = std::iter::successors(Some(first), |x| Some(f.mul(f.factor(*x), f.splat(I)))).take(4);
+    let mut candidates =
+        std::iter::successors(Some(first), |x| Some(f.mul(f.factor(*x), f.splat(I)))).take(4);
     let x = candidates.find(|x| {
         let vxx = f.square_and_mul(f.factor(*x), 1, v);
         to_bytes(f.term(vxx).0) == to_bytes(f.term(u).0) && encode([x.0, y]) == *bytes

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The bytes of one recipe: a private key, a nonce, a fault, that fault's argument, and a message.
-pub const RECIPE_BYTES: usize = 72;
+pub(crate) const RECIPE_BYTES: usize = 72;
 
 /// Makes the signatures that `bytes` describe, and checks them together with every engine.
 ///
@@ -28,6 +28,12 @@ pub fn run(bytes: &[u8]) {
     if let [secret, h, s, ..] = bytes.as_chunks().0 {
         compare_multiples([secret, h, s].map(|it| Scalar::from_bytes_mod_order(*it)));
     }
+}
+
+/// Inputs for [`run`], in which each fault has been given to each lane.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let seed = |first: u8| (first..first + 9).flat_map(|byte| [byte; RECIPE_BYTES]).collect();
+    (0..16).map(seed).collect()
 }
 
 pub(crate) struct Case {
@@ -49,8 +55,10 @@ impl Case {
             let torsion = EIGHT_TORSION[torsion % 8 * usize::from(has_torsion)];
             (EdwardsPoint::mul_base(scalar) + torsion).compress().0
         };
-        let key = if fault == 1 { raw[0] } else { point(&secret, argument, matches!(fault, 2 | 3)) };
-        let r = if fault == 4 { raw[1] } else { point(&nonce, argument / 8, matches!(fault, 3 | 5)) };
+        let key =
+            if fault == 1 { raw[0] } else { point(&secret, argument, matches!(fault, 2 | 3)) };
+        let r =
+            if fault == 4 { raw[1] } else { point(&nonce, argument / 8, matches!(fault, 3 | 5)) };
         let (key, r) = (flipped(key, 6), flipped(r, 7));
         let mut case = Self { key, message, signature: Signature::from_components(r, [0; 32]) };
         let nonce = if fault == 8 { -nonce } else { nonce };
@@ -80,7 +88,8 @@ fn plus_order(mut scalar: [u8; 32]) -> [u8; 32] {
 pub(crate) fn compare(all: &[Signed<'_>]) -> Vec<bool> {
     let verdicts = |rule| Vec::from_iter(all.iter().map(|it| library::verify(rule, it)));
     let (strict, zip215) = (verdicts(Rule::Strict), verdicts(Rule::Zip215));
-    let expected = Vec::from_iter(all.iter().zip(&strict).map(|(it, is)| *is && has_prime_order(it.key)));
+    let expected =
+        Vec::from_iter(all.iter().zip(&strict).map(|(it, is)| *is && has_prime_order(it.key)));
     for engine in Engine::available() {
         let verifier = Verifier::new(engine, usize::MAX);
         assert_eq!(verifier.accepted_by_tables(all), expected, "{engine:?}: {all:?}");
@@ -100,7 +109,8 @@ pub(crate) fn compare_multiples([secret, h, s]: [Scalar; 3]) {
     let expected = EdwardsPoint::mul_base(&(s - h * secret)).compress().0;
     for engine in Engine::available().filter(|_| secret != Scalar::ZERO) {
         let table = engine.table(&key).expect("the key has prime order");
-        let equation = Equation { table: &table, h: Signs::new(h.as_bytes()), s: Signs::new(s.as_bytes()) };
+        let equation =
+            Equation { table: &table, h: Signs::new(h.as_bytes()), s: Signs::new(s.as_bytes()) };
         assert_eq!(engine.solve(&[equation]), [expected], "{engine:?}: {secret:?} {h:?} {s:?}");
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 #[cfg(target_arch = "x86_64")]
-use crate::field::ifma::Ifma;
+use crate::field::{avx2::Avx2, ifma::Ifma};
 use crate::{
     comb::{self, Equation, Table},
     field::{Field, Job, portable::Portable},
@@ -17,6 +17,8 @@ pub struct Engine(Kind);
 enum Kind {
     Portable,
     #[cfg(target_arch = "x86_64")]
+    Avx2(Avx2),
+    #[cfg(target_arch = "x86_64")]
     Ifma(Ifma),
 }
 
@@ -27,10 +29,10 @@ impl Engine {
     /// All that this processor can run, the fastest last.
     pub fn available() -> impl Iterator<Item = Self> {
         #[cfg(target_arch = "x86_64")]
-        let fast = Ifma::detect().map(|it| Self(Kind::Ifma(it)));
+        let fast = [Avx2::detect().map(Kind::Avx2), Ifma::detect().map(Kind::Ifma)];
         #[cfg(not(target_arch = "x86_64"))]
-        let fast = None;
-        [Self::PORTABLE].into_iter().chain(fast)
+        let fast = [None];
+        [Self::PORTABLE].into_iter().chain(fast.into_iter().flatten().map(Self))
     }
 
     pub(crate) fn best() -> Self {
@@ -41,24 +43,26 @@ impl Engine {
         match self.0 {
             Kind::Portable => job.run(Portable),
             #[cfg(target_arch = "x86_64")]
+            Kind::Avx2(avx2) => avx2.run(job),
+            #[cfg(target_arch = "x86_64")]
             Kind::Ifma(ifma) => ifma.run(job),
         }
     }
 
     /// See [`comb::key_table`].
     pub(crate) fn table(self, key: &[u8; 32]) -> Option<Arc<Table>> {
-        self.run(KeyTable(self.base(), key))
+        self.run(KeyTable(base(), key))
     }
 
     /// See [`comb::solve`].
     pub(crate) fn solve(self, equations: &[Equation<'_>]) -> Vec<[u8; 32]> {
-        if equations.is_empty() { Vec::new() } else { self.run(Solve(self.base(), equations)) }
+        if equations.is_empty() { Vec::new() } else { self.run(Solve(base(), equations)) }
     }
+}
 
-    fn base(self) -> &'static Table {
-        static BASE: OnceLock<Arc<Table>> = OnceLock::new();
-        BASE.get_or_init(|| comb::base_table(Portable))
-    }
+fn base() -> &'static Table {
+    static BASE: OnceLock<Arc<Table>> = OnceLock::new();
+    BASE.get_or_init(|| comb::base_table(Portable))
 }
 
 struct KeyTable<'a>(&'a Table, &'a [u8; 32]);

@@ -1,7 +1,7 @@
 //! Ed25519 verification for keys that sign again and again.
 //!
 //! Each key gets a [table](comb) of its multiples, with which a signature is checked by itself in 87 point
-//! operations. With AVX-512 IFMA, eight signatures take them together.
+//! operations. Eight signatures take them together with AVX-512 IFMA, and four with AVX2.
 //!
 //! The tables are only a shortcut to "valid". They accept exactly what `verify_strict` of ed25519-dalek accepts
 //! under a key of prime order, and the [library](library) decides whatever they do not accept. So no verdict depends on
@@ -23,8 +23,8 @@ use std::sync::LazyLock;
 
 use ed25519_dalek::Signature;
 
-use self::{cache::Cache, comb::Equation};
 pub use self::engine::Engine;
+use self::{cache::Cache, comb::Equation};
 
 /// The most keys that have tables at one time. Each takes 8 KiB, so all take 256 MiB.
 const TABLES_MAX: usize = 1 << 15;
@@ -63,7 +63,8 @@ impl Verifier {
 
     /// The one that the whole process shares, so that its gateway and its ledgers need one table for a key.
     pub fn shared() -> &'static Self {
-        static SHARED: LazyLock<Verifier> = LazyLock::new(|| Verifier::new(Engine::best(), TABLES_MAX));
+        static SHARED: LazyLock<Verifier> =
+            LazyLock::new(|| Verifier::new(Engine::best(), TABLES_MAX));
         &SHARED
     }
 
@@ -85,7 +86,8 @@ impl Verifier {
 
     fn accepted_by_tables(&self, all: &[Signed<'_>]) -> Vec<bool> {
         let tables = self.tables.get(self.engine, all.iter().map(|it| it.key));
-        let (mut positions, mut equations) = (Vec::with_capacity(all.len()), Vec::with_capacity(all.len()));
+        let (mut positions, mut equations) =
+            (Vec::with_capacity(all.len()), Vec::with_capacity(all.len()));
         for (position, (signed, table)) in all.iter().zip(&tables).enumerate() {
             if let Some(equation) = table.as_ref().and_then(|it| Equation::new(it, signed)) {
                 positions.push(position);

@@ -16,6 +16,8 @@ mod link;
 mod peer;
 mod recording;
 
+use kestrel_ed25519::differential;
+
 /// One way in.
 pub struct Target {
     /// Its name on the command line.
@@ -27,7 +29,7 @@ pub struct Target {
 }
 
 /// Every way in.
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     Target { name: "link", run: link::read, seeds: link::links },
     Target { name: "datagram", run: datagram::receive, seeds: datagram::conversations },
     Target { name: "envelope", run: peer::envelope, seeds: peer::envelopes },
@@ -42,6 +44,7 @@ pub const TARGETS: [Target; 14] = [
     Target { name: "response", run: client::response, seeds: client::responses },
     Target { name: "text", run: client::text, seeds: client::texts },
     Target { name: "config", run: api::config, seeds: api::configs },
+    Target { name: "ed25519", run: differential::run, seeds: differential::seeds },
 ];
 
 /// The target of this name.

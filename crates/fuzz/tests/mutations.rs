@@ -60,4 +60,5 @@ targets! {
     response: 100_000,
     text: 50_000,
     config: 5_000,
+    ed25519: 1_000,
 }

@@ -4,6 +4,7 @@
 
 use std::time::{Duration, Instant};
 
+use kestrel_ed25519::{Rule, Signed, Verifier};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Options};
 use kestrel_model::{block, key, signing_key};
 use kestrel_types::{
@@ -34,9 +35,10 @@ fn main() {
         let gateway = best(|| {
             for (batch, key) in signed.iter().zip(&signing[1..]) {
                 let message = batch.signed_message(cluster, key.hash(), EXPIRES);
-                let (signer, signed) =
-                    key.signer.as_ref().zip(batch.annex.signature.as_ref()).unwrap();
-                signer.verify_strict(&message, &signed.signature).unwrap();
+                let (key, signed) = key.public_key().zip(batch.annex.signature.as_ref()).unwrap();
+                let signed =
+                    Signed { key: &key.0.0, message: &message, signature: &signed.signature };
+                assert_eq!(Verifier::shared().verify(Rule::Strict, &[signed]), [true]);
             }
         });
         let [with, without] = [signed, batches(&bearer)].map(|batches| {

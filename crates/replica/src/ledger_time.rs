@@ -28,7 +28,8 @@ mod wall_clocks;
 use std::time::Duration;
 
 use kestrel_types::{
-    Block, BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, Header, ReplicaId, ReplicaSet, Term, TimeState, Timestamp,
+    Block, BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, Header, ReplicaId, ReplicaSet, Term,
+    TimeState, Timestamp,
 };
 
 pub(crate) use self::suspicion::Hearing;
@@ -282,7 +283,11 @@ impl LedgerClock {
         let date = known.or_else(|| Some(first()?.earliest)).map(timestamp)?;
         // Its own bound has been held to the clocks already, which spares most batches that work.
         let is_hearsay = heard > self.date_min.map(|own| own.at(clock.raw) + LEAD_MAX);
-        Some(if is_hearsay && !self.hearsay.is_undecided(clock.raw) { self.credible(date, clock) } else { date })
+        Some(if is_hearsay && !self.hearsay.is_undecided(clock.raw) {
+            self.credible(date, clock)
+        } else {
+            date
+        })
     }
 
     fn recent_peers_date_min(&self, now: Duration) -> Option<LowerBound> {
@@ -298,7 +303,8 @@ impl LedgerClock {
             None if last.is_zero() => last,
             None => last + elapsed,
         };
-        let elapsed = age.min(self.bounds.elapsed_max(date(age), self.disagreed_at, self.now(clock)));
+        let elapsed =
+            age.min(self.bounds.elapsed_max(date(age), self.disagreed_at, self.now(clock)));
         BlockTime { time: timestamp(date(elapsed)), elapsed_us: micros(elapsed) }
     }
 

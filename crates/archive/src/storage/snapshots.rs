@@ -6,7 +6,9 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use kestrel_ledger::{Checkpoint, Ledger, Manifest, Restore};
 use kestrel_store::snapshot::{Anchor, Summary};
-use kestrel_types::{BlockId, Credential, Header, Height, Identity, RulesSet, Term, Timestamp, codec};
+use kestrel_types::{
+    BlockId, Credential, Header, Height, Identity, RulesSet, Term, Timestamp, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, copies::numbers};

@@ -415,7 +415,8 @@ async fn an_observer_is_admitted_and_shut_out_only_by_an_approved_order() -> Res
 async fn a_receipt_from_the_archive_bears_the_same_signature_as_one_from_a_replica() -> Result<()> {
     let cluster = launch(1).await?;
     run(&cluster, "member keys add 1 --as 1 --out new.key")?;
-    let paid = [run(&cluster, &format!("{PAY} --as 1"))?, run(&cluster, &format!("{PAY} --key new.key"))?];
+    let paid =
+        [run(&cluster, &format!("{PAY} --as 1"))?, run(&cluster, &format!("{PAY} --key new.key"))?];
     run(&cluster, "member keys revoke 1 1 --key new.key")?;
     for snapshot_seconds in [3600, 0] {
         run(&cluster, &format!("archive --once --to a --snapshot-seconds {snapshot_seconds}"))?;

@@ -103,7 +103,8 @@ impl Field for Ifma {
             // 2^255 is 19, and twenty columns are below 2^61.
             let mut out = a;
             for k in 0..5 {
-                out[k] = _mm512_add_epi64(low[k], _mm512_mullo_epi64(low[k + 5], _mm512_set1_epi64(19)));
+                out[k] =
+                    _mm512_add_epi64(low[k], _mm512_mullo_epi64(low[k + 5], _mm512_set1_epi64(19)));
             }
             Term(out)
         }
@@ -127,7 +128,9 @@ impl Field for Ifma {
     fn sub(self, Term(mut a): Term, Term(b): Term) -> Factor {
         for i in 0..5 {
             // SAFETY: see `Ifma`.
-            a[i] = unsafe { _mm512_sub_epi64(_mm512_add_epi64(a[i], _mm512_set1_epi64(BIAS[i])), b[i]) };
+            a[i] = unsafe {
+                _mm512_sub_epi64(_mm512_add_epi64(a[i], _mm512_set1_epi64(BIAS[i])), b[i])
+            };
         }
         self.carry(a)
     }

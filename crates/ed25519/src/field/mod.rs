@@ -3,9 +3,11 @@
 //! An element is five limbs, of which the nth counts 2^(51 n). Limbs may exceed 51 bits, and the two types say by
 //! how much. So the compiler checks that no formula leaves out a carry.
 //!
-//! Generic code gets the processor's features only by being inlined into [`ifma::Ifma::run`]. That is why it is
+//! Generic code gets the processor's features only by being inlined into a field's `run`. That is why it is
 //! all `#[inline(always)]`, and uses loops where a closure would be usual.
 
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod avx2;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod ifma;
 pub(crate) mod portable;

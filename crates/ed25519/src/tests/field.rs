@@ -18,7 +18,13 @@ fn results<F: Field>(f: F, entries: &[&Entry; LANES_MAX], lanes: u8) -> [[Limbs;
     let (ab, cc) = (f.mul(a, b), f.square(c));
     let (first, second) = f.swap(lanes, f.sub(f.term(c), ab), f.add(ab, cc));
     let chained = f.mul(f.sub(ab, cc), f.factor(ab));
-    [f.unpack(ab), f.unpack(cc), f.unpack(f.term(first)), f.unpack(f.square(second)), f.unpack(chained)]
+    [
+        f.unpack(ab),
+        f.unpack(cc),
+        f.unpack(f.term(first)),
+        f.unpack(f.square(second)),
+        f.unpack(chained),
+    ]
 }
 
 struct Compare([Entry; LANES_MAX], u8);
@@ -28,12 +34,15 @@ impl Job for Compare {
 
     #[inline(always)]
     fn run<F: Field>(self, f: F) {
-        let all = results(f, &self.0.each_ref(), self.1);
-        for (lane, entry) in self.0.iter().enumerate().take(F::LANES) {
-            let expected = results(Portable, &[entry; LANES_MAX], self.1 >> lane);
-            for (got, expected) in all.iter().zip(expected) {
-                assert!(got[lane].iter().all(|limb| *limb < 1 << 52));
-                assert_eq!(to_bytes(got[lane]), to_bytes(expected[0]), "{:?}", entry.0);
+        for first in (0..LANES_MAX).step_by(F::LANES) {
+            let entries = std::array::from_fn(|lane| &self.0[(first + lane) % LANES_MAX]);
+            let all = results(f, &entries, self.1);
+            for (lane, entry) in entries.into_iter().enumerate().take(F::LANES) {
+                let expected = results(Portable, &[entry; LANES_MAX], self.1 >> lane);
+                for (got, expected) in all.iter().zip(expected) {
+                    assert!(got[lane].iter().all(|limb| *limb < 1 << 52));
+                    assert_eq!(to_bytes(got[lane]), to_bytes(expected[0]), "{:?}", entry.0);
+                }
             }
         }
     }
@@ -44,7 +53,8 @@ fn every_pair_of_elements_with_extreme_limbs_gives_fiat_cryptos_results() {
     let element = |nth: usize| std::array::from_fn(|i| EDGES[nth / 5usize.pow(i as u32) % 5]);
     for first in (0..3125 * 3125).step_by(LANES_MAX) {
         let entry = |nth: usize| Entry::new([nth / 3125, nth, nth / 7].map(element));
-        Engine::best().run(Compare(std::array::from_fn(|lane| entry(first + lane)), (first / 8) as u8));
+        let entries = std::array::from_fn(|lane| entry(first + lane));
+        Engine::available().skip(1).for_each(|it| it.run(Compare(entries, (first / 8) as u8)));
     }
 }
 
@@ -55,6 +65,6 @@ fn random_elements_give_fiat_cryptos_results() {
         let mut limbs = bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it) >> 12);
         let mut element = |_| std::array::from_fn(|_| limbs.next().unwrap());
         let entries = std::array::from_fn(|_| Entry::new(std::array::from_fn(&mut element)));
-        Engine::best().run(Compare(entries, round as u8));
+        Engine::available().skip(1).for_each(|it| it.run(Compare(entries, round as u8)));
     }
 }

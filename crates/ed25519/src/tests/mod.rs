@@ -58,7 +58,8 @@ fn edge_encodings() -> Vec<[u8; 32]> {
 fn edge_encodings_pass_only_by_zip_215_and_only_at_small_order() {
     let edges = edge_encodings();
     let signatures = Vec::from_iter(edges.iter().map(|r| Signature::from_components(*r, [0; 32])));
-    let under = |key| signatures.iter().map(move |signature| Signed { key, message: b"Zcash", signature });
+    let under =
+        |key| signatures.iter().map(move |signature| Signed { key, message: b"Zcash", signature });
     let all = Vec::from_iter(edges.iter().flat_map(under));
     assert!(!compare(&all).contains(&true));
     assert_eq!(Verifier::shared().verify(Rule::Zip215, &all).iter().filter(|it| **it).count(), 196);
@@ -69,7 +70,8 @@ fn an_r_of_small_order_under_a_sound_key_is_not_strict() {
     let secret = Scalar::from(7u8);
     let (key, mut count) = (&EdwardsPoint::mul_base(&secret).compress().0, 0);
     for r in edge_encodings() {
-        let h = Signed { key, message: b"", signature: &Signature::from_components(r, [0; 32]) }.h();
+        let h =
+            Signed { key, message: b"", signature: &Signature::from_components(r, [0; 32]) }.h();
         let signature = &Signature::from_components(r, (h * secret).to_bytes());
         let signed = [Signed { key, message: b"", signature }];
         assert_eq!(compare(&signed), [false]);
@@ -95,16 +97,23 @@ fn scalars_at_and_beside_every_power_of_two_give_the_librarys_multiples() {
         let [secret, other] = [nth, nth + 1000].map(|it| Scalar::from_bytes_mod_order(random(it)));
         for edge in [power - Scalar::ONE, power, power + Scalar::ONE, -power] {
             // The third gives the neutral point, and the fourth adds points to themselves.
-            [[secret, edge, other], [secret, other, edge], [secret, edge, edge * secret], [Scalar::ONE, -edge, edge]]
-                .into_iter()
-                .for_each(compare_multiples);
+            [
+                [secret, edge, other],
+                [secret, other, edge],
+                [secret, edge, edge * secret],
+                [Scalar::ONE, -edge, edge],
+            ]
+            .into_iter()
+            .for_each(compare_multiples);
         }
     }
 }
 
 #[test]
 fn every_flipped_bit_of_a_key_or_a_signature_is_noticed_and_spoils_no_neighbour() {
-    for (fault, bit) in [6, 7, 9].into_iter().flat_map(|fault| (0..=255).map(move |bit| (fault, bit))) {
+    for (fault, bit) in
+        [6, 7, 9].into_iter().flat_map(|fault| (0..=255).map(move |bit| (fault, bit)))
+    {
         let position = usize::from(bit) % 9;
         let case = |nth| {
             let mut recipe = random(nth);

@@ -14,7 +14,7 @@ use crate::{
 
 /// A block that has been decoded, with a guess for each transfer that it names, in order.
 pub(crate) struct Prepared {
-    pub(crate) body: Body,
+    pub(crate) body: Arc<Body>,
     pub(crate) guesses: Vec<Guess>,
     pub(crate) signatures: PendingChecks,
 }
@@ -30,7 +30,7 @@ pub(crate) struct Preparer {
 impl Prepared {
     fn new(block: &Block, rules: RulesVersion, preparer: &Preparer) -> Self {
         let Preparer { directory, signers, pool } = preparer;
-        let body = block.open(rules);
+        let body = Arc::new(block.open(rules));
         let signatures = signers.begin(&body, pool);
         let mut ids: Vec<[AccountId; 2]> =
             Vec::with_capacity(body.batches.iter().map(|batch| batch.requests.len()).sum());

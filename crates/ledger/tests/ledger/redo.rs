@@ -20,7 +20,11 @@ fn equals_executing(seed: u64, shape: Shape, threads: usize, lengths: &[u64]) {
         let run = extend(&mut traffic, &mut original, *length);
         original.finalize(original.tip().height);
         let (blocks, states) = split(&run);
-        assert!(copy.redo(&blocks, &states, RulesSet::KNOWN).unwrap() == run, "seed {seed}");
+        let redone = match seed % 2 {
+            0 => copy.redo(&blocks, &states, RulesSet::KNOWN),
+            _ => copy.redo_own(&blocks, (&states, original.final_header()), RulesSet::KNOWN),
+        };
+        assert!(redone.unwrap() == run, "seed {seed}");
         assert_eq!(copy.final_header(), original.final_header());
         assert!(chunks(&copy.checkpoint()) == chunks(&original.checkpoint()), "seed {seed}");
     }
@@ -50,5 +54,19 @@ fn any_wrong_digest_shows_in_the_last_header() {
         states[wrong].0[0] ^= 1;
         copy.redo(&blocks, &states, RulesSet::KNOWN).unwrap();
         assert_ne!(*copy.final_header(), original.tip());
+    }
+}
+
+#[test]
+fn a_run_that_misses_the_expected_header_is_undone_without_trace() {
+    for seed in 0..100 {
+        let (mut traffic, mut original, _) = start(seed, SMALL, 1);
+        let mut copy = start(seed, SMALL, 1).1;
+        for length in [1, 40, 100] {
+            let run = extend(&mut traffic, &mut original, length);
+            let (blocks, states) = split(&run);
+            let redone = copy.redo_own(&blocks, (&states, &Default::default()), RulesSet::KNOWN);
+            assert!(redone.unwrap() == run, "seed {seed}");
+        }
     }
 }

@@ -6,7 +6,7 @@ use kestrel_types::{
     AccountId, Admin, Amount, Annex, Authorisation, Batch, Certificate, Claim, ClientId, ClusterId,
     ClusterKeys, Denial, Digest, Effect, Expiry, Finality, Height, Identified, Invalid, KeyId,
     MemberId, MemberKey, Operation, Outcome, PaymentId, Policy, Receipt, Refusal, ReplicaId,
-    Request, Role, Roster, Seq, SigningKey, TimelineId, Timestamp, Transfer,
+    Request, Role, Roster, RulesSet, Seq, SigningKey, TimelineId, Timestamp, Transfer,
 };
 
 const CLUSTER: ClusterId = ClusterId(Digest([1; 32]));
@@ -239,4 +239,20 @@ fn registering_anothers_public_key_gains_none_of_its_signatures_and_takes_none_a
     let batches = [registration, claimed, payment(&victim, 1), revocation, payment(&victim, 2)];
     let executed = ledger(1).execute(&[block(Height(1), NOW, &batches)]).remove(0);
     assert_eq!(executed.effects, [SETTLED, FORGED, SETTLED, SETTLED, SETTLED]);
+}
+
+#[test]
+fn a_restart_presumes_signatures_valid_and_yet_denies_the_forgery_that_it_denied_before() {
+    for forged_at in 0..=3 {
+        let blocks = [1, 2, 3].map(|height| {
+            let mut batch = payment(&key(1), height);
+            batch.client.number += u64::from(height == forged_at);
+            block(Height(height), NOW, &[batch, payment(&key(2), height)])
+        });
+        let (before, mut restarted) = (ledger(1).execute(&blocks), ledger(1));
+        let logged = (&[before[0].header.state][..], &before[1].header);
+        let mut after = restarted.redo_own(&blocks[..2], logged, RulesSet::KNOWN).unwrap();
+        after.extend(restarted.execute(&blocks[2..]));
+        assert!(after == before, "forged at {forged_at}");
+    }
 }

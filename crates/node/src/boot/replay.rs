@@ -3,7 +3,7 @@
 //! Most of a small block's cost is the digest of the state after it. But the log holds the headers,
 //! and each names its parent. So a *run* of blocks that ends at a certificate is executed with the
 //! logged digests, and only the last is computed: if that header is the certified one, all are.
-//! Nothing of a run reaches the history before then.
+//! Nothing of a run reaches the history before then. Nor are its members' signatures verified again.
 //!
 //! A block gets a digest of its own if it gets a snapshot, or if the log lacks its certified header.
 //! Only certificates are believed: a logged header that none confirms may be a faulty build's.
@@ -124,8 +124,9 @@ fn redo(
     let trusted = run[..run.len() - 1].iter().filter_map(|logged| logged.header);
     let states: Vec<_> = trusted.map(|header| header.state).collect();
     let supported_rules = execution.supported_rules;
-    let done =
-        check_all(reporter, run, execution.ledger().redo(&blocks(run), &states, supported_rules)?)?;
+    let last = run[run.len() - 1].header.expect("every block of a run has its header");
+    let executed = execution.ledger().redo_own(&blocks(run), (&states, &last), supported_rules)?;
+    let done = check_all(reporter, run, executed)?;
     execution.note_final(&done);
     Ok(done)
 }

@@ -49,7 +49,8 @@ impl Suspicion {
         }
         self.stale_since.take_if(|_| timing == Timing::Plausible);
         let is_wrong = timing == Timing::Ahead
-            || timing == Timing::Stale && now > *self.stale_since.get_or_insert(now) + STALE_FOR_MAX;
+            || timing == Timing::Stale
+                && now > *self.stale_since.get_or_insert(now) + STALE_FOR_MAX;
         if is_wrong {
             self.ignored_until = now + IGNORED_FOR;
         }

@@ -284,7 +284,11 @@ impl World {
             Notice::MistimedBlock { leader } => {
                 let wrong = self.machines.iter().filter(|it| it.wall.was_ever_wrong()).count();
                 let has_reason = 2 * wrong > self.scenario.replicas;
-                ensure!(has_reason, KeepsRunning, "{replica} refused the times of honest leader {leader}");
+                ensure!(
+                    has_reason,
+                    KeepsRunning,
+                    "{replica} refused the times of honest leader {leader}"
+                );
                 return Ok(());
             }
             Notice::RolledBack { blocks: 30.. } => Mark::DeepRollback,

@@ -74,7 +74,8 @@ fn a_leader_counts_the_time_for_which_a_peer_has_held_the_last_block() {
     let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
     run(&mut machines, &mut now, 10, |_| ());
     let leader = leader_of(&machines, now);
-    let clock = |id, now| Clock { monotonic: now, ..Clock::at(now + u32::from(id != leader) * HOUR) };
+    let clock =
+        |id, now| Clock { monotonic: now, ..Clock::at(now + u32::from(id != leader) * HOUR) };
     run_on(clock, &mut machines, &mut now, 5, |_| ());
     assert_eq!(leader_of(&machines, now), leader);
     assert!(last_times(&machines[0]).elapsed_us >= HOUR.as_micros() as u64);
@@ -87,7 +88,8 @@ fn a_batch_is_dated_no_earlier_than_its_gateway_took_it() {
     let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
     run(&mut machines, &mut now, 10, |_| ());
     let gateway = (leader_of(&machines, now) + 1) % 3;
-    let clock = |id, now| Clock { wall: Clock::at(now + id as u32 * HOUR / 6).wall, ..Clock::at(now) };
+    let clock =
+        |id, now| Clock { wall: Clock::at(now + id as u32 * HOUR / 6).wall, ..Clock::at(now) };
     run_on(clock, &mut machines, &mut now, 2, |_| ());
     machines[gateway].replica.handle(clock(gateway, now), empty_batch());
     run_on(clock, &mut machines, &mut now, 1, |message| {

@@ -69,7 +69,17 @@ impl Machine {
             vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
         let replica = Replica::new(config(replicas, id, incarnation), disk, Clock::default());
         let (sync_time, history, halt, alter) = Default::default();
-        Self { replica, sync_time, unsynced, synced, headers, history, halt, fetches_hang: false, alter }
+        Self {
+            replica,
+            sync_time,
+            unsynced,
+            synced,
+            headers,
+            history,
+            halt,
+            fetches_hang: false,
+            alter,
+        }
     }
 
     /// Replaces the process of an idle replica of three, all of whose blocks are final.
