@@ -1,17 +1,25 @@
 //! Signs each attempt to send a batch, if the client's key is a signing key.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use kestrel_api::pb;
-use kestrel_types::{ClusterId, Expiry, MemberKey, Operation, Order, Request, TimelineId};
+use kestrel_types::{
+    BatchSignature, ClusterId, Expiry, MemberKey, Operation, Order, Request, Signature,
+    SignedMessage, TimelineId,
+};
+
+type Sign = Arc<dyn Fn(&SignedMessage) -> Signature + Send + Sync>;
 
 /// A key with all else that its signatures bind. The default signs nothing, and reads no clock.
 #[derive(Clone, Default)]
-pub(crate) struct Signer(Option<(MemberKey, ClusterId, Duration)>);
+pub(crate) struct Signer(Option<(MemberKey, ClusterId, Duration, Option<Sign>)>);
 
 impl Signer {
     pub(crate) fn new(key: &MemberKey, cluster: ClusterId, lifetime: Duration) -> Self {
-        Self(key.signer.is_some().then(|| (key.clone(), cluster, lifetime)))
+        Self(key.signer.is_some().then(|| (key.clone(), cluster, lifetime, accelerated(key))))
     }
 
     pub(crate) fn has_key(&self) -> bool {
@@ -42,9 +50,53 @@ impl Signer {
         client: u64,
         requests: &[Request],
     ) -> Option<pb::BatchSignature> {
-        let &(ref key, cluster, lifetime) = self.0.as_ref()?;
+        let &(ref key, cluster, lifetime, ref accelerated) = self.0.as_ref()?;
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let expires = Expiry(now.saturating_add(lifetime).as_secs());
-        key.sign(Order { cluster, timeline, expires, client, requests }).map(Into::into)
+        let order = Order { cluster, timeline, expires, client, requests };
+        let signed = match accelerated {
+            Some(sign) => BatchSignature { expires, signature: sign(&key.message(order)) },
+            None => key.sign(order)?,
+        };
+        Some(signed.into())
+    }
+}
+
+/// Graviola makes the same signatures in a third of the time. It panics on a processor without these features.
+#[cfg(target_arch = "x86_64")]
+fn accelerated(key: &MemberKey) -> Option<Sign> {
+    use std::arch::is_x86_feature_detected as has;
+    let is_supported = has!("adx")
+        && has!("aes")
+        && has!("avx2")
+        && has!("bmi1")
+        && has!("bmi2")
+        && has!("pclmulqdq");
+    let seed = key.signer.as_ref().filter(|_| is_supported)?.as_bytes();
+    let key = graviola::signing::eddsa::Ed25519SigningKey::from_bytes(seed).ok()?;
+    Some(Arc::new(move |message| Signature::from_bytes(&key.sign(message))))
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn accelerated(_: &MemberKey) -> Option<Sign> {
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::Identity;
+
+    use super::*;
+
+    #[test]
+    fn every_processor_makes_the_signatures_that_the_key_itself_does() {
+        for seed in 0..=255 {
+            let key = MemberKey::signing(Identity::FIRST_ARCHIVER, [seed; 32]);
+            let (cluster, timeline, expires) =
+                (ClusterId::default(), TimelineId::FIRST, Expiry(!0));
+            let expected = key.sign(Order { cluster, timeline, expires, client: 1, requests: &[] });
+            let signer = Signer::new(&key, cluster, Duration::MAX);
+            assert_eq!(signer.sign(timeline, 1, &[]), Some(expected.unwrap().into()));
+        }
     }
 }

@@ -172,10 +172,15 @@ impl<'a> Order<'a> {
 }
 
 impl MemberKey {
+    /// What it signs for requests that it sends as one batch.
+    pub fn message(&self, order: Order<'_>) -> SignedMessage {
+        order.message_for(BATCH_PREFIX, self.identity, self.hash())
+    }
+
     /// Signs requests that this key sends as one batch. `None` if it is only a bearer key.
     pub fn sign(&self, order: Order<'_>) -> Option<BatchSignature> {
         let signer = self.signer.as_ref()?;
-        let signature = signer.sign(&order.message_for(BATCH_PREFIX, self.identity, self.hash()));
+        let signature = signer.sign(&self.message(order));
         Some(BatchSignature { expires: order.expires, signature })
     }
 

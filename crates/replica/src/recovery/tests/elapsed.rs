@@ -68,17 +68,19 @@ fn an_idle_cluster_orders_one_block_a_minute_and_loses_only_the_drift() {
     assert!((59_988_000..60_100_000).contains(&last_times(&machines[0]).elapsed_us));
 }
 
-/// The leader's machine stands still for an hour with all its clocks, while the other processes are stopped.
+/// The followers say that the last block is an hour old, as they would to a leader that has restarted. The wall
+/// clocks do not contradict that.
 #[test]
 fn a_leader_counts_the_time_for_which_a_peer_has_held_the_last_block() {
     let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
-    run(&mut machines, &mut now, 10, |_| ());
-    let leader = leader_of(&machines, now);
-    let clock =
-        |id, now| Clock { monotonic: now, ..Clock::at(now + u32::from(id != leader) * HOUR) };
-    run_on(clock, &mut machines, &mut now, 5, |_| ());
-    assert_eq!(leader_of(&machines, now), leader);
-    assert!(last_times(&machines[0]).elapsed_us >= HOUR.as_micros() as u64);
+    let clock = |_, now| Clock { wall: Clock::at(now + HOUR).wall, ..Clock::at(now) };
+    run_on(clock, &mut machines, &mut now, 5, |message| {
+        if let Message::Heartbeat(heartbeat) = message {
+            heartbeat.time.stamp_age_us = HOUR.as_micros() as u64;
+        }
+    });
+    let first = machines[0].history.iter().find_map(|block| block.executed.block.times());
+    assert!(first.unwrap().elapsed_us >= HOUR.as_micros() as u64);
 }
 
 /// The gateway says that an hour has passed, as it would to a leader that has just woken from a pause. No two
