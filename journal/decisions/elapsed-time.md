@@ -58,5 +58,4 @@ A new ledger takes its first date from agreement alone. `kestrel restore` confir
 
 ## What is left
 
-Voters do not yet bound a block's two times. Each has what it needs: its own bound on the date, and the age of the previous block.
-Until then, a leader that wakes from a pause can backdate what its own gateway takes before the next heartbeat arrives.
+A leader that wakes from a pause can backdate what its own gateway takes before the next heartbeat arrives. [Another page](lying-leader.md) says how voters bound one that lies.

@@ -1,8 +1,8 @@
 # Signed batches
 
-**Status:** current. The cost at a million operations a second is computed from the figures below, and misses its target.
+**Status:** current, except for the verifier and its costs, which [key tables](key-tables.md) replaced.
 
-**Summary:** A member signs each batch with Ed25519, and every replica verifies it as a rule of execution, in ZIP-215 batches on curve25519-dalek.
+**Summary:** A member signs each batch with Ed25519, and every replica verifies it as a rule of execution.
 
 ## The problem
 
@@ -74,6 +74,10 @@ Nor is skipping the signatures of certified blocks, so under signed load a resta
   A receipt with no link to the tree was worse still, since anybody could have put their own key into it.
 - **The bearer secret is derived from the private key,** so that one file serves a client, and the gateway never sees what signs.
 - **A client takes the expiry from its own clock.** If it took the date from a gateway, that gateway could get a signature that lasts for years.
+- **Registering a key takes no proof of possession.** Such a proof stops rogue keys, which need aggregation, and claims to another's signatures. We aggregate nothing, and Ed25519 hashes the public key, so
+  a related key gains nothing. A batch's message names the member and the key's id, and a receipt is checked against the same message. An order's message names nobody, but no public key may serve the operator twice, and a member's copy
+  does not bar the operator's. What remains is registering a key that nobody holds, which is the same as losing one. A test registers another member's key, with its salt.
+- **The archive finds a receipt's key in its newest snapshot,** or in the blocks after that. It reads the snapshot from the end, and stops before the accounts.
 - **An order is an ordinary batch with more signatures.** Its sequence number makes it take effect once, so the ledger keeps no proposals.
 - **Replicas keep the approvers in a file.** A fixed list in the settings would have left a revoked approver able to allow a recovery for ever.
 

@@ -27,6 +27,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A review of the last repairs](review-of-the-last-repairs.md).
 - [A review of the logbook's marks](review-of-the-marks.md).
 - [The second check of the promises of release 0.2.0](second-check-of-release-0-2.md). No promise was broken in four runs under faults, with ids, offers, observers, spreading and signatures. The judge could crash on a false record, and lacked tests of its new rules.
+- [Second review of payment ids and offers](second-review-of-ids-and-offers.md). The [first review's](review-of-ids-and-offers.md) fixes held. Three wrong answers remained, at the edge of retention and in `since`.
 - [A second review of the fixes to retention, backups and starts](second-review-of-store-fixes.md).
 - [A seventh review of recovery](seventh-recovery-review.md). The old cluster's history could replace a restored cluster's own, and a power cut could strand blocks. A start now checks every file first, and continues its log from the history.
 - [A sixth review of recovery](sixth-recovery-review.md). Files of a later timeline that was given up still spread, and the runbook for a restore has gaps.
