@@ -156,8 +156,11 @@ impl Traffic {
         let queries = self.queries(height);
         let returns = return_traffic::batch(self.now ^ height.0 << 32, Timestamp(time))
             .filter(|_| self.shape.others_share > 0.0);
-        let batches: Vec<_> = (0..batches)
-            .map(|_| self.batch())
+        let days = crate::day_traffic::batch(height, self.now);
+        let days = (self.shape.others_share > 0.0).then_some(days);
+        let batches: Vec<_> = days
+            .into_iter()
+            .chain((0..batches).map(|_| self.batch()))
             .chain(returns)
             .chain(queries)
             .chain(signed)

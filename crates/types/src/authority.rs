@@ -203,6 +203,7 @@ impl Need {
             | Admin::SetBlocked { .. }
             | Admin::SetOfferLimit { .. }
             | Admin::CloseAccount { .. }
+            | Admin::CloseDay { .. }
             | Admin::SetLimits { .. } => Self::Daily,
             _ if admin.needs_approval() => Self::Approval,
             _ => Self::Full,
@@ -226,6 +227,8 @@ impl Admin {
             | Self::SetOfferLimit { .. }
             | Self::CloseAccount { .. }
             | Self::SetDebitCap { .. }
+            | Self::CloseDay { .. }
+            | Self::RecordSettlement { .. }
             | Self::SetLimits { .. }
             | Self::ReleaseHolds { .. }
             | Self::SetFloor { .. }

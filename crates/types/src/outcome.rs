@@ -158,6 +158,12 @@ refusals! {
     ReturnTooLate "return_too_late" Some("TM01"), "The payment is more than 90 days old.";
     TooManyReturns "too_many_returns" None, "The member has returned too many payments of the last 90 days.";
     WrongCurrency "wrong_currency" Some("AM03"), "The paying account does not hold the currency that the request states.";
+    DayAlreadyClosed "day_already_closed" None, "A business day of that date, or of a later one, is already closed.";
+    DayNotBegun "day_not_begun" None, "That date has not begun in any time zone.";
+    CloseInProgress "close_in_progress" None, "An earlier request of this block closes a day, which ends only with the block. Send a new request.";
+    NotLastClose "not_last_close" None, "That is not the date of the last business day that was closed.";
+    AlreadySettled "already_settled" None, "A settlement of this position is already recorded for that day.";
+    ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction.";
 }
 
 impl fmt::Display for Outcome {

@@ -158,6 +158,7 @@ impl Machine {
             currencies,
             openings,
             events: Vec::new(),
+            close: None,
         })
     }
 
