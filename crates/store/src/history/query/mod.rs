@@ -2,6 +2,7 @@
 
 pub(super) mod by_member;
 pub(super) mod cache;
+mod days;
 pub(super) mod feed;
 pub(super) mod find;
 pub(super) mod live;
