@@ -108,7 +108,7 @@ impl RosterOptions {
     }
 }
 
-async fn fetch(session: &Session) -> Result<(Profile, Roster)> {
+pub(super) async fn fetch(session: &Session) -> Result<(Profile, Roster)> {
     let roster = session.wait("the roster", session.client.next_roster()).await?;
     session.wait("the handovers", session.client.keys_through(roster.epoch)).await?;
     Ok((session.client.profile(), roster))
