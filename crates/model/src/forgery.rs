@@ -1,14 +1,14 @@
 //! What a holder of the cluster's secret can do to a snapshot, for tests of those who must notice.
 
 use kestrel_ledger::{Checkpoint, Ledger, Options, Restore};
-use kestrel_types::{Account, AccountId, AccountStatus, Balance, Currency, MemberId, codec};
+use kestrel_types::{Account, AccountStatus, Balance, Currency, MemberId, codec};
 
 use crate::digest::{account, tag};
 
 /// More tags than they have bits are linearly dependent.
 const CANDIDATES: usize = 257;
 
-type Row = (AccountId, MemberId, Currency, AccountStatus, i64, i64, i64);
+type Row = (i64, MemberId, i64, Option<(Currency, AccountStatus, i64, i64)>);
 
 /// The final state of a ledger with one chunk of accounts, in which some of the last 257 have more money.
 /// Its header and all its sums are the same.
@@ -30,7 +30,7 @@ pub fn forge(ledger: &mut Ledger) -> Checkpoint {
     for slot in 0..accounts.len() {
         let mut row: Row;
         (row, rest) = codec::decode_prefix(rest).expect("the first chunk holds the accounts");
-        row.4 += i64::from(slot >= first && raised[slot - first]);
+        row.2 += i64::from(slot >= first && raised[slot - first]);
         codec::encode_into(&row, &mut forged);
     }
     let mut restore =

@@ -63,7 +63,7 @@ fn its_history_is_read_as_it_is() -> Result<()> {
 fn converted(table: usize, chunk: &[u8]) -> Result<Vec<u8>> {
     fn each<Old: DeserializeOwned, New: Serialize>(
         mut rest: &[u8],
-        convert: fn(Old) -> New,
+        mut convert: impl FnMut(Old) -> New,
     ) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         while !rest.is_empty() {
@@ -75,8 +75,19 @@ fn converted(table: usize, chunk: &[u8]) -> Result<Vec<u8>> {
     }
     type Account = (AccountId, MemberId, Currency, AccountStatus, [i64; 3]);
     type Hold = ([u64; 4], bool, i64, Timestamp);
+    let mut before = (0, (Currency::EUR, AccountStatus::Open, 0, 0));
     match table {
-        0 => each(chunk, |(row, _revision): (Account, u64)| row),
+        0 => each(chunk, |(row, _revision): (Account, u64)| {
+            let (id, owner, currency, status, [balance, held, overdraft]) = row;
+            let terms = (currency, status, held, overdraft);
+            let (last_id, last_terms) = std::mem::replace(&mut before, (id.0 as i64, terms));
+            (
+                (id.0 as i64).wrapping_sub(last_id),
+                owner,
+                balance,
+                (terms != last_terms).then_some(terms),
+            )
+        }),
         1 => each(chunk, |row: (MemberId, String, [u32; 6], u64, u32, bool)| (row, None::<u32>)),
         2 => each(chunk, |(name, hash, revoked): ((MemberId, KeyId), Digest, bool)| {
             (name, Credential::bearer(hash), revoked)

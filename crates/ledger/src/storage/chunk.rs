@@ -1,6 +1,9 @@
 //! The rows of one chunk, whatever their table.
 
-use std::ops::{DerefMut, Range};
+use std::{
+    mem,
+    ops::{DerefMut, Range},
+};
 
 use kestrel_types::{
     codec::{self, Malformed},
@@ -12,6 +15,16 @@ use super::{CHUNK_ROWS, ChunkDigest, Row};
 /// The slots of one chunk of a table of `len` rows.
 pub(crate) fn chunk_slots(chunk: usize, len: usize) -> Range<usize> {
     chunk * CHUNK_ROWS..len.min((chunk + 1) * CHUNK_ROWS)
+}
+
+/// Encodes the rows at these offsets of a chunk. Each stands alone, so that deltas can be joined end to end.
+pub(super) fn encode_delta<R: Row>(offsets: &[u16], rows: &[R]) -> Vec<u8> {
+    let (mut bytes, blank) = (Vec::new(), R::blank());
+    for (offset, row) in offsets.iter().zip(rows) {
+        codec::encode_into(offset, &mut bytes);
+        row.encode(&blank, &mut bytes);
+    }
+    bytes
 }
 
 /// A chunk's rows: in a table that is being loaded, or copied out of one.
@@ -27,19 +40,24 @@ pub(crate) trait AnyChunk: Send {
 
 impl<R: Row, Rows: DerefMut<Target = [R]> + Send> AnyChunk for Rows {
     fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        self.iter().for_each(|row| codec::encode_into(row, &mut bytes));
+        let (mut bytes, mut before) = (Vec::new(), &R::blank());
+        for row in self.iter() {
+            row.encode(mem::replace(&mut before, row), &mut bytes);
+        }
         bytes
     }
 
     fn decode(&mut self, mut bytes: &[u8]) -> Result<(), Malformed> {
+        let blank = R::blank();
+        let mut before = &blank;
         for row in self.iter_mut() {
-            (*row, bytes) = codec::decode_prefix(bytes)?;
+            (*row, bytes) = R::decode(before, bytes)?;
+            before = row;
         }
         while !bytes.is_empty() {
-            let (offset, row): (u16, R);
-            ((offset, row), bytes) = codec::decode_prefix(bytes)?;
-            *self.get_mut(usize::from(offset)).ok_or(Malformed)? = row;
+            let (offset, rest) = codec::decode_prefix::<u16>(bytes)?;
+            let row = self.get_mut(usize::from(offset)).ok_or(Malformed)?;
+            (*row, bytes) = R::decode(&blank, rest)?;
         }
         Ok(())
     }

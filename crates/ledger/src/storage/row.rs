@@ -1,6 +1,9 @@
 //! What a table needs to know of its rows.
 
-use kestrel_types::merkle::{Domain, Node};
+use kestrel_types::{
+    codec::{self, Malformed},
+    merkle::{Domain, Node},
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Index, Slot};
@@ -22,6 +25,18 @@ pub(crate) trait Row: Clone + Send + Sync + Serialize + DeserializeOwned + 'stat
     /// Two rows that serialize differently must have different leaves. The last four bytes are
     /// zero, and are left for the row's slot.
     fn leaf(&self) -> Self::Leaf;
+
+    /// Appends the row to a chunk. It may leave out what it shares with the row `before` it.
+    #[inline]
+    fn encode(&self, _before: &Self, bytes: &mut Vec<u8>) {
+        codec::encode_into(self, bytes);
+    }
+
+    /// The inverse of [`encode`](Self::encode). It also returns the bytes that follow.
+    #[inline]
+    fn decode<'a>(_before: &Self, bytes: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
+        codec::decode_prefix(bytes)
+    }
 
     /// The number of the undo record that holds the row's previous value, if the row keeps that
     /// itself. Only rows that never move can. It spares a change a bitmap's cache miss, and a read a
