@@ -54,25 +54,44 @@ impl From<(u64, u64, i64)> for Opening {
     }
 }
 
-/// Each account's owner and balance, and what open offers reserve of those that have any.
-pub(crate) struct Books(HashMap<AccountId, (MemberId, Balance)>, HashMap<AccountId, u64>);
+/// An account's owner and balance.
+pub(crate) type Holding = (MemberId, Balance);
+
+/// Every account.
+pub(crate) struct Books {
+    accounts: usize,
+    /// A ledger may be far too large to list, so these are only the accounts that `opening` does not describe.
+    changed: HashMap<AccountId, Holding>,
+    opening: Box<dyn Fn(AccountId) -> Option<Holding> + Send + Sync>,
+    /// What open offers reserve, of the accounts that have any.
+    reserved: HashMap<AccountId, u64>,
+}
 
 impl FromIterator<Opening> for Books {
     fn from_iter<I: IntoIterator<Item = Opening>>(openings: I) -> Self {
-        Self(
-            openings.into_iter().map(|one| (one.account, (one.member, one.balance))).collect(),
-            HashMap::default(),
-        )
+        let holdings = openings.into_iter().map(|one| (one.account, (one.member, one.balance)));
+        let changed = HashMap::from_iter(holdings);
+        Self { accounts: changed.len(), changed, ..Self::computed(0, |_| None) }
     }
 }
 
 impl Books {
-    pub(crate) fn get(&self, account: AccountId) -> Option<(MemberId, Balance)> {
-        self.0.get(&account).copied()
+    /// So many accounts, of which `opening` describes each.
+    pub(crate) fn computed(
+        accounts: usize,
+        opening: impl Fn(AccountId) -> Option<Holding> + Send + Sync + 'static,
+    ) -> Self {
+        let (changed, reserved) = Default::default();
+        Self { accounts, changed, opening: Box::new(opening), reserved }
+    }
+
+    pub(crate) fn get(&self, account: AccountId) -> Option<Holding> {
+        self.changed.get(&account).copied().or_else(|| (self.opening)(account))
     }
 
     pub(crate) fn set_balance(&mut self, account: AccountId, balance: Balance) {
-        self.0.entry(account).and_modify(|entry| entry.1 = balance);
+        let stale = self.get(account).filter(|(_, old)| *old != balance);
+        self.changed.extend(stale.map(|(owner, _)| (account, (owner, balance))));
     }
 
     /// Applies a payment unless it breaks a rule, and says whether the ledger agreed. Of several
@@ -87,14 +106,15 @@ impl Books {
     /// Likewise, but it only reserves the money.
     pub(crate) fn reserve(&mut self, sender: MemberId, payment: Payment, claimed: Outcome) -> bool {
         self.judge_refusal(sender, payment, claimed).unwrap_or_else(|| {
-            *self.1.entry(payment.from).or_default() += payment.amount.0;
+            *self.reserved.entry(payment.from).or_default() += payment.amount.0;
             claimed == Outcome::Settled
         })
     }
 
     pub(crate) fn settle_reserved(&mut self, payment: Payment) {
-        let left = self.1.remove(&payment.from).unwrap_or(0).saturating_sub(payment.amount.0);
-        self.1.extend((left > 0).then_some((payment.from, left)));
+        let left =
+            self.reserved.remove(&payment.from).unwrap_or(0).saturating_sub(payment.amount.0);
+        self.reserved.extend((left > 0).then_some((payment.from, left)));
         self.pay(payment);
     }
 
@@ -102,7 +122,7 @@ impl Books {
     fn judge_refusal(&self, sender: MemberId, payment: Payment, claimed: Outcome) -> Option<bool> {
         let Payment { from, to, amount } = payment;
         let payer = self.get(from);
-        let reserved = i128::from(self.1.get(&from).copied().unwrap_or(0));
+        let reserved = i128::from(self.reserved.get(&from).copied().unwrap_or(0));
         let short = |(_, balance): (_, Balance)| i128::from(balance.0) - reserved < amount.0.into();
         let rules = [
             (Refusal::ZeroAmount, amount.0 == 0),
@@ -117,8 +137,10 @@ impl Books {
 
     fn pay(&mut self, Payment { from, to, amount }: Payment) {
         let amount = amount.0.cast_signed();
-        self.0.entry(from).and_modify(|(_, balance)| balance.0 -= amount);
-        self.0.entry(to).and_modify(|(_, balance)| balance.0 += amount);
+        for (account, change) in [(from, -amount), (to, amount)] {
+            let opening = || (self.opening)(account).expect("a payment has been judged");
+            self.changed.entry(account).or_insert_with(opening).1.0 += change;
+        }
     }
 
     /// Describes each way in which a list of all balances differs from the books.
@@ -132,8 +154,8 @@ impl Books {
         let mut accounts: Vec<_> = listed.iter().map(|&(account, _)| account).collect();
         accounts.sort_unstable();
         accounts.dedup();
-        if accounts.len() != self.0.len() {
-            differs(format!("lists {} accounts, not {}", accounts.len(), self.0.len()));
+        if accounts.len() != self.accounts {
+            differs(format!("lists {} accounts, not {}", accounts.len(), self.accounts));
         }
     }
 }

@@ -55,7 +55,7 @@ impl Replay {
     pub(super) fn new(traffic: &dyn Traffic) -> Self {
         let truths = vec![Packed::default(); traffic.rows() as usize];
         Self {
-            books: traffic.openings().collect(),
+            books: traffic.books(),
             truths,
             rows: traffic.rows(),
             rows_decided: 0,

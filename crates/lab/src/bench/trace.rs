@@ -9,7 +9,7 @@ use kestrel_types::{AccountId, Amount, Balance, ClientId, MemberId, Seq};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use super::traffic::{Row, RowId, Traffic};
-use crate::model::{Opening, Payment};
+use crate::model::{Books, Opening, Payment};
 
 pub(super) struct Trace {
     openings: Vec<Opening>,
@@ -73,8 +73,8 @@ fn read_csv<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
 }
 
 impl Traffic for Trace {
-    fn openings(&self) -> Box<dyn Iterator<Item = Opening> + '_> {
-        Box::new(self.openings.iter().copied())
+    fn books(&self) -> Books {
+        self.openings.iter().copied().collect()
     }
 
     fn members(&self) -> Vec<MemberId> {

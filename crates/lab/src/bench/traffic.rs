@@ -3,7 +3,7 @@
 use kestrel_types::{ClientId, MemberId, Operation, Seq, TEXT_BYTES_MAX, Transfer};
 
 use super::drawn::Rng;
-use crate::model::{Opening, Payment};
+use crate::model::{Books, Payment};
 
 /// A row's number, from 0. Four bytes, because a run may keep hundreds of millions.
 pub(super) type RowId = u32;
@@ -38,7 +38,7 @@ pub(super) fn reference(client: ClientId, seq: Seq, bytes: u8) -> Option<Box<str
 
 /// The accounts and the rows of one run.
 pub(super) trait Traffic: Send + Sync {
-    fn openings(&self) -> Box<dyn Iterator<Item = Opening> + '_>;
+    fn books(&self) -> Books;
 
     /// All who send, in order.
     fn members(&self) -> Vec<MemberId>;
