@@ -131,12 +131,15 @@ pub fn turned_away(retry: Retry) -> Problem {
         Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
         Retry::Observer => (ProblemCode::Forbidden, Duration::ZERO),
+        Retry::SinceUnreached => (ProblemCode::Invalid, Duration::ZERO),
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
         Retry::HistoryMissing => (ProblemCode::HistoryMissing, RETRY_AFTER),
         Retry::DateInDoubt => (ProblemCode::Stalled, RETRY_AFTER),
-        Retry::Stalled | Retry::NotInRules | Retry::Abandoned | Retry::Recovered => {
-            (ProblemCode::Stalled, RETRY_AFTER)
-        }
+        Retry::Stalled
+        | Retry::NotInRules
+        | Retry::Abandoned
+        | Retry::Recovered
+        | Retry::Released => (ProblemCode::Stalled, RETRY_AFTER),
     };
     Problem { code, detail: retry.to_string(), retry_after }
 }

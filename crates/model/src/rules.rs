@@ -29,7 +29,12 @@ fn unreserved(account: &Account) -> i128 {
 
 impl Model {
     pub(crate) fn apply(&mut self, sender: MemberId, operation: &Operation) -> Verdict {
+        if let Some(stated) = operation.stated_currency() {
+            let payer = self.own(sender, operation.transfers()[0].from);
+            refuse_if([(payer.is_some_and(|it| it.currency != stated), WrongCurrency)])?;
+        }
         match operation.inner() {
+            Operation::Return(it) => self.return_payment(sender, it, self.original),
             Operation::Transfer(one) => {
                 self.may_pay(sender, one)?;
                 refuse_if([(!self.is_payable(one), UnknownPayee)]).map(|()| self.pay(one))
@@ -51,7 +56,9 @@ impl Model {
             Operation::Withdraw(withdrawal) => self.withdraw(sender, withdrawal),
             Operation::Admin(admin) if sender.0 != 0 => self.manage_own_keys(sender, admin),
             Operation::Admin(admin) => self.administer(admin),
-            Operation::Identified(_) => unreachable!("an id inside an id does not decode"),
+            Operation::Identified(_) | Operation::InCurrency(_) => {
+                unreachable!("a wrapper inside itself does not decode")
+            }
             Operation::Offer { transfer, lifetime_ms } => {
                 self.offer(sender, operation.payment_id(), transfer, *lifetime_ms)
             }
@@ -138,6 +145,10 @@ impl Model {
             let tally = if sign < 0 { &mut position.sent } else { &mut position.received };
             if is_external {
                 *tally = (tally.0 + 1, tally.1 + u128::from(transfer.amount.0));
+                let today =
+                    if sign < 0 { &mut position.today.sent } else { &mut position.today.received };
+                today.count += 1;
+                today.sum += u128::from(transfer.amount.0);
             }
         }
     }
@@ -189,6 +200,7 @@ impl Model {
         ])?;
         self.edit(account).balance.0 -= amount.0 as i64;
         *self.money(old.currency) -= sum;
+        self.position(sender, old.currency).today.withdrawn.0 += amount.0;
         *self.retired.entry(old.currency).or_default() += sum;
         self.event = Some(LedgerEvent {
             index: 0,
@@ -249,6 +261,7 @@ impl Model {
                 ])?;
                 self.edit(account).balance.0 += amount.0 as i64;
                 *self.money(old.currency) += i128::from(amount.0);
+                self.position(old.owner, old.currency).today.issued.0 += amount.0;
             }
             Admin::SetOverdraft { account, limit } => {
                 let old = self.unclosed(account)?;
@@ -263,18 +276,7 @@ impl Model {
                 self.member(member)?;
                 self.position(member, currency).cap = cap;
             }
-            Admin::SetRoster { ref roster } => {
-                let in_force = self.roster.as_ref().map(|it| it.hash()).unwrap_or_default();
-                let is_voter =
-                    |(id, entry): (kestrel_types::ReplicaId, &kestrel_types::RosterEntry)| {
-                        id.0 < 7 || entry.role == kestrel_types::ReplicaRole::Voter
-                    };
-                refuse_if([
-                    (roster.previous != in_force, RosterOutdated),
-                    (roster.epoch.0 != 0 || roster.replicas.iter().any(is_voter), InvalidRoster),
-                ])?;
-                (self.globals.roster.hash, self.roster) = (roster.hash(), Some(roster.clone()));
-            }
+            Admin::SetRoster { ref roster } => self.set_roster(roster)?,
             Admin::SetFloor { height, .. } => {
                 refuse_if([
                     (height.0 < 2 || height <= self.globals.floor, FloorNotHigher),
@@ -284,7 +286,7 @@ impl Model {
             }
             Admin::ActivateRules { rules, ref without } => {
                 let mut counted = self.support.clone();
-                let mut ids = 0..;
+                let mut ids = self.voters.iter().copied().chain(0..);
                 counted
                     .retain(|_| ids.next().is_some_and(|id| without.iter().all(|it| it.0 != id)));
                 refuse_if([
@@ -297,6 +299,8 @@ impl Model {
                 ])?;
                 self.header.next_rules = rules;
             }
+            Admin::CloseDay { date } => self.close_day(date)?,
+            Admin::RecordSettlement { ref settlement } => self.record_settlement(settlement)?,
             Admin::ConfirmDate { date } => self.globals.confirmed_date = date,
             Admin::SetLimits { member, change } => self.set_limits(member, change)?,
             Admin::SetOfferLimit { member, offers_max } => {
@@ -366,7 +370,7 @@ impl Model {
         self.account(id).filter(|account| account.owner == member)
     }
 
-    fn would_overflow(&self, currency: Currency, more: i128) -> bool {
+    pub(crate) fn would_overflow(&self, currency: Currency, more: i128) -> bool {
         let funds = |one: &Account| i128::from(one.balance.0) + i128::from(one.overdraft.0);
         self.total(currency, funds) + self.retired(currency) + more > i64::MAX.into()
     }

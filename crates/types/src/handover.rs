@@ -1,11 +1,13 @@
 //! How one epoch's voters name the next, and the keys that follow from a chain of such handovers.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Certificate, Claim, ClusterId, Digest, Epoch, EpochSpan, Finality, GlobalsProof, Header,
     Height, ReplicaId, ReplicaSet, Roster, RosterId, Signature, Timeline, Unproven, Verifier,
-    state_digest,
+    VerifyingKey, state_digest,
 };
 
 /// The old voters' proof that their epoch has ended, and of who votes in the next. It shows no row,
@@ -83,6 +85,12 @@ impl ClusterKeys {
         Self { timeline, ..self }
     }
 
+    /// These keys with other handovers, which the caller has verified.
+    #[must_use]
+    pub fn trusting(self, handovers: Vec<Handover>) -> Self {
+        Self { handovers, ..self }
+    }
+
     /// The roster with which the newest known epoch began.
     pub fn roster(&self) -> &Roster {
         self.handovers.last().map_or(&self.founding, |it| &it.roster)
@@ -121,6 +129,17 @@ impl ClusterKeys {
         Ok(true)
     }
 
+    /// Forgets all but the first `count` handovers.
+    pub fn truncate(&mut self, count: usize) {
+        self.handovers.truncate(count);
+    }
+
+    /// Whether this replica was a voter of any known epoch, with this key.
+    pub fn has_voted(&self, id: ReplicaId, key: &VerifyingKey) -> bool {
+        let later = self.handovers.iter().map(|it| &it.roster);
+        [&self.founding].into_iter().chain(later).any(|it| it.voting_key(id) == Some(key))
+    }
+
     fn closing(&self, epoch: Epoch) -> Option<&Handover> {
         self.handovers_after(epoch).first()
     }
@@ -142,6 +161,18 @@ impl Verifier for ClusterKeys {
             first: before.map_or(Height(0), |it| Height(it.header.height.0.saturating_add(1))),
             closing: self.closing(epoch).map(|it| (it.header.height, it.header.time)),
         })
+    }
+
+    fn roster_of(&self, epoch: Epoch) -> Option<&Roster> {
+        self.roster_of(epoch)
+    }
+
+    fn handovers(&self) -> &[Handover] {
+        &self.handovers
+    }
+
+    fn with_verified(&self, handovers: Vec<Handover>) -> Option<Arc<dyn Verifier>> {
+        Some(Arc::new(self.clone().trusting(handovers)))
     }
 
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool {

@@ -15,7 +15,8 @@ pub enum Effect {
     /// The number or the payment id was already used. Nothing changed.
     Duplicate,
     /// The number would pass the member's limit on clients and gaps, or the member has more expired
-    /// holds than a block releases, or the gateway's search for the payment id is out of date. Nothing changed.
+    /// holds than a block releases, or the gateway's search for the payment id or for a returned payment is out
+    /// of date. Nothing changed.
     OverBound,
     /// The batch's key is not in force, or not for such a batch. Nothing changed.
     KeyRevoked,
@@ -138,11 +139,11 @@ refusals! {
     FloorNotHigher "floor_not_higher" None, "The first retained height is already that high.";
     FloorTooHigh "floor_too_high" None, "That height is above the request's own block.";
     RosterOutdated "roster_outdated" None, "The roster in force is not the one that this one replaces.";
-    InvalidRoster "invalid_roster" None, "A roster must keep the epoch, and list only observers, with ids from 7.";
+    InvalidRoster "invalid_roster" None, "A roster must keep the epoch and its voters, or begin the next epoch with 1, 3, 5 or 7 voters of distinct keys.";
     InvalidKey "invalid_key" None, "The public key is weak or is already the operator's, or the role does not suit the key.";
     TooManyKeys "too_many_keys" None, "The member has 32 keys in force, or the id is in another thousand than that of the key which signed.";
     InvalidPolicy "invalid_policy" None, "The operator's keys could not meet that policy, or the batch is not signed.";
-    InvalidOffer "invalid_offer" None, "An offer needs a payment id that none of the member's open offers has.";
+    InvalidOffer "invalid_offer" None, "An offer needs a payment id.";
     TooManyOffers "too_many_offers" None, "The member has made too many offers that are still open.";
     OfferExpired "offer_expired" Some("AB05"), "The offer has expired, and nothing was paid.";
     OfferCancelled "offer_cancelled" Some("AC06"), "An account of the offer was frozen, blocked or closed, so it has ended unpaid.";
@@ -150,6 +151,19 @@ refusals! {
     OfferRejected "offer_rejected" None, "The offer has already been rejected.";
     UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";
     OrderStopped "order_stopped" None, "An earlier command of the order was refused, or its number was already used.";
+    VoterNotReady "voter_not_ready" None, "A replica that is to begin voting, or to change its key, is not caught up and in touch with that key.";
+    NoReadyMajority "no_ready_majority" None, "Fewer than a majority of the next voters are caught up and in touch.";
+    UnknownPayment "unknown_payment" Some("NOOR"), "The retained history has no payment of that payer and id between those accounts.";
+    ExceedsPayment "exceeds_payment" Some("AM09"), "Together with its earlier returns, this is more than the payment.";
+    ReturnTooLate "return_too_late" Some("TM01"), "The payment is more than 90 days old.";
+    TooManyReturns "too_many_returns" None, "The member has returned too many payments of the last 90 days.";
+    WrongCurrency "wrong_currency" Some("AM03"), "The paying account does not hold the currency that the request states.";
+    DayAlreadyClosed "day_already_closed" None, "A business day of that date, or of a later one, is already closed.";
+    DayNotBegun "day_not_begun" None, "That date has not begun in any time zone.";
+    CloseInProgress "close_in_progress" None, "An earlier request of this block closes a day, which ends only with the block. Send a new request.";
+    NotLastClose "not_last_close" None, "That is not the date of the last business day that was closed.";
+    AlreadySettled "already_settled" None, "A settlement of this position is already recorded for that day.";
+    ExceedsPosition "exceeds_position" None, "The amount is more than the member's net position at the close, or in the other direction.";
 }
 
 impl fmt::Display for Outcome {

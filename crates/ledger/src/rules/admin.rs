@@ -49,6 +49,8 @@ impl Rules<'_> {
                 self.globals.confirmed_date = date;
                 Ok(())
             }
+            Admin::CloseDay { date } => self.close_day(date),
+            Admin::RecordSettlement { ref settlement } => self.record_settlement(settlement),
             Admin::SetLimits { member, change } => state.set_limits(member, change),
             Admin::SetOfferLimit { member, offers_max } => self.set_offer_limit(member, offers_max),
             Admin::RetireClients { member, first, last } => self.retire(member, first, last),
@@ -62,7 +64,7 @@ impl Rules<'_> {
     /// the same one, and only then stop.
     fn activate(&mut self, rules: RulesVersion, without: &[ReplicaId]) -> Verdict {
         require(rules > self.next_version, Refusal::RulesNotNewer)?;
-        require(self.support.allows(rules, without), Refusal::RulesUnsupported)?;
+        require(self.support.allows(rules, &self.seats(without)), Refusal::RulesUnsupported)?;
         self.next_version = rules;
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod against_model;
 mod balances;
 mod checkpoints;
+mod days;
 mod genesis;
 mod limits;
 mod offers;
@@ -10,6 +11,7 @@ mod payment_ids;
 mod privacy;
 mod proofs;
 mod redo;
+mod returns;
 mod rollback;
 mod rules;
 mod seals;

@@ -9,9 +9,11 @@ use kestrel_admission::{AdmissionControl, Offer, Quota, Refusal, turned_away};
 use kestrel_api::{Problem, pb};
 use kestrel_ledger::FinalState;
 use kestrel_node::{ExecutionWork, Work};
-use kestrel_replica::{CallId, Event, Freshness, Listener, Retry, Status, Submission};
+use kestrel_replica::{CallId, Event, Freshness, Listener, Reply, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
-use kestrel_types::{Batch, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole};
+use kestrel_types::{
+    Batch, ClusterId, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole,
+};
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
 
@@ -20,6 +22,7 @@ use crate::{
     net::{
         arrival,
         arrival::Lag,
+        identity::Identity,
         usage::{Party, Resource, Usage},
     },
     runtime::{
@@ -40,7 +43,6 @@ pub struct Gateway {
     dispatcher: Arc<Dispatcher>,
     history: HistoryReader<RealDisk>,
     snapshot_files: Arc<SnapshotFiles>,
-    keys: Arc<ClusterKeys>,
     storage: Storage,
 }
 
@@ -49,10 +51,9 @@ impl Gateway {
         dispatcher: Arc<Dispatcher>,
         history: HistoryReader<RealDisk>,
         snapshot_files: SnapshotFiles,
-        keys: Arc<ClusterKeys>,
         storage: Storage,
     ) -> Self {
-        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), keys, storage }
+        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), storage }
     }
 
     /// The settings that tell the archiver how much to leave on the replicas.
@@ -105,16 +106,33 @@ impl Gateway {
     ) {
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
+        if let Err(why) = self.check_since(submission.since) {
+            return self.dispatcher.route(Work::Reply(Reply::Retry(submission.call(), why)));
+        }
         match kestrel_node::submit(&self.history, submission) {
             Work::Replica(event) => self.dispatcher.tell_replica(event),
             other => self.dispatcher.route(other),
         }
     }
 
+    /// Refuses a `since` that cannot be a height, such as a time. It would rule out the whole history.
+    pub(crate) fn check_since(&self, since: Option<Height>) -> Result<(), Retry> {
+        /// Minutes of a busy ledger. No replica that serves is so far behind.
+        const LAG_BLOCKS_MAX: u64 = 100_000;
+        let is_unreached = since.is_some_and(|since| {
+            let status = self.dispatcher.status.borrow();
+            status.serving && since.above(status.final_header.height) > LAG_BLOCKS_MAX
+        });
+        if is_unreached { Err(Retry::SinceUnreached) } else { Ok(()) }
+    }
+
     /// Fails at an observer, which orders nothing.
     pub(crate) fn must_vote(&self) -> Result<(), Problem> {
         match self.dispatcher.status.borrow().role {
             ReplicaRole::Voter => Ok(()),
+            ReplicaRole::Observer if self.identity().is_released() => {
+                Err(turned_away(Retry::Released))
+            }
             ReplicaRole::Observer => Err(turned_away(Retry::Observer)),
         }
     }
@@ -253,8 +271,17 @@ impl Gateway {
         &self.dispatcher.tokens
     }
 
-    /// The cluster's id and its replicas' public keys.
-    pub fn keys(&self) -> &ClusterKeys {
-        &self.keys
+    /// The cluster.
+    pub fn cluster(&self) -> ClusterId {
+        self.identity().cluster
+    }
+
+    /// The public keys of every epoch that the replica knows.
+    pub fn keys(&self) -> Arc<ClusterKeys> {
+        self.identity().membership().keys.clone()
+    }
+
+    pub(crate) fn identity(&self) -> &Identity {
+        &self.dispatcher.peers.identity
     }
 }

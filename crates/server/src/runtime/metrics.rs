@@ -154,12 +154,14 @@ impl Metrics {
             Retry::CatchingUp => "catching_up",
             Retry::Draining => "draining",
             Retry::Stalled => "stalled",
+            Retry::SinceUnreached => "since_unreached",
             Retry::NotInRules => "not_in_rules",
             Retry::HistoryMissing => "history_missing",
             Retry::DateInDoubt => "date_in_doubt",
             Retry::Abandoned => "abandoned",
             Retry::Observer => "observer",
             Retry::Recovered => "recovered",
+            Retry::Released => "released",
         };
         self.retries.get_or_create(&[("reason", reason)]).inc();
     }
@@ -229,6 +231,10 @@ fn describe(notice: Notice) -> (&'static str, String) {
         Notice::RolledBack { blocks } => {
             ("rollback", format!("rolled back {blocks} speculative blocks"))
         }
+        Notice::MistimedBlock { leader } => (
+            "mistimed_block",
+            format!("refused a block of leader {leader}, because most clocks contradict its times"),
+        ),
         Notice::Disputed { height } => (
             "disputed",
             format!(
@@ -260,6 +266,8 @@ fn describe(notice: Notice) -> (&'static str, String) {
              nothing, and see `kestrel status`"
                 .into(),
         ),
+        Notice::EpochClosed(epoch) => ("epoch_closed", format!("epoch {} has ended", epoch.0)),
+        Notice::EnteredEpoch(epoch) => ("epoch_entered", format!("entered epoch {}", epoch.0)),
         Notice::EnteredTimeline(timeline) => {
             ("timeline", format!("entered the timeline that begins at term {}", timeline))
         }
@@ -270,6 +278,9 @@ fn describe(notice: Notice) -> (&'static str, String) {
                 }
                 TrustedBy::Barrier => "the others certified its barrier",
                 TrustedBy::RecoveryRound => "every replica answered its roll call",
+                TrustedBy::ClosingBlock => {
+                    "the block that closed the last epoch named this process"
+                }
                 TrustedBy::Operator => "the operator vouched for its disk",
             };
             ("trusted", format!("trusted: {why}"))

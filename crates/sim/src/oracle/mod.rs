@@ -13,12 +13,14 @@ mod chain;
 mod coming_back;
 mod conduct;
 mod custody;
+mod epochs;
 mod feeds;
 mod memory;
 mod offers;
 pub(crate) mod payment_ids;
 mod reads;
 mod retention;
+mod returns;
 mod time;
 
 pub(crate) use answers::Answers;

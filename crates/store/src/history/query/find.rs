@@ -3,7 +3,8 @@
 use kestrel_types::{ClientId, Height, Seq};
 
 use super::{
-    payments::{AttemptsById, OfferEnds},
+    originals::Originals,
+    payments::{AttemptsById, OfferEnds, UsedIds},
     visit::Visit,
 };
 use crate::{
@@ -25,8 +26,12 @@ pub struct Finder<'a, D: Disk> {
     attempts: Attempts,
     /// Those of the block in which the last payment id was found.
     pub(super) by_id: AttemptsById,
+    /// Likewise for a gateway's search.
+    pub(super) used_ids: UsedIds,
     /// Those of the block in which the last end of an offer was found.
     pub(super) offer_ends: OfferEnds,
+    /// Those of the block in which the last returned payment was found.
+    pub(super) originals: Originals,
     pub(super) lookups: usize,
     /// The size of the blocks that it has gone through whole.
     pub(super) scanned_bytes: usize,
@@ -81,7 +86,9 @@ impl<D: Disk> HistoryReader<D> {
             visit: self.visit(),
             attempts: Attempts::default(),
             by_id: AttemptsById::new(),
+            used_ids: UsedIds::new(),
             offer_ends: OfferEnds::new(),
+            originals: Originals::new(),
             lookups: 0,
             scanned_bytes: 0,
         }

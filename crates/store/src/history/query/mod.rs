@@ -1,10 +1,12 @@
 //! Lookups in the history: blocks, requests, statements and feeds.
 
 pub(super) mod cache;
+mod days;
 pub(super) mod feed;
 pub(super) mod find;
 pub(super) mod live;
 pub(super) mod movement;
+mod originals;
 pub(super) mod payments;
 pub(super) mod reader;
 pub(super) mod statement;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_types::{Block, Certificate, Claim, Digest, Executed, FinalBlock, Header, codec};
+use kestrel_types::{Block, Certificate, Digest, Executed, FinalBlock, Header, codec};
 use serde::{Deserialize, Serialize};
 
 use super::results;
@@ -51,9 +51,9 @@ impl StoredBlock {
     /// Decodes a block from elsewhere, if its header has this hash and commits to its requests,
     /// effects and openings, and if any certificate is for that header. Signatures are not checked.
     pub fn check(&self, hash: Digest) -> Option<FinalBlock> {
-        let claim = Claim::of(&self.header);
-        let is_claimed = self.certificate.as_ref().is_none_or(|one| one.claim == claim);
-        let block = self.decode().filter(|_| claim.header == hash && is_claimed)?;
+        let is_claimed =
+            self.certificate.as_ref().is_none_or(|one| one.claim.certifies(&self.header));
+        let block = self.decode().filter(|_| self.header.hash() == hash && is_claimed)?;
         (block.executed.request_tree().root() == self.header.requests_root).then_some(block)
     }
 
@@ -61,7 +61,8 @@ impl StoredBlock {
     pub fn decode(&self) -> Option<FinalBlock> {
         let block = self.block();
         let body = block.open(self.header.rules);
-        let (effects, currencies, openings, events) = results::decode(&body, &self.results).ok()?;
+        let (effects, currencies, openings, events, close) =
+            results::decode(&body, &self.results).ok()?;
         let executed = Arc::new(Executed {
             block,
             body,
@@ -70,6 +71,7 @@ impl StoredBlock {
             currencies,
             openings,
             events,
+            close,
         });
         Some(FinalBlock { executed, certificate: self.certificate.clone() })
     }
