@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use super::{CHUNK_ROWS, Slot, SlotSet};
+use super::{BURST, CHUNK_ROWS, Slot, SlotSet};
 
 /// How to take one block back.
 pub(super) struct Undo<R> {
@@ -87,7 +87,8 @@ impl<R: Clone> Pinned<R> {
     /// Must see every block above the pinned state, oldest first.
     pub(super) fn save(&mut self, undo: &Undo<R>) {
         let needed = self.released * CHUNK_ROWS..self.len;
-        for (slot, row) in undo.entries().take_while(|_| !needed.is_empty()) {
+        for (nth, (slot, row)) in undo.entries().enumerate().take_while(|_| !needed.is_empty()) {
+            undo.slots.get(nth + BURST).inspect(|later| self.saved.prefetch(**later));
             if needed.contains(&(slot as usize)) && self.saved.insert(slot) {
                 let (slots, rows) = &mut self.by_chunk[slot as usize / CHUNK_ROWS];
                 slots.push(slot);

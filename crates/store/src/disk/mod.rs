@@ -89,6 +89,9 @@ pub trait File: Send + Sync + 'static {
     /// Starts these bytes on their way from the disk, so that a later read has less to wait for.
     fn prefetch(&self, _bytes: Range<u64>) {}
 
+    /// Says that these synced bytes will not be read soon, so that the system's cache can drop them.
+    fn evict(&self, _bytes: Range<u64>) {}
+
     /// Reads exactly `length` bytes.
     fn read_vec(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];

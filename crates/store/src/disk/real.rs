@@ -155,12 +155,20 @@ impl File for RealFile {
     }
 
     #[cfg(target_os = "linux")]
-    #[expect(unsafe_code, reason = "std does not wrap posix_fadvise")]
     fn prefetch(&self, bytes: std::ops::Range<u64>) {
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.file);
-        let (offset, length) = (bytes.start as _, (bytes.end - bytes.start) as _);
-        // SAFETY: the descriptor is open, and the call touches no memory of ours.
-        unsafe { libc::posix_fadvise(descriptor, offset, length, libc::POSIX_FADV_WILLNEED) };
+        advise(&self.file, bytes, rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict(&self, bytes: std::ops::Range<u64>) {
+        advise(&self.file, bytes, rustix::fs::Advice::DontNeed);
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn advise(file: &fs::File, bytes: std::ops::Range<u64>, advice: rustix::fs::Advice) {
+    if let Some(length) = std::num::NonZeroU64::new(bytes.end - bytes.start) {
+        _ = rustix::fs::fadvise(file, bytes.start, Some(length), advice);
     }
 }
 

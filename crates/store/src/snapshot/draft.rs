@@ -119,6 +119,11 @@ impl<D: Disk> Draft<D> {
         Ok(())
     }
 
+    /// Lets the system's cache drop all that has been synced.
+    pub fn evict(&self) {
+        self.file.evict(0..self.synced_bytes);
+    }
+
     /// Makes the file durable under its real name. Every chunk must have been added.
     pub fn publish(mut self, name: &str) -> io::Result<()> {
         let is_whole = self.table.entries.iter().all(Entry::is_written) && !self.is_recovering;
