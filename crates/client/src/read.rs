@@ -78,12 +78,14 @@ pub struct Position {
     /// The currency.
     #[serde(serialize_with = "as_text")]
     pub currency: Currency,
-    /// What it has paid them, net of what they have paid it.
+    /// What it has paid them, net of what they have paid it and of its settlements.
     pub net_debit: Balance,
     /// What its open holds reserve for them.
     pub held: Amount,
     /// The bound on the sum of those two, if there is one.
     pub cap: Option<Amount>,
+    /// The sum of its accounts' balances.
+    pub balance: Balance,
 }
 
 /// A reservation that has been neither confirmed nor released, and has not expired.
@@ -112,6 +114,16 @@ pub struct Recorded {
     pub operation: Operation,
     /// What became of it.
     pub decision: Decision,
+}
+
+pub(crate) fn position(position: pb::Position) -> Result<Position, Invalid> {
+    Ok(Position {
+        currency: currency(&position.currency)?,
+        net_debit: Balance(position.net_debit),
+        held: Amount(position.held),
+        cap: position.cap.map(Amount),
+        balance: Balance(position.balance),
+    })
 }
 
 pub(crate) fn as_text<S: Serializer>(currency: &Currency, to: S) -> Result<S::Ok, S::Error> {
@@ -148,14 +160,6 @@ impl Client {
             .read(freshness, request, |to, it| async { ledger(to).get_member(it).await })
             .await?;
         let member = response.member.ok_or(Invalid("the member is missing"))?;
-        let position = |position: pb::Position| {
-            currency(&position.currency).map(|currency| Position {
-                currency,
-                net_debit: Balance(position.net_debit),
-                held: Amount(position.held),
-                cap: position.cap.map(Amount),
-            })
-        };
         let details = |it: &pb::KeyDetails| {
             let (role, public_key) =
                 (kestrel_api::role(it.role)?, kestrel_api::public_key(&it.public_key)?);

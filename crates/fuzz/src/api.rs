@@ -166,12 +166,15 @@ const GETS: &str = "accounts/1?token=1 accounts/1/proof?token=1 member?member=1&
     accounts/1/statement.csv?token=9&from_time_us=1&to_time_us=9999999999999999&limit=3
     holds/3?token=9 clients/0?token=1 clients/0/requests/2?token=9 receipts/3/0 header?height=2
     feed?cursor.height=1&cursor.index=0 operator/log?from_height=1&to_height=9 operator/status
+    accounts?cursor=1&limit=1 holds?cursor=1.1 offers day?date=1970-01-01 operator/members
+    operator/trial-balance?date=1970-01-01&cursor=0
     operator/balances?cursor=0&token=1";
 
 const RPCS: &str = "Ledger/Ping Ledger/SubmitTransfer Ledger/GetAccount Ledger/GetMember
     Ledger/GetHold Ledger/GetRequest Ledger/GetClient Ledger/GetHeader Ledger/GetReceipt
     Ledger/GetBalanceProof Ledger/GetStatement Ledger/Feed Ledger/ReadFeed Operator/GetRoster
-    Operator/GetStatus Operator/ReadLog
+    Operator/GetStatus Operator/ReadLog Operator/ListMembers Operator/GetTrialBalance
+    Ledger/ListAccounts Ledger/ListHolds Ledger/ListOffers Ledger/GetDayStatement
     Operator/ListBalances Operator/ExportSnapshot Operator/ExportHistory Operator/RequestSeal";
 
 pub(crate) fn config(bytes: &[u8]) {

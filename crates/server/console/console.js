@@ -2,9 +2,11 @@
 
 import { chart } from "./charts.js";
 import { ask, byId, clock, count, element, millis } from "./dom.js";
+import { showPositions } from "./positions.js";
 import { lookUp } from "./receipt.js";
 
 const INTERVAL_MS = 500;
+const POSITIONS_INTERVAL_MS = 2000;
 const HAPPENINGS_MAX = 200;
 const NAMED_MAX = 3;
 
@@ -144,6 +146,11 @@ function showHappenings(reports) {
   byId("happenings").replaceChildren(...newestFirst.map(item));
 }
 
+async function pollPositions() {
+  if (furthest && sessionStorage.operatorKey) await showPositions();
+  setTimeout(pollPositions, furthest ? POSITIONS_INTERVAL_MS : INTERVAL_MS);
+}
+
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.operatorKey = event.target.elements.key.value.trim();
@@ -162,3 +169,4 @@ if (location.hash) {
   history.replaceState(null, "", location.pathname);
 }
 poll();
+pollPositions();

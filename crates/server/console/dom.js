@@ -25,3 +25,7 @@ export async function ask(path) {
   if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
   return body;
 }
+
+/** JSON, with invisible characters spelt out: some of them turn the text around them backwards. */
+export const quote = (value) =>
+  JSON.stringify(value).replace(/[\p{C}\u2028\u2029]/gu, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);

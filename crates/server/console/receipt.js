@@ -1,22 +1,45 @@
 // Looks a transfer up through the public API, and shows its receipt.
 
-import { ask, clock, count, element } from "./dom.js";
+import { ask, clock, count, element, quote } from "./dom.js";
+
+const PAYMENT_ID = /^[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}$/i;
+const RECEIPTS_MAX = 20;
 
 /** The element that answers `query`. `newest` is the final height. */
 export async function lookUp(query, newest) {
   try {
-    const { height, index } = await find(query, newest);
-    return show(await ask(`v1/receipts/${height}/${index}`), height, index);
+    if (PAYMENT_ID.test(query.trim())) return await showPayments(query.trim());
+    return await showAt(await find(query, newest));
   } catch (error) {
     return element("p", "bad", error.message);
   }
 }
 
+const showAt = async ({ height, index }) => show(await ask(`v1/receipts/${height}/${index}`), height, index);
+
+/** Each member has ids of its own, and an offer has its end too, so an id can have several receipts. */
+async function showPayments(id) {
+  const { entries, events = [], next, truncated_before } = await ask(`v1/payments?payment_id=${id}`);
+  const byPlace = new Map([...entries, ...events].map((it) => [`${it.height}/${it.index}`, it]));
+  const places = [...byPlace.values()].sort((a, b) => a.height - b.height || a.index - b.index);
+  if (places.length === 0) throw new Error("No payment has that id.");
+  const shown = element("div", "");
+  for (const place of places.slice(0, RECEIPTS_MAX)) shown.append(await showAt(place));
+  if (next || places.length > RECEIPTS_MAX) {
+    shown.append(element("p", "degraded", "There are more. kestrel payment lists them all."));
+  }
+  if (truncated_before) {
+    shown.append(element("p", "dim", `The history before height ${count(truncated_before)} is past retention.`));
+  }
+  return shown;
+}
+
 async function find(query, newest) {
-  const numbers = query.match(/\d+/g) ?? [];
+  // The digits of a mistyped id must not find another payment.
+  const numbers = (/[a-z-]/i.test(query) ? null : query.match(/\d+/g)) ?? [];
   if (query.trim() === "") return latest(newest);
   if (numbers.length === 2) return { height: numbers[0], index: numbers[1] };
-  if (numbers.length !== 3) throw new Error("Write height/index, or member/client/seq.");
+  if (numbers.length !== 3) throw new Error("Write a payment id, height/index, or member/client/seq.");
   const [member, client, seq] = numbers;
   const { answer } = await ask(`v1/clients/${client}/requests/${seq}?member=${member}`);
   if (!answer) throw new Error("That number has not been used.");
@@ -96,10 +119,6 @@ function describe({ request, event, legs, currency }) {
   if (confirm) return [`confirm hold ${confirm.id}: ${payment(confirm.transfer, currency)}`];
   return [release ? `release hold ${release.id}` : `${quote(admin)}${currency ? `, in${units(currency)}` : ""}`];
 }
-
-/** JSON, with invisible characters spelt out: some of them turn the text around them backwards. */
-const quote = (value) =>
-  JSON.stringify(value).replace(/[\p{C}\u2028\u2029]/gu, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);
 
 /** Still JSON, but with no character of a payer's that could hide or reorder the text around it. */
 function wholeText(receipt) {

@@ -239,6 +239,8 @@ impl World {
         let request = |_| {
             let mut operation =
                 workload::operation(id.member, self.scenario.has_tight_limits(), rng);
+            let dice = &mut crate::rng::Rng::new(self.chain.fingerprint() ^ made.len() as u64);
+            workload::close_or_settle(&mut operation, self.chain.days.last(), dice);
             if self.scenario.plants_frames && rng.chance(0.5) {
                 workload::plant_frame(&mut operation);
             }

@@ -105,6 +105,8 @@ marks! {
     PaymentIdTooOld,
     /// A gateway lacked history that might have held a payment id.
     PaymentIdInAGap,
+    /// A business day before the last was read back from a history.
+    EarlierDayRead,
     /// An answer was told that its offer had expired.
     OfferAnsweredLate,
     /// A rejection was told that its offer had been accepted.

@@ -2,7 +2,7 @@
 //! any change of order changes an outcome.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, Confirm, Currency, Digest, Hold, HoldId, Identity, KeyId,
+    AccountId, Admin, Amount, Balance, BusinessDate, LastClose, Settlement, Confirm, Currency, Digest, Hold, HoldId, Identity, KeyId,
     LimitsChange, MemberId, MemberKey, Operation, Timestamp, Transfer, Withdrawal,
 };
 
@@ -124,6 +124,23 @@ fn admin(rng: &mut Rng) -> Admin {
         8 => Admin::IssueWithReference { account, amount, reference: reference(rng).into() },
         _ => Admin::Issue { account, amount },
     }
+}
+
+/// Turns most attempts to admit a member of the genesis into closes and settlements. `last` may be out of
+/// date by the time that they arrive, so they race each other. `rng` must be their own.
+pub(crate) fn close_or_settle(operation: &mut Operation, last: LastClose, rng: &mut Rng) {
+    let Operation::Admin(admin) = operation else { return };
+    if !matches!(**admin, Admin::AddMember { member, .. } if member.0 <= MEMBERS) || rng.chance(0.1) {
+        return;
+    }
+    let date = last.date.unwrap_or(BusinessDate(0));
+    **admin = if rng.chance(0.5) {
+        Admin::CloseDay { date: BusinessDate(date.0 + rng.within(1..=2) as u32) }
+    } else {
+        let (member, amount) = (MemberId(rng.within(1..=MEMBERS)), Balance(rng.pick(&[-9, 9])));
+        let (currency, reference) = (Currency::EUR, reference(rng).into());
+        Admin::RecordSettlement { settlement: Settlement { member, currency, date, amount, reference } }
+    };
 }
 
 /// Changes a member's limits, or frees what it has used of them.

@@ -7,6 +7,7 @@ operation under the same number again.
 """
 
 from .client import Client, Feed, Freshness
+from .days import Day, DayPosition, DayStatement, DayTotals, PositionTotals, TrialBalance, Turnover, close_day, record_settlement
 from .errors import (
     Conflict,
     Forbidden,
@@ -70,6 +71,7 @@ from .model import (
 )
 from .profile import Profile, Replica
 from .proof import BalanceProof, Receipt, Signer
+from .reports import ListedMember, OpenOffer
 
 __all__ = [
     "Accept",
@@ -81,6 +83,10 @@ __all__ = [
     "Confirm",
     "Conflict",
     "Credit",
+    "Day",
+    "DayPosition",
+    "DayStatement",
+    "DayTotals",
     "Decision",
     "Entry",
     "Event",
@@ -100,6 +106,7 @@ __all__ = [
     "KestrelError",
     "Limits",
     "Linked",
+    "ListedMember",
     "LogEntry",
     "Logbook",
     "LogbookError",
@@ -108,11 +115,13 @@ __all__ = [
     "Offer",
     "Offered",
     "OpenHold",
+    "OpenOffer",
     "Operation",
     "PartlyHidden",
     "Payment",
     "Place",
     "Position",
+    "PositionTotals",
     "Profile",
     "Receipt",
     "Recorded",
@@ -131,10 +140,14 @@ __all__ = [
     "Suspended",
     "TooOld",
     "Transfer",
+    "TrialBalance",
+    "Turnover",
     "Unauthenticated",
     "Unknown",
     "Unpaid",
     "Withdraw",
     "Withdrawn",
+    "close_day",
     "payment_id_of",
+    "record_settlement",
 ]

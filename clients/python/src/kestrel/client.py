@@ -38,6 +38,7 @@ from .model import (
 from .outbox import SECOND_LEDGER, End
 from .profile import Profile
 from .proof import BalanceProof, Receipt
+from .reports import Reports
 from .signing import MemberKey
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
 
@@ -75,7 +76,7 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
 }
 
 
-class Client:
+class Client(Reports):
     """One member's connection to a cluster. Threads may share it.
 
     Calls go to the replica through which a transfer takes least time. When that fails they move to
@@ -519,6 +520,13 @@ class Client:
             yield BalancePage(dict(zip(page.accounts, page.balances, strict=True)), page.height)
             if not page.HasField("next"):
                 return
+
+    def _fetch(self, freshness: Freshness, method: str, request: Any, reply: type[M]) -> M:
+        request.ClearField("token")
+        request.MergeFrom(type(request)(token=self._token_for(freshness)))
+        response = self._read_at(freshness, method, request, reply)
+        self._observe(getattr(response, "height", 0))
+        return response
 
     def _read(self, method: str, request: Message, reply: type[M], wait_s: float = 0.0) -> M:
         told = self._told

@@ -209,11 +209,15 @@ class OpenHold:
 
 @dataclass(frozen=True)
 class Position:
-    """What a member has paid the others, net, and what it holds for them. `cap` bounds the sum."""
+    """What a member has paid the others, net, and what it holds for them. `cap` bounds the sum.
+
+    `balance` is the sum of its accounts' balances.
+    """
 
     net_debit: int
     held: int
     cap: int | None
+    balance: int
 
 
 @dataclass(frozen=True)
@@ -464,16 +468,19 @@ def open_hold(wire: ledger_pb2.GetHoldResponse) -> OpenHold:
     return OpenHold(wire.id, transfer, wire.expires_us, wire.height)
 
 
-def member(wire: ledger_pb2.Member, height: int) -> Member:
-    positions = {
-        it.currency: Position(it.net_debit, it.held, it.cap if it.HasField("cap") else None)
+def positions(wire: ledger_pb2.Member | ledger_pb2.ListedMember) -> dict[str, Position]:
+    return {
+        it.currency: Position(it.net_debit, it.held, it.cap if it.HasField("cap") else None, it.balance)
         for it in wire.positions
     }
+
+
+def member(wire: ledger_pb2.Member, height: int) -> Member:
     keys = list(wire.keys), list(wire.revoked_keys)
     limits = Limits(**{it.name: getattr(wire.limits, it.name) for it in fields(Limits)})
     offers_max = wire.offers_max if wire.HasField("offers_max") else None
     return Member(
-        wire.id, wire.name, *keys, positions, limits, wire.ranges, wire.holds, height, offers_max
+        wire.id, wire.name, *keys, positions(wire), limits, wire.ranges, wire.holds, height, offers_max
     )
 
 

@@ -30,6 +30,8 @@ enum Command {
     Receipt(query::ReceiptArgs),
     /// Write an account's whole statement for an old period, as CSV.
     Statement(query::StatementArgs),
+    /// Show the trial balance of an old business day, or a member's statement of it.
+    Day(query::DayArgs),
     /// Give a stopped replica the blocks that its history lacks.
     Fill(maintain::FillArgs),
     /// Read every copy now, and replace those that are damaged or missing.
@@ -44,6 +46,7 @@ pub(crate) fn run(args: Args, json: bool) -> Result<ExitCode> {
         Some(Command::Status(args)) => maintain::status(&args, json),
         Some(Command::Receipt(args)) => query::receipt(&args),
         Some(Command::Statement(args)) => query::statement(&args, json),
+        Some(Command::Day(args)) => query::day(&args, json),
         Some(Command::Fill(args)) => maintain::fill(&args, json),
         Some(Command::Scrub(args)) => maintain::scrub(&args, json),
         Some(Command::Resolve(args)) => maintain::resolve(&args, json),

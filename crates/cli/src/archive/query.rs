@@ -6,12 +6,15 @@ use anyhow::Result;
 use kestrel_api::{StatementCsv, json, pb};
 use kestrel_archive::Reader;
 use kestrel_client::Period;
-use kestrel_types::{AccountId, Height, Place, Timestamp};
+use kestrel_types::{AccountId, BusinessDate, Height, MemberId, Place, Timestamp};
 use serde_json::json;
 
 use super::{Copies, TimelineChoice};
 use crate::{
-    member::{parse_time, place, write_proof},
+    member::{
+        day::{show_statement, show_trial_balance},
+        parse_time, place, write_proof,
+    },
     output::{note, show},
 };
 
@@ -79,4 +82,25 @@ pub(super) fn statement(args: &StatementArgs, json: bool) -> Result<ExitCode> {
     statement.entries.iter().try_for_each(|entry| csv.entry(&entry.into()))?;
     csv.close(statement.closing_balance.0)?;
     Ok(ExitCode::SUCCESS)
+}
+
+#[derive(clap::Args)]
+pub(super) struct DayArgs {
+    /// The date under which the day was closed, such as 2027-01-31.
+    date: BusinessDate,
+    /// Show only this member's statement.
+    #[arg(long)]
+    member: Option<MemberId>,
+    #[command(flatten)]
+    timeline: TimelineChoice,
+    #[command(flatten)]
+    copies: Copies,
+}
+
+pub(super) fn day(args: &DayArgs, json: bool) -> Result<ExitCode> {
+    let closed = read(&args.copies, &args.timeline)?.closed_day(args.date)?;
+    match args.member {
+        Some(member) => show_statement(json, member, &closed.statement(member)),
+        None => show_trial_balance(json, &closed),
+    }
 }

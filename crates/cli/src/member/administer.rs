@@ -4,13 +4,15 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use kestrel_client::{Freshness, Member, Position};
+use kestrel_client::{Freshness, Member};
 use kestrel_types::{AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, PaymentId};
 use serde_json::json;
 
 use super::{
     add_key::{KeyFile, add_key, give_first_key, highest_key, next_identity, operation},
+    describe::describe_position,
     limits,
+    list::{self, Whose},
     number::Numbering,
     order::Proposal,
     session::Connection,
@@ -31,6 +33,8 @@ pub(crate) struct AccountArgs {
 
 #[derive(Subcommand)]
 enum AccountCommand {
+    /// List a member's accounts.
+    List(Whose),
     /// Open an empty account.
     Open {
         account: AccountId,
@@ -81,6 +85,7 @@ enum AccountCommand {
 pub(super) async fn account(args: AccountArgs, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(MemberId::OPERATOR, json)?;
     let admin = match args.command {
+        AccountCommand::List(whose) => return list::accounts(&session, whose).await,
         AccountCommand::Open { account, owner, currency } => {
             Admin::OpenAccount { account, owner, currency }
         }
@@ -130,6 +135,8 @@ enum MemberCommand {
     },
     /// Show a member's keys, caps, net debits and limits.
     Show { member: MemberId },
+    /// List all members with their positions.
+    List,
     /// Add or revoke a member's keys.
     #[command(subcommand, alias = "key")]
     Keys(KeyCommand),
@@ -187,6 +194,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
             }
             return give_first_key(&session, &connection, admitted, member, out).await;
         }
+        MemberCommand::List => return list::members(&session).await,
         MemberCommand::Show { member } => {
             let member = session.client.member(member, Freshness::Linearizable);
             let member = session.wait("the member", member).await?;
@@ -232,11 +240,7 @@ fn describe(member: &Member) -> String {
         let kind = it.public_key.map_or("bearer".into(), |key| format!("public key {key}"));
         format!("key {}: {}, {kind}", it.key, it.role)
     }));
-    lines.extend(member.positions.iter().map(|position| {
-        let cap = position.cap.map_or("no cap".into(), |cap| format!("cap {cap}"));
-        let Position { currency, net_debit, held, .. } = position;
-        format!("{currency}: net debit {net_debit}, held {held}, {cap}")
-    }));
+    lines.extend(member.positions.iter().map(describe_position));
     lines.extend(limits::describe(member));
     lines.join("\n  ")
 }

@@ -1,7 +1,7 @@
 //! Receipts, accounts, requests and a feed's entries, as JSON for programs and as text for people.
 
 use kestrel_api::pb;
-use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent};
+use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent, Position};
 use kestrel_types::{
     Account, AccountStatus, Authorisation, Content, EventKind, Fact, Height, LedgerEvent, Leg,
     Numbers, OfferEnd, Operation, Payment, Place, Receipt, Request, ReturnOf, Timestamp, Transfer,
@@ -161,6 +161,12 @@ pub(super) fn describe_account(account: &Account, height: Height) -> (Value, Str
          available {available:>15}"
     );
     (json, text)
+}
+
+pub(super) fn describe_position(position: &Position) -> String {
+    let Position { currency, net_debit, held, cap, balance } = position;
+    let cap = cap.map_or("no cap".into(), |cap| format!("cap {cap}"));
+    format!("{currency}: net debit {net_debit}, held {held}, {cap}, balance {balance}")
 }
 
 /// A request for programs, as the HTTP API writes it, and for people.

@@ -8,11 +8,13 @@
 mod add_key;
 mod administer;
 mod date;
+pub(crate) mod day;
 mod describe;
 mod find;
 mod floor;
 mod history;
 mod limits;
+mod list;
 mod newcomer;
 mod number;
 mod observer;
@@ -65,13 +67,15 @@ pub(crate) enum Command {
     Statement(history::StatementArgs),
     /// List a member's requests and incoming payments, or follow them live.
     Feed(history::FeedArgs),
+    /// Show a business day's statement. As the operator, close the day, balance it and record settlements.
+    Day(day::Args),
     /// Fetch the proof of a request's outcome.
     Receipt(proof::ReceiptArgs),
     /// Check a receipt or a proof of a balance. It is offline unless you give --online.
     Verify(proof::VerifyArgs),
-    /// Open, fund, freeze and close accounts, as the operator.
+    /// List accounts. Open, fund, freeze and close them, as the operator.
     Account(administer::AccountArgs),
-    /// Admit members and manage their keys, caps and limits, as the operator.
+    /// Admit and list members, and manage their keys, caps and limits, as the operator.
     Member(administer::MemberArgs),
     /// Show the version of the ledger's rules, or activate a newer one, as the operator.
     Rules(rules::Args),
@@ -108,6 +112,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Order(args) => order::run(args, json).await,
         Command::Floor(args) => floor::run(args, json).await,
         Command::Rules(args) => rules::run(args, json).await,
+        Command::Day(args) => day::run(args, json).await,
         Command::Date(args) => date::run(args, json).await,
     }
 }

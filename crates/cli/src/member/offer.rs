@@ -9,6 +9,7 @@ use kestrel_types::{Currency, MemberId, Operation, Outcome, PaymentId, Reason};
 use serde_json::json;
 
 use super::{
+    list::{self, Whose},
     number::{Numbering, describe},
     pay::{Payment, iso_4217},
     session::{Connection, FIRST_MEMBER, Session},
@@ -38,6 +39,8 @@ enum Command {
         #[command(flatten)]
         numbering: Numbering,
     },
+    /// List the open offers that you have made or may answer.
+    List(Whose),
     /// Be paid an offer that was made to you. It is safe to repeat.
     Accept(Name),
     /// End an offer that was made to you, unpaid. It is safe to repeat.
@@ -76,6 +79,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             });
             made.report(&session, note.as_slice())
         }
+        Command::List(whose) => list::offers(&session, whose).await,
         Command::Accept(Name { id, payer }) => {
             answer(&session, Operation::Accept { payer, id }, "accepted and paid").await
         }

@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::{
     describe::{describe_transfer, time},
+    list::{self, Whose},
     number::{Numbering, describe},
     session::{Connection, FIRST_MEMBER, Session},
 };
@@ -115,6 +116,8 @@ enum HoldCommand {
         /// The hold.
         id: HoldId,
     },
+    /// List your open holds.
+    List(Whose),
     /// Show an open hold.
     Show {
         /// The hold.
@@ -144,6 +147,7 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
             return numbering.submit(&session, confirm).await?.report(&session, note.as_slice());
         }
         HoldCommand::Release { id } => Operation::Release(id),
+        HoldCommand::List(whose) => return list::holds(&session, whose).await,
         HoldCommand::Show { id } => {
             let hold = session.client.hold(id, Freshness::Linearizable);
             let hold = session.wait("the hold", hold).await?;

@@ -4,6 +4,7 @@
 //! runs in the test's own process and is told that its four directories are on separate devices.
 
 mod alarms;
+mod days;
 mod floor;
 mod following;
 mod reading;

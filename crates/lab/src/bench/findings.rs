@@ -13,11 +13,12 @@ use super::{
     args::Args,
     attack::Withstood,
     audit::Audit,
+    closes,
     faults::Happened,
     observe::Observed,
     offers::{Offers, Step},
     record,
-    report::{FaultReport, HeavyReport, Report, SiteReport},
+    report::{CloseReport, FaultReport, HeavyReport, Report, SiteReport},
     traffic::{RowId, Traffic},
     waits::{Moment, Sample, Samples, Waits, recovery},
 };
@@ -132,7 +133,7 @@ impl<'a> Findings<'a> {
     }
 
     /// The highest p99 of any site, among the rows that fell due in a span and pass a test.
-    pub(super) fn worst_site_p99_ms(&self, due_us: Range<u64>, test: fn(&Sample) -> bool) -> f64 {
+    pub(super) fn worst_site_p99_ms(&self, due_us: Range<u64>, test: impl Fn(&Sample) -> bool) -> f64 {
         let p99_ms = |site| self.waits(due_us.clone(), |one| one.site == site && test(one)).p99_ms;
         (0..self.observed.sites as u8).map(p99_ms).fold(0.0, f64::max)
     }
@@ -177,6 +178,7 @@ impl<'a> Findings<'a> {
             heavy: args.load.heavy_members().map(|members| self.heavy_report(members)),
             after_overload: (args.load.overload_end_us())
                 .and_then(|end_us| recovery(&self.timeline, end_us..observed.end_us)),
+            closes: (!args.closes.is_empty()).then(|| self.close_report()),
             attack: self.attack_report(),
             reads: observed.reads.clone(),
             read_flood: observed.read_flood.clone(),
@@ -241,6 +243,16 @@ impl<'a> Findings<'a> {
         let (mut report, attack) = self.observed.attack.clone().zip(self.args.attack.as_ref())?;
         report.worst_site_p99_ms = self.worst_site_p99_ms(attack.measured_us(), |_| true);
         Some(report)
+    }
+
+    fn close_report(&self) -> CloseReport {
+        let is_near = |one: &Sample| {
+            let due = std::time::Duration::from_micros(one.due_us);
+            self.args.closes.iter().any(|at| (*at..*at + closes::WINDOW).contains(&due))
+        };
+        let p99_ms =
+            |near| self.worst_site_p99_ms(0..self.observed.end_us, |one| is_near(one) == near);
+        CloseReport { worst_site_p99_ms: p99_ms(true), otherwise_p99_ms: p99_ms(false) }
     }
 
     fn heavy_report(&self, members: RangeInclusive<MemberId>) -> HeavyReport {

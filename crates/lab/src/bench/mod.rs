@@ -12,6 +12,7 @@ mod args;
 mod attack;
 mod audit;
 pub mod catchup;
+mod closes;
 mod drawn;
 mod faults;
 mod feeds;

@@ -14,6 +14,7 @@ use kestrel_types::{Height, MemberId};
 use super::{
     args::Args,
     attack::{Assault, Withstood},
+    closes::close_days,
     faults::{Happened, Striker},
     feeds::{Fed, Feeds},
     load::{ClientCounts, Load, Tally},
@@ -94,6 +95,7 @@ pub(super) async fn observe<T: Default>(
     OptionFuture::from(venue.cluster.as_deref().map(Cluster::ready)).await.transpose()?;
     let flood = args.load.read_flood.map(|subject| ReadFlood::start(&args.load, subject, venue));
     let flood = OptionFuture::from(flood).await.transpose()?;
+    let closer = (!args.closes.is_empty()).then(|| venue.operator()).transpose()?;
     let start = start_time(args)?;
     others.start(start).await?;
     load.start(start)?;
@@ -105,7 +107,8 @@ pub(super) async fn observe<T: Default>(
     let work = async {
         let faults = OptionFuture::from(striker.as_mut().map(|one| one.run(&args.faults, start)));
         let script = OptionFuture::from(venue.cluster.as_deref().map(|own| script(own, &tally)));
-        let rest = async { Ok(tokio::join!(load.drained(time_limit), faults)) };
+        let closes = OptionFuture::from(closer.map(|it| close_days(it, &args.closes, start)));
+        let rest = async { tokio::join!(closes, load.drained(time_limit), faults).0.transpose() };
         let attack = OptionFuture::from(assault.map(|assault| assault.run(start)));
         tokio::try_join!(
             async { script.await.transpose() },

@@ -28,6 +28,8 @@ pub struct Report {
     pub(super) faults: Vec<FaultReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) heavy: Option<HeavyReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) closes: Option<CloseReport>,
     /// How waits settled after the last surge or flood ended.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) after_overload: Option<Recovery>,
@@ -105,6 +107,13 @@ pub(super) struct HeavyReport {
     pub(super) others_worst_site_p99_ms: f64,
 }
 
+/// The worst site's p99 in the half second after each close is sent, and in the rest of the run.
+#[derive(Serialize)]
+pub(super) struct CloseReport {
+    pub(super) worst_site_p99_ms: f64,
+    pub(super) otherwise_p99_ms: f64,
+}
+
 impl crate::Report for Report {
     fn passed(&self) -> bool {
         self.waits.wrong == 0
@@ -146,6 +155,14 @@ impl fmt::Display for Report {
 
 impl Report {
     fn write_extra_load(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(CloseReport { worst_site_p99_ms: near, otherwise_p99_ms: otherwise }) =
+            &self.closes
+        {
+            writeln!(
+                f,
+                "closes   worst site's p99 {near:.1} ms around them, {otherwise:.1} otherwise"
+            )?;
+        }
         if let Some(heavy) = &self.heavy {
             let HeavyReport { members, waits: Waits { offered, max_ms, .. }, overloads, .. } =
                 heavy;

@@ -131,6 +131,31 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows("#receipt", /member 10\d, client \d/);
   });
 
+  await t.test("finds an offer and its end by their payment id", async () => {
+    const id = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
+    await lookUp(id);
+    await shows("#receipt", "No payment has that id");
+    kestrel("offer", "make", "--from=101", "--to=201", "--amount=77", "--reference=<img src=x>", `--id=${id}`);
+    kestrel("offer", "accept", id, "--payer=1", "--as=2");
+    await lookUp("ab12cd0");
+    await shows("#receipt", "Write a payment id");
+    await lookUp(id.toUpperCase());
+    await shows("#receipt", /offered; nothing paid.*accepted and settled.*77 minor units .* "<img src=x>"/s);
+  });
+
+  await t.test("shows the members' positions, and their names as text", async () => {
+    kestrel("member", "add", "5000", "--name=<img src=x>\u202e");
+    kestrel("member", "cap", "1", "--limit=3000");
+    await shows("#positions tr", /^1".*2,57703,000423$/);
+    while (await page.isVisible("#positions-on")) {
+      const first = await page.textContent("#positions td");
+      await page.click("#positions-on");
+      await page.waitForFunction((id) => document.querySelector("#positions td").textContent !== id, first);
+    }
+    await shows("#positions tr", '5000"<img src=x>\\u{202e}"');
+    assert.equal(await page.locator("main img").count(), 0);
+  });
+
   if (SCREENSHOT) await page.screenshot({ path: SCREENSHOT, fullPage: true });
   assert.deepEqual(faults, []);
 });

@@ -27,12 +27,13 @@ macro_rules! assets {
     };
 }
 
-const ASSETS: [(&str, &str, &str); 8] = assets! {
+const ASSETS: [(&str, &str, &str); 9] = assets! {
     "/"                          "index.html"               "html";
     "/console/console.css"       "console.css"              "css";
     "/console/console.js"        "console.js"               "javascript";
     "/console/charts.js"         "charts.js"                "javascript";
     "/console/dom.js"            "dom.js"                   "javascript";
+    "/console/positions.js"      "positions.js"             "javascript";
     "/console/receipt.js"        "receipt.js"               "javascript";
     "/console/uPlot.min.css"     "vendor/uPlot.min.css"     "css";
     "/console/uPlot.iife.min.js" "vendor/uPlot.iife.min.js" "javascript";
@@ -46,8 +47,8 @@ const POLICY: &str =
 const CLOSE: [(header::HeaderName, &str); 1] = [(header::CONNECTION, "close")];
 
 /// All of the API that this port serves. The method alone would not do: gRPC submits on a GET too.
-const API_READS: [&str; 3] =
-    ["/v1/receipts/{height}/{index}", "/v1/clients/{client}/requests/{seq}", "/v1/operator/log"];
+const API_READS: [&str; 5] =
+    ["/v1/receipts/{height}/{index}", "/v1/clients/{client}/requests/{seq}", "/v1/operator/log", "/v1/operator/members", "/v1/payments"];
 
 /// `api` is what the client port serves.
 pub(super) fn routes(admin: &Arc<Admin>, api: Router) -> Router<Arc<Admin>> {

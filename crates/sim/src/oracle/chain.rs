@@ -86,6 +86,7 @@ pub(crate) struct Chain {
     fates: BTreeMap<(ClientId, Seq), Fate>,
     pub(crate) payment_ids: super::payment_ids::PaymentIds,
     pub(crate) offers: super::offers::Offers,
+    pub(crate) days: super::days::Days,
     pub(crate) returns: super::returns::Returns,
     retired: BTreeSet<ClientId>,
 }
@@ -103,6 +104,7 @@ impl Chain {
             fates,
             payment_ids: Default::default(),
             offers: Default::default(),
+days: Default::default(),
             returns: Default::default(),
             retired,
         }
@@ -266,6 +268,7 @@ impl Chain {
         let link = Link { final_in: term, time, ..Link::of(&self.reference) };
         let balances = self.record_requests(executed)?;
         ensure!(balances == link.balances(), AtMostOnce, "the balances after {id:?} do not add up");
+        self.days.record(executed, &link.accounts)?;
         self.links.push(link);
 
         let mut losers = self.candidates[&id.height].iter().filter(|it| it.executed.block.id != id);

@@ -13,6 +13,7 @@ mod chain;
 mod coming_back;
 mod conduct;
 mod custody;
+mod days;
 mod feeds;
 mod memory;
 mod offers;

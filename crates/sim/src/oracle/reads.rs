@@ -113,6 +113,7 @@ impl World {
         }
         let member = MemberId(self.rng.within(0..=MEMBERS));
         self.check_whole_feed(replica, member)?;
+        self.check_days(replica)?;
         let numbers: Vec<_> = self.chain.fates().map(|(client, seq, _)| (client, seq)).collect();
         for (client, seq) in self.rng.shuffled(numbers).into_iter().take(20) {
             self.check_status_read(replica, history.newest(), client, seq)?;

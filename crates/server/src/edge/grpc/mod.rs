@@ -171,6 +171,8 @@ serve! {
     Operator {
         read_log(ReadLogRequest) -> ReadLogResponse;
         list_balances(ListBalancesRequest) -> ListBalancesResponse;
+        list_members(ListMembersRequest) -> ListMembersResponse;
+        get_trial_balance(GetTrialBalanceRequest) -> GetTrialBalanceResponse;
         get_roster(GetRosterRequest) -> GetRosterResponse;
         get_status(GetStatusRequest) -> ReplicaStatus;
         export_snapshot(ExportSnapshotRequest) -> ExportSnapshotResponse;
@@ -201,6 +203,10 @@ serve! {
         get_account(GetAccountRequest) -> GetAccountResponse;
         get_member(GetMemberRequest) -> GetMemberResponse;
         get_hold(GetHoldRequest) -> GetHoldResponse;
+        list_accounts(ListAccountsRequest) -> ListAccountsResponse;
+        list_holds(ListHoldsRequest) -> ListHoldsResponse;
+        list_offers(ListOffersRequest) -> ListOffersResponse;
+        get_day_statement(GetDayStatementRequest) -> GetDayStatementResponse;
         get_request(GetRequestRequest) -> GetRequestResponse;
         find_payments(FindPaymentsRequest) -> FindPaymentsResponse;
         get_client(GetClientRequest) -> GetClientResponse;

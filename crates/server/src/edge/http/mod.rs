@@ -50,6 +50,10 @@ fn endpoints() -> Vec<Endpoint> {
         GET  "/v1/accounts/{account}/statement"     GetStatement     get_statement;
         GET  "/v1/member"                           GetMember        get_member;
         GET  "/v1/holds/{id}"                       GetHold          get_hold;
+        GET  "/v1/accounts"                         ListAccounts     list_accounts;
+        GET  "/v1/holds"                            ListHolds        list_holds;
+        GET  "/v1/offers"                           ListOffers       list_offers;
+        GET  "/v1/day"                              GetDayStatement  get_day_statement;
         GET  "/v1/clients/{client}"                 GetClient        get_client;
         GET  "/v1/clients/{client}/requests/{seq}"  GetRequest       get_request;
         GET  "/v1/payments"                         FindPayments     find_payments;
@@ -58,6 +62,8 @@ fn endpoints() -> Vec<Endpoint> {
         GET  "/v1/feed"                             ReadFeed         read_feed;
         GET  "/v1/operator/log"                     ReadLog          read_log;
         GET  "/v1/operator/balances"                ListBalances     list_balances;
+        GET  "/v1/operator/members"                 ListMembers      list_members;
+        GET  "/v1/operator/trial-balance"           GetTrialBalance  get_trial_balance;
         GET  "/v1/operator/roster"                  GetRoster        get_roster;
         GET  "/v1/operator/status"                  GetStatus        get_status;
     };

@@ -10,6 +10,8 @@
 //! submit    batches in, answers out
 //! state     reads of the final state
 //! balances  all balances at one height
+//! listings  members, and a member's accounts, holds and offers
+//! days      statements and trial balances of business days
 //! history   reads of the final history
 //! feed      the history as it grows
 //! live feeds  the thread that reads their pages, and the task that wakes them for events
@@ -27,10 +29,12 @@ mod balance_proof;
 mod balances;
 mod continuity;
 mod cursor;
+mod days;
 mod feed;
 mod floor;
 mod history;
 mod keys;
+mod listings;
 mod live_feeds;
 mod payments;
 mod state;

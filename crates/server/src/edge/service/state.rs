@@ -1,7 +1,9 @@
 //! Reads of the final state.
 
 use kestrel_api::{Problem, ProblemCode, pb};
-use kestrel_types::{Account, AccountId, ClientId, Credential, HoldId, Identity, MemberKey};
+use kestrel_types::{
+    Account, AccountId, ClientId, Credential, HoldId, Identity, MemberId, MemberKey,
+};
 
 use super::{
     Service,
@@ -14,10 +16,26 @@ use super::{
 const USED_RANGES_MAX: usize = 1024;
 
 impl View<'_> {
+    /// The member that a call is about, if it exists and the caller may know that.
+    pub(super) fn member(&self, named: Option<u64>) -> Result<MemberId, Problem> {
+        let member = self.caller.subject(named)?;
+        self.state.limits(member).map(|_| member).ok_or_else(|| not_found("member"))
+    }
+
     /// The account, if the caller may know that it exists.
     pub(super) fn account(&self, id: u64) -> Result<Account, Problem> {
         let account = self.state.account(AccountId(id));
         account.filter(|it| self.caller.may_read(it.owner)).ok_or_else(|| not_found("account"))
+    }
+}
+
+pub(super) fn position(position: &kestrel_ledger::Position) -> pb::Position {
+    pb::Position {
+        currency: position.currency.to_string(),
+        balance: position.balance.0,
+        net_debit: position.net_debit.0,
+        held: position.held.0,
+        cap: position.cap.map(|cap| cap.0),
     }
 }
 
@@ -69,12 +87,6 @@ impl Service {
                 ids.filter(|&key| Identity { member: member.id, key }.is_archiver() == is_archiver);
             ids.map(|key| key.0).collect()
         };
-        let positions = member.positions.iter().map(|position| pb::Position {
-            currency: position.currency.to_string(),
-            net_debit: position.net_debit.0,
-            held: position.held.0,
-            cap: position.cap.map(|cap| cap.0),
-        });
         let unusual =
             member.keys.iter().filter(|it| it.credential != Credential::bearer(it.credential.hash));
         let key_details = unusual.map(|it| pb::KeyDetails {
@@ -91,7 +103,7 @@ impl Service {
             revoked_archiver_keys: keys(true, true),
             key_details: key_details.collect(),
             policy: policy.requires_signatures.then(|| policy.into()),
-            positions: positions.collect(),
+            positions: member.positions.iter().map(position).collect(),
             limits: Some(member.limits.into()),
             ranges: member.ranges,
             holds: member.holds,

@@ -1,0 +1,205 @@
+//! `kestrel day`: closing a business day, its statements and trial balance, and settlements.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use kestrel_api::{json, pb};
+use kestrel_client::Freshness::Linearizable;
+use kestrel_types::{
+    Admin, Balance, BusinessDate, ClosedDay, Currency, Day, DayPosition, DayStatement, MemberId,
+    Settlement,
+};
+
+use super::{
+    describe::time,
+    list::Whose,
+    number::Numbering,
+    order::Proposal,
+    session::{Connection, FIRST_MEMBER},
+};
+use crate::output::show;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    proposal: Proposal,
+    #[command(flatten)]
+    numbering: Numbering,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// End the business day, while payments go on. A repeat closes nothing.
+    Close {
+        /// The date of the day that ends, such as 2027-01-31.
+        date: BusinessDate,
+    },
+    /// Show a member's opening and closing positions.
+    Statement {
+        /// A closed day [default: the unfinished one]
+        date: Option<BusinessDate>,
+        #[command(flatten)]
+        whose: Whose,
+    },
+    /// Show all members' positions at a close, and check that they add up to the money issued.
+    TrialBalance {
+        /// A closed day [default: the last]
+        date: Option<BusinessDate>,
+    },
+    /// Record that a member's net position at the last close was settled elsewhere. A repeat records nothing.
+    #[command(group = clap::ArgGroup::new("direction").required(true))]
+    Settle {
+        /// The last day that was closed.
+        date: BusinessDate,
+        /// The member whose position it is.
+        #[arg(long)]
+        member: MemberId,
+        /// What a net debtor has paid, in minor units.
+        #[arg(long, group = "direction", value_name = "AMOUNT", value_parser = clap::value_parser!(i64).range(1..))]
+        paid: Option<i64>,
+        /// What a net creditor has received, in minor units.
+        #[arg(long, group = "direction", value_name = "AMOUNT", value_parser = clap::value_parser!(i64).range(1..))]
+        received: Option<i64>,
+        /// An ISO 4217 code.
+        #[arg(long, default_value = "EUR")]
+        currency: Currency,
+        /// Such as that of the central bank's transfer.
+        #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+        reference: Box<str>,
+    },
+}
+
+pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
+    let is_members = matches!(&args.command, Command::Statement { whose, .. } if whose.is_own());
+    let session =
+        args.connection.open(if is_members { FIRST_MEMBER } else { MemberId::OPERATOR }, json)?;
+    let admin = match args.command {
+        Command::Close { date } => Admin::CloseDay { date },
+        Command::Settle { date, member, paid, received, currency, reference } => {
+            let amount = Balance(paid.unwrap_or(0) - received.unwrap_or(0));
+            Admin::RecordSettlement {
+                settlement: Settlement { member, currency, date, amount, reference },
+            }
+        }
+        Command::Statement { date, whose } => {
+            let member = whose.member(&session);
+            let statement = session.client.day_statement(member, date, Linearizable);
+            return show_statement(json, member, &session.wait("the statement", statement).await?);
+        }
+        Command::TrialBalance { date } => {
+            let closed = session.client.trial_balance(date, Linearizable);
+            return show_trial_balance(json, &session.wait("the trial balance", closed).await?);
+        }
+    };
+    args.proposal.or_submit(&session, &args.numbering, admin).await
+}
+
+pub(crate) fn show_statement(
+    as_json: bool,
+    member: MemberId,
+    statement: &DayStatement,
+) -> Result<ExitCode> {
+    let day = statement.day;
+    let mut text = format!("statement {} of member {member}, {}", day.number, period(day));
+    text.extend(statement.positions.iter().map(movements));
+    show(as_json, &json::encode(&pb::GetDayStatementResponse::new(statement, day.to_height)), text)
+}
+
+/// How a position went from its opening to its closing, as two columns that each add up.
+fn movements(it: &DayPosition) -> String {
+    let row = |name: &str, balance: Option<i128>, net_debit: Option<i128>| {
+        let [balance, net_debit] =
+            [balance, net_debit].map(|it| it.map(|it| it.to_string()).unwrap_or_default());
+        format!("\n  {name:<28} {balance:>18} {net_debit:>18}").trim_end().to_owned()
+    };
+    let (sent, received) = (it.sent.sum.cast_signed(), it.received.sum.cast_signed());
+    [
+        format!(
+            "\n{:<30} {:>18} {:>18}",
+            format!("minor units of {}", it.currency),
+            "balance",
+            "net debit"
+        ),
+        row("opening", Some(it.opening.balance.0.into()), Some(it.opening.net_debit.0.into())),
+        row(&format!("payments sent: {}", it.sent.count), Some(-sent), Some(sent)),
+        row(&format!("payments received: {}", it.received.count), Some(received), Some(-received)),
+        row("issued", Some(it.issued.0.into()), None),
+        row("withdrawn", Some(-i128::from(it.withdrawn.0)), None),
+        row("settled", None, Some(-i128::from(it.settled.0))),
+        row("closing", Some(it.closing.balance.0.into()), Some(it.closing.net_debit.0.into())),
+        row("reserved for other members", Some(it.held.0.into()), None),
+    ]
+    .concat()
+}
+
+pub(crate) fn show_trial_balance(as_json: bool, closed: &ClosedDay) -> Result<ExitCode> {
+    let row = |cells: [String; 8]| format!("\n{}", cells.map(|it| format!("{it:>13}")).join(" "));
+    let mut text = format!("trial balance {}, {}", closed.day.number, period(closed.day));
+    let totals = closed.totals();
+    for (currency, all) in &totals {
+        text += &format!("\nminor units of {currency}");
+        text += &row([
+            "member",
+            "opening",
+            "sent",
+            "received",
+            "issued",
+            "withdrawn",
+            "closing",
+            "net debit",
+        ]
+        .map(String::from));
+        let (mut own, mut net_debit) =
+            (Vec::from_iter(closed.positions.iter().filter(|it| it.currency == *currency)), 0);
+        own.sort_by_key(|it| it.member);
+        for it in own {
+            net_debit += i128::from(it.closing.net_debit.0);
+            let cells: [&dyn ToString; 8] = [
+                &it.member,
+                &it.opening.balance,
+                &it.sent.sum,
+                &it.received.sum,
+                &it.issued,
+                &it.withdrawn,
+                &it.closing.balance,
+                &it.closing.net_debit,
+            ];
+            text += &row(cells.map(ToString::to_string));
+        }
+        let cells: [&dyn ToString; 8] = [
+            &"all",
+            &all.opening_balance,
+            &all.sent.sum,
+            &all.received.sum,
+            &all.issued,
+            &all.withdrawn,
+            &all.closing_balance,
+            &net_debit,
+        ];
+        text += &row(cells.map(ToString::to_string));
+        let verdict = if all.is_balanced() { "add up" } else { "DO NOT ADD UP" };
+        text += &format!(
+            "\nThe balances {verdict} to the money issued and not withdrawn, {}.",
+            all.money
+        );
+    }
+    let whole = pb::GetTrialBalanceResponse::page(closed, 0, usize::MAX, closed.day.to_height);
+    show(as_json, &json::encode(&whole), text)?;
+    ensure!(totals.values().all(|it| it.is_balanced()), "the trial balance does not add up");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn period(day: Day) -> String {
+    let name = day.date.map_or("UNFINISHED".into(), |date| format!("closed as {date}"));
+    format!(
+        "{name}, from height {} to height {} at {}",
+        day.from_height,
+        day.to_height,
+        time(day.time)
+    )
+}
