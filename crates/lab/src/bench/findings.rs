@@ -133,7 +133,11 @@ impl<'a> Findings<'a> {
     }
 
     /// The highest p99 of any site, among the rows that fell due in a span and pass a test.
-    pub(super) fn worst_site_p99_ms(&self, due_us: Range<u64>, test: impl Fn(&Sample) -> bool) -> f64 {
+    pub(super) fn worst_site_p99_ms(
+        &self,
+        due_us: Range<u64>,
+        test: impl Fn(&Sample) -> bool,
+    ) -> f64 {
         let p99_ms = |site| self.waits(due_us.clone(), |one| one.site == site && test(one)).p99_ms;
         (0..self.observed.sites as u8).map(p99_ms).fold(0.0, f64::max)
     }

@@ -47,8 +47,13 @@ const POLICY: &str =
 const CLOSE: [(header::HeaderName, &str); 1] = [(header::CONNECTION, "close")];
 
 /// All of the API that this port serves. The method alone would not do: gRPC submits on a GET too.
-const API_READS: [&str; 5] =
-    ["/v1/receipts/{height}/{index}", "/v1/clients/{client}/requests/{seq}", "/v1/operator/log", "/v1/operator/members", "/v1/payments"];
+const API_READS: [&str; 5] = [
+    "/v1/receipts/{height}/{index}",
+    "/v1/clients/{client}/requests/{seq}",
+    "/v1/operator/log",
+    "/v1/operator/members",
+    "/v1/payments",
+];
 
 /// `api` is what the client port serves.
 pub(super) fn routes(admin: &Arc<Admin>, api: Router) -> Router<Arc<Admin>> {

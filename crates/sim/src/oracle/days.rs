@@ -27,14 +27,30 @@ impl Days {
     pub(super) fn record(&mut self, executed: &Executed, accounts: &Accounts) -> Checked {
         let (Some(closed), last) = (executed.close.as_deref(), self.last()) else { return Ok(()) };
         let day = closed.day;
-        let expected = Day { date: day.date, ..last.open_day(executed.header.height, executed.header.time) };
-        ensure!(day == expected && day.date > last.date, AtMostOnce, "{day:?} does not follow {last:?}");
+        let expected =
+            Day { date: day.date, ..last.open_day(executed.header.height, executed.header.time) };
+        ensure!(
+            day == expected && day.date > last.date,
+            AtMostOnce,
+            "{day:?} does not follow {last:?}"
+        );
         for it in &closed.positions {
-            let own = accounts.iter().flatten().filter(|one| (one.owner, one.currency) == (it.member, it.currency));
+            let own = accounts
+                .iter()
+                .flatten()
+                .filter(|one| (one.owner, one.currency) == (it.member, it.currency));
             let sum: i64 = own.map(|one| one.balance.0).sum();
-            ensure!(it.closing.balance.0 == sum, AtMostOnce, "the accounts hold {sum}, and not {it:?}");
+            ensure!(
+                it.closing.balance.0 == sum,
+                AtMostOnce,
+                "the accounts hold {sum}, and not {it:?}"
+            );
         }
-        ensure!(closed.totals().values().all(|it| it.is_balanced()), AtMostOnce, "{day:?} does not add up");
+        ensure!(
+            closed.totals().values().all(|it| it.is_balanced()),
+            AtMostOnce,
+            "{day:?} does not add up"
+        );
         self.0.push(closed.clone());
         Ok(())
     }
@@ -43,13 +59,19 @@ impl Days {
 impl World {
     /// Reads each day by its date from a replica's history.
     pub(super) fn check_days(&mut self, replica: ReplicaId) -> Checked {
-        let (history, mut days) = (self.process(replica).node.history.clone(), self.chain.days.0.clone());
+        let (history, mut days) =
+            (self.process(replica).node.history.clone(), self.chain.days.0.clone());
         days.retain(|it| it.day.to_height <= history.newest());
         let last = last_of(&days);
         for closed @ ClosedDay { day, .. } in &days {
-            match history.closed_day(day.date.expect("it is closed"), last, |found| found == closed) {
+            match history.closed_day(day.date.expect("it is closed"), last, |found| found == closed)
+            {
                 Ok(is_same) => {
-                    ensure!(is_same == Some(true), Durable, "replica {replica} does not show {day:?}");
+                    ensure!(
+                        is_same == Some(true),
+                        Durable,
+                        "replica {replica} does not show {day:?}"
+                    );
                     if day.number < last.number {
                         self.marks.hit(Mark::EarlierDayRead);
                     }

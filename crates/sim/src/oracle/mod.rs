@@ -14,6 +14,7 @@ mod coming_back;
 mod conduct;
 mod custody;
 mod days;
+mod epochs;
 mod feeds;
 mod memory;
 mod offers;
