@@ -85,7 +85,9 @@ class LedgerWithDays(LedgerWithReturns):
         if not number:
             return None
         (previous, start), (_, end) = closes[number - 1 : number + 1]
-        return pb.Day(number=number, interim=not date, date=date, previous_date=previous, from_height=start + 1, to_height=end)
+        return pb.Day(
+            number=number, interim=not date, date=date, previous_date=previous, from_height=start + 1, to_height=end
+        )
 
     def day_position(self, day: pb.Day, member: int, currency: str) -> pb.DayPosition:
         before, after = (self._tally_at(height, member, currency) for height in (day.from_height - 1, day.to_height))

@@ -64,6 +64,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Answering a repeat without reading its block](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Replaying the log at boot](replay.md) | One state digest for a whole run of blocks, held against its certificate. Catching up still computes each. |
 | [How a replica notices that its memory has gone back](restored-memory.md) | A gateway recognises a batch by its bytes. Peers greet a replica with what they remember of its heartbeats and its clock, and a process that has forgotten either restarts by itself as untrusted. |
+| [Returns, stated currencies and identified funding](returns.md) | A return is a signed transfer that names its payment. The gateway attaches that payment's amount and date from its history, and the ledger keeps a row only for payments that were returned, for 90 days. |
 | [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
 | [The roster, and the plan for changing the voters](roster.md) | One `Roster` names the replicas, the ledger commits to it, and every certificate names its epoch. The voters cannot be changed yet. They will be changed by closing an epoch, which a model has checked, and this page lists what remains to build. |
 | [What the operator sees of an attack](seeing-abuse.md) | Latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest. |

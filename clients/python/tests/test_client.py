@@ -114,7 +114,7 @@ def test_holds_positions_the_log_and_all_balances_can_be_read(cluster: Dev) -> N
         with pytest.raises(kestrel.NotFound):
             bank.hold(5)
         for details in bank.member_details(), operator.member_details(1):
-            position = Position(5, 30, None, 3 * FUNDS - 5)
+            position = Position(5, 30, None, 5 * FUNDS - 5)
             assert (details.keys, details.positions) == ([1], {"EUR": position})
         with pytest.raises(kestrel.Forbidden):
             bank.member_details(2)

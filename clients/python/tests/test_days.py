@@ -7,7 +7,16 @@ import pytest
 from cluster import Dev, dev
 
 from kestrel import (
-    Administered, Forbidden, Hold, Invalid, NotFound, Transfer, Turnover, close_day, payment_id_of, record_settlement,
+    Administered,
+    Forbidden,
+    Hold,
+    Invalid,
+    NotFound,
+    Transfer,
+    Turnover,
+    close_day,
+    payment_id_of,
+    record_settlement,
 )
 from kestrel.v1 import listing_pb2
 
@@ -16,7 +25,11 @@ MONDAY = date(2020, 1, 6)
 
 @pytest.mark.parametrize("flags", [[], ["--signed"]])
 def test_a_day_is_closed_and_settled_once(tmp_path: Path, flags: list[str]) -> None:
-    with dev(tmp_path, 1, *flags) as cluster, cluster.client(0) as operator, cluster.client(1) as bank:
+    with (
+        dev(tmp_path, 1, *flags) as cluster,
+        cluster.client(0) as operator,
+        cluster.client(1) as bank,
+    ):
         assert bank.submit(1, 1, Transfer(101, 201, 30)).settled
         unfinished = bank.day_statement()
         assert unfinished.day.interim and unfinished.positions["EUR"].sent == Turnover(1, 30)
@@ -56,12 +69,19 @@ def test_listings_come_in_pages_and_show_only_what_is_the_members(cluster: Dev) 
         for number, id in enumerate(ids, 1):
             assert bank.offer(id, transfer, 600_000).settled
             assert bank.submit(1, number, Hold(number, transfer, 600_000)).settled
-        assert [it.id for it in bank.accounts()] == [101, 102, 103]
+        assert [it.id for it in bank.accounts()] == [101, 102, 103, 104, 105]
         assert [(it.id, it.transfer) for it in bank.holds()] == [(n, transfer) for n in (1, 2, 3)]
         for party in bank, payee:
-            assert [(it.payment_id, it.transfer) for it in party.offers()] == [(id, transfer) for id in ids]
+            assert [(it.payment_id, it.transfer) for it in party.offers()] == [
+                (id, transfer) for id in ids
+            ]
         assert [*stranger.offers(), *payee.holds()] == []
-        for listing in stranger.accounts(1), stranger.holds(1), stranger.offers(1), stranger.members():
+        for listing in (
+            stranger.accounts(1),
+            stranger.holds(1),
+            stranger.offers(1),
+            stranger.members(),
+        ):
             with pytest.raises(Forbidden):
                 next(listing)
         with pytest.raises(Forbidden):
@@ -70,7 +90,9 @@ def test_listings_come_in_pages_and_show_only_what_is_the_members(cluster: Dev) 
             stranger.trial_balance()
 
         for name in "Accounts", "Holds", "Offers":
-            request, reply = (getattr(listing_pb2, f"List{name}{it}") for it in ("Request", "Response"))
+            request, reply = (
+                getattr(listing_pb2, f"List{name}{it}") for it in ("Request", "Response")
+            )
             method = f"Ledger/List{name}"
             for limit, sizes in (2, [2, 1]), (3, [3]):
                 pages = bank._pages("session", method, request(limit=limit), reply)

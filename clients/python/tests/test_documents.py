@@ -21,7 +21,12 @@ from pathlib import Path
 import pytest
 from cluster import KESTREL, ROOT, dev
 
-DOCUMENTS = [*ROOT.glob("README.md"), ROOT / "docs/integrating.md", ROOT / "docs/offers.md", ROOT / "docs/clearing.md"]
+DOCUMENTS = [
+    *ROOT.glob("README.md"),
+    ROOT / "docs/integrating.md",
+    ROOT / "docs/offers.md",
+    ROOT / "docs/clearing.md",
+]
 DOCUMENTS += [ROOT / "docs/returns.md"]
 BLOCK = re.compile(r"^(<!-- not run.*\n)?```(\w+)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_AN_EXAMPLE = re.compile(r"(--|kestrel) dev\b|pip install|cargo (test|build)|kestrel-lab|\.ci/")

@@ -7,7 +7,17 @@ operation under the same number again.
 """
 
 from .client import Client, Feed, Freshness
-from .days import Day, DayPosition, DayStatement, DayTotals, PositionTotals, TrialBalance, Turnover, close_day, record_settlement
+from .days import (
+    Day,
+    DayPosition,
+    DayStatement,
+    DayTotals,
+    PositionTotals,
+    TrialBalance,
+    Turnover,
+    close_day,
+    record_settlement,
+)
 from .errors import (
     Conflict,
     Forbidden,

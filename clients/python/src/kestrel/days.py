@@ -106,7 +106,11 @@ def record_settlement(
     The amount is below zero for a member that was paid. A repeat is refused as `already_settled`.
     """
     settlement = operation_pb2.RecordSettlement(
-        member=whole(member), currency=currency, date=str(date), amount=whole(amount), reference=reference
+        member=whole(member),
+        currency=currency,
+        date=str(date),
+        amount=whole(amount),
+        reference=reference,
     )
     return operation_pb2.Admin(record_settlement=settlement)
 
@@ -124,7 +128,9 @@ def trial_balance(wire: day_pb2.GetTrialBalanceResponse) -> TrialBalance:
 
 
 def _day(it: day_pb2.Day) -> Day:
-    date, previous = (datetime.date.fromisoformat(text) if text else None for text in (it.date, it.previous_date))
+    date, previous = (
+        datetime.date.fromisoformat(text) if text else None for text in (it.date, it.previous_date)
+    )
     return Day(it.number, date, previous, it.from_height, it.to_height, it.time_us)
 
 
@@ -134,5 +140,9 @@ def _movements(it: day_pb2.DayPosition | day_pb2.DayTotals) -> tuple[Turnover, T
 
 
 def _position(it: day_pb2.DayPosition) -> DayPosition:
-    opening, closing = (PositionTotals(end.balance, end.net_debit) for end in (it.opening, it.closing))
-    return DayPosition(it.member, it.currency, opening, *_movements(it), it.settled, closing, it.held)
+    opening, closing = (
+        PositionTotals(end.balance, end.net_debit) for end in (it.opening, it.closing)
+    )
+    return DayPosition(
+        it.member, it.currency, opening, *_movements(it), it.settled, closing, it.held
+    )

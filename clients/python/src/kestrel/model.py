@@ -470,7 +470,9 @@ def open_hold(wire: ledger_pb2.GetHoldResponse) -> OpenHold:
 
 def positions(wire: ledger_pb2.Member | ledger_pb2.ListedMember) -> dict[str, Position]:
     return {
-        it.currency: Position(it.net_debit, it.held, it.cap if it.HasField("cap") else None, it.balance)
+        it.currency: Position(
+            it.net_debit, it.held, it.cap if it.HasField("cap") else None, it.balance
+        )
         for it in wire.positions
     }
 
@@ -480,7 +482,15 @@ def member(wire: ledger_pb2.Member, height: int) -> Member:
     limits = Limits(**{it.name: getattr(wire.limits, it.name) for it in fields(Limits)})
     offers_max = wire.offers_max if wire.HasField("offers_max") else None
     return Member(
-        wire.id, wire.name, *keys, positions(wire), limits, wire.ranges, wire.holds, height, offers_max
+        wire.id,
+        wire.name,
+        *keys,
+        positions(wire),
+        limits,
+        wire.ranges,
+        wire.holds,
+        height,
+        offers_max,
     )
 
 

@@ -54,39 +54,60 @@ class Reports(ABC):
             for it in page.members:
                 yield ListedMember(it.id, it.name, it.suspended, model.positions(it), page.height)
 
-    def accounts(self, member: int | None = None, freshness: "Freshness" = "session") -> Iterator[Account]:
+    def accounts(
+        self, member: int | None = None, freshness: "Freshness" = "session"
+    ) -> Iterator[Account]:
         """The member's accounts, in the order in which they were opened."""
-        request, reply = listing_pb2.ListAccountsRequest(member=member), listing_pb2.ListAccountsResponse
+        request, reply = (
+            listing_pb2.ListAccountsRequest(member=member),
+            listing_pb2.ListAccountsResponse,
+        )
         for page in self._pages(freshness, "Ledger/ListAccounts", request, reply):
             yield from (model.account(it, page.height) for it in page.accounts)
 
-    def holds(self, member: int | None = None, freshness: "Freshness" = "session") -> Iterator[OpenHold]:
+    def holds(
+        self, member: int | None = None, freshness: "Freshness" = "session"
+    ) -> Iterator[OpenHold]:
         """The member's open holds. The first to expire comes first."""
         request, reply = listing_pb2.ListHoldsRequest(member=member), listing_pb2.ListHoldsResponse
         for page in self._pages(freshness, "Ledger/ListHolds", request, reply):
             for it in page.holds:
                 yield OpenHold(it.id, model.read_transfer(it.transfer), it.expires_us, page.height)
 
-    def offers(self, member: int | None = None, freshness: "Freshness" = "session") -> Iterator[OpenOffer]:
+    def offers(
+        self, member: int | None = None, freshness: "Freshness" = "session"
+    ) -> Iterator[OpenOffer]:
         """The open offers that the member has made or may answer. A feed tells of them sooner."""
-        request, reply = listing_pb2.ListOffersRequest(member=member), listing_pb2.ListOffersResponse
+        request, reply = (
+            listing_pb2.ListOffersRequest(member=member),
+            listing_pb2.ListOffersResponse,
+        )
         for page in self._pages(freshness, "Ledger/ListOffers", request, reply):
             for it in page.offers:
                 transfer = model.read_transfer(it.transfer)
-                yield OpenOffer(it.payer, it.payment_id, it.payee, transfer, it.currency, it.expires_us)
+                yield OpenOffer(
+                    it.payer, it.payment_id, it.payee, transfer, it.currency, it.expires_us
+                )
 
     def day_statement(
-        self, date: datetime.date | str | None = None, member: int | None = None, freshness: "Freshness" = "session"
+        self,
+        date: datetime.date | str | None = None,
+        member: int | None = None,
+        freshness: "Freshness" = "session",
     ) -> DayStatement:
         """The member's statement of the closed day of this date, or else of the unfinished day.
 
         A date under which no day was closed is `NotFound`.
         """
-        request = day_pb2.GetDayStatementRequest(date=None if date is None else str(date), member=member)
+        request = day_pb2.GetDayStatementRequest(
+            date=None if date is None else str(date), member=member
+        )
         reply = day_pb2.GetDayStatementResponse
         return days.statement(self._fetch(freshness, "Ledger/GetDayStatement", request, reply))
 
-    def trial_balance(self, date: datetime.date | str | None = None, freshness: "Freshness" = "session") -> TrialBalance:
+    def trial_balance(
+        self, date: datetime.date | str | None = None, freshness: "Freshness" = "session"
+    ) -> TrialBalance:
         """All positions in the closed day of this date, or else in the last, for the operator."""
         request = day_pb2.GetTrialBalanceRequest(date=None if date is None else str(date))
         method, reply = "Operator/GetTrialBalance", day_pb2.GetTrialBalanceResponse
@@ -99,7 +120,9 @@ class Reports(ABC):
             whole.positions.extend(page.positions)
         return days.trial_balance(whole)
 
-    def _pages(self, freshness: "Freshness", method: str, request: Any, reply: type[M]) -> Iterator[M]:
+    def _pages(
+        self, freshness: "Freshness", method: str, request: Any, reply: type[M]
+    ) -> Iterator[M]:
         while True:
             page: Any = self._fetch(freshness, method, request, reply)
             yield page
