@@ -43,6 +43,7 @@ class Profile:
     addresses: list[str]
     public_keys: list[bytes]
     observers: dict[int, str]  # each one's address, by its id
+    handovers: tuple[bytes, ...] = ()  # each an encoded `Handover`
 
     @staticmethod
     def load(path: Path) -> "Profile":
@@ -53,6 +54,7 @@ class Profile:
             [replica["address"] for replica in text["replica"]],
             [bytes.fromhex(replica["public_key"]) for replica in text["replica"]],
             {observer["id"]: observer["address"] for observer in text.get("observer", ())},
+            tuple(map(bytes.fromhex, text.get("handovers", ()))),
         )
 
 
