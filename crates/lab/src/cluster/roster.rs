@@ -38,7 +38,9 @@ impl Cluster {
 
     /// Replaces each of these founding voters by an observer at its site, in one step.
     pub async fn replace(&self, voters: impl IntoIterator<Item = ReplicaId>) -> Result<()> {
-        let mut words = format!("change --timeout {}", TIMEOUT.as_secs());
+        // With numbers of its own, the command sends nothing but the change.
+        let client = rand::random::<u32>();
+        let mut words = format!("change --client {client} --seq 1 --timeout {}", TIMEOUT.as_secs());
         for id in voters {
             let spare = self.observers.iter().find(|(_, it)| it.site == id.index());
             let how = if self.pid(id).is_some() { "release" } else { "drop" };

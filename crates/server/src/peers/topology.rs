@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use kestrel_types::{ReplicaId, VerifyingKey};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Peers, handshake::Proofs, wire::Broken};
 use crate::net::membership::Membership;
 
-/// A link that a new epoch has no place for lasts this much longer. It carries the last votes of the old
-/// epoch, and a new voter's messages until its links in the mesh are up.
+/// A link that a new epoch has no place for lasts this much longer. It carries the last votes of the old epoch.
 const GRACE: Duration = Duration::from_secs(1);
+/// A new voter's links from its time as an observer last this much longer, until those of the mesh are up.
+const PROMOTION_GRACE: Duration = Duration::from_secs(5);
 
 /// What a link is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +69,12 @@ impl Peers {
             let known = changes.borrow_and_update().clone();
             let wanted = direction(&known, self.id, peer).filter(|it| it.0 == kind);
             if !proofs.show(&self.identity, wanted.map(|(_, key)| key)) {
-                sleep(if known.epoch() == epoch { Duration::ZERO } else { GRACE }).await;
+                let stays = |it: &Membership| proofs.show(&self.identity, it.roster.key(peer));
+                if known.epoch() != epoch && stays(&known) {
+                    _ = timeout(PROMOTION_GRACE, changes.wait_for(|it| !stays(it))).await;
+                } else if known.epoch() != epoch {
+                    sleep(GRACE).await;
+                }
                 return Broken::Removed;
             }
             epoch = known.epoch();
