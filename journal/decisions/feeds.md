@@ -38,20 +38,5 @@ the state is what keeps a speculative balance out of reach.
 
 ## Live feeds
 
-With [offers](offers.md) a feed is on a payment's path, and there may be 10,000 of them.
-
-- The newest blocks stay in memory, with a list of places for each member that is followed. Each block is gone through once, and a page costs only its own entries.
-- The window is 1,024 blocks or 128 MiB. While a feed has yet to read a block, it grows to 1 GiB, which we reckon at 2.5 s at a million operations a second.
-- An event wakes only its own members' feeds, at once. Each feed that a round wakes puts off the next round by 50 µs, up to 40 ms.
-- A list holds each event's position. The search that this replaced was half of the feed thread's samples.
-
-**Catching up from the disk is no faster than it was.** A reader decodes every block that mentions its member, on half a core.
-The first four readers of a block now scan it, and do not sort it by member, but that gained little. Reading 15 s of 60,000 transfers a second, one run each:
-
-| A member with | Before | Now | Now, with references of 32 bytes |
-|---|---|---|---|
-| 3,700 entries | 0.50 s | 0.41 s | 0.86 s |
-| 35,800 entries | 0.71 s | 0.73 s | 0.95 s |
-
-That is one to two million transfers of the whole ledger a second. So **at a million operations a second, a feed that has fallen out of the window
-may not catch up until the load falls.** The cure is a history in which one member's entries can be read without the others'.
+With [offers](offers.md) a feed is on a payment's path, and there may be 10,000 of them. The first design kept decoded blocks in memory, with a list of
+places for each followed member, and woke all feeds that had events in rounds. [A million offers and acceptances a second](a-million-offers.md) says why it was replaced.

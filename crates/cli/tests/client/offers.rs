@@ -182,3 +182,27 @@ async fn an_offer_past_retention_keeps_its_id_while_it_is_open_or_its_end_is_ret
     assert_eq!(payee.accept(BANK, id(0)).await.unwrap().outcome, Settled);
     assert_eq!(payee.reject(BANK, id(1), closed()).await, Ok(rejected));
 }
+
+/// The first reader has the replicas keep every member's events in memory. Pages end in the middle of blocks.
+#[tokio::test]
+async fn a_feed_of_events_is_the_same_live_from_memory_and_from_the_disk() {
+    const OFFERS: usize = 3000;
+    let cluster = launch(3).await;
+    let [bank, payee] = [BANK, PAYEE].map(|it| cluster.client(it).unwrap());
+    let start = bank.feed_from_now().await.unwrap().cursor();
+    let feed_at = |client: &Client, id| client.pinned(ReplicaId(id)).feed(start).only_events();
+    let (mut live, mut other) = (feed_at(&payee, 0), feed_at(&bank, 1));
+    tokio::try_join!(live.next_page(), other.next_page()).unwrap();
+
+    let offers = try_join_all((0..OFFERS).map(|nth| bank.offer(id(nth), transfer(), LONG_MS)));
+    let (made, told) = tokio::join!(offers, events(&mut live, OFFERS));
+    let mut made =
+        Vec::from_iter((0..).zip(made.unwrap()).map(|(nth, it)| (it.place, Some(id(nth)))));
+    made.sort();
+    assert!(told.iter().map(|it| (it.place, it.event.kind.payment_id())).eq(made));
+    assert!(told.iter().all(|it| it.event.payment().transfer == transfer()));
+    for replica in [1, 2] {
+        assert!(events(&mut feed_at(&payee, replica), OFFERS).await == told);
+    }
+    assert_eq!(other.next_page().await.unwrap().events, []);
+}

@@ -31,6 +31,9 @@ const TURN_BYTES: usize = 256 << 10;
 /// What may wait in all. A member gets no more than it leaves free, and then its repeats are told
 /// to come again.
 const WAITING_BYTES_MAX: usize = 96 << 20;
+/// What may wait while the filters are loading: some 2,000 ids, which take a tenth of a second. Another gateway
+/// serves any further ones sooner.
+const LOADING_BYTES_MAX: usize = 512 << 10;
 /// About what a request takes once it is decoded and answered, besides its text and its links.
 const REQUEST_BYTES: usize = 128;
 
@@ -96,7 +99,10 @@ impl<D: Disk> Resolver<D> {
         };
         let member = job.batch().client.member;
         let held = self.queues.get(&member).map_or(0, |queue| queue.bytes);
-        if self.bytes + held >= WAITING_BYTES_MAX {
+        let is_better_elsewhere = matches!(job, Job::Ids(_))
+            && self.bytes + held >= LOADING_BYTES_MAX
+            && self.history.is_loading_ids();
+        if is_better_elsewhere || self.bytes + held >= WAITING_BYTES_MAX {
             return job.finish(&self.history, out);
         }
         let queue = self.queues.entry(member).or_default();

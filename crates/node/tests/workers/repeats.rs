@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use kestrel_node::{Resolver, Work, Worker};
-use kestrel_replica::{CallId, Event, Listener, Reply, Retry, Unresolved};
+use kestrel_replica::{CallId, Event, Listener, Reply, Retry, Submission, Unresolved};
 use kestrel_store::{History, HistoryOptions, SimDisk};
 use kestrel_types::*;
 
@@ -132,4 +132,49 @@ fn nothing_more_is_read_for_batches_whose_caller_has_gone() {
     let count = |is_it: fn(&&Work) -> bool| done.iter().filter(is_it).count();
     assert_eq!(count(|it| matches!(it, Work::Reply(Reply::Retry(_, Retry::Abandoned)))), 100);
     assert_eq!(count(|it| matches!(it, Work::Replica(Event::Resolved(_)))), 100);
+}
+
+#[test]
+fn a_gateway_that_is_loading_its_filters_sends_a_backlog_of_ids_elsewhere() {
+    let with_ids = |nth: u64| {
+        let mut batch = batch(0, [0; FULL as usize]);
+        for (at, request) in batch.requests.iter_mut().enumerate() {
+            request.operation =
+                request.operation.clone().with_id(PaymentId::from_name(&format!("{nth} {at}")));
+        }
+        batch
+    };
+    let (disk, options) =
+        (SimDisk::new(), HistoryOptions { segment_blocks_max: 4, ..Default::default() });
+    let (mut history, mut ledger) = (History::open(disk.clone(), options).unwrap(), genesis());
+    for nth in 1..=BLOCKS {
+        let executed = ledger.execute(&[block_of(2, nth, [with_ids(nth)])]).remove(0);
+        history.append(&FinalBlock { executed, certificate: None }).unwrap();
+    }
+    history.sync().unwrap();
+
+    let count_taken = |history: &History<SimDisk>| {
+        let search = |nth| match kestrel_node::submit(
+            &history.reader(),
+            Submission::new(CallId(nth), &with_ids(nth)),
+        ) {
+            Work::Resolve(job) => job,
+            _ => panic!("used ids were ruled out"),
+        };
+        let (mut resolver, mut jobs) =
+            (Resolver::new(history.reader()), Vec::from_iter((1..=20).map(search)));
+        let (mut taken, mut refused) = (0, 0);
+        let out = &mut |work| match work {
+            Work::Replica(Event::Submit(_)) => taken += 1,
+            Work::Reply(Reply::Retry(_, Retry::HistoryMissing)) => refused += 1,
+            _ => {}
+        };
+        while resolver.run(Duration::ZERO, mem::take(&mut jobs), out).unwrap().is_some() {}
+        assert_eq!(taken + refused, 20);
+        taken
+    };
+    let mut history = History::open(disk, options).unwrap();
+    assert!((1..5).contains(&count_taken(&history)));
+    while history.load_ids() {}
+    assert_eq!(count_taken(&history), 20);
 }

@@ -49,9 +49,16 @@ fn bits(key: Posting) -> impl Iterator<Item = u64> {
     (0..8).map(move |word| 1 << (bits >> (16 + 6 * word) & 63))
 }
 
+fn blank(bytes: usize) -> Vec<Block> {
+    vec![Block::default(); bytes.div_ceil(size_of::<Block>()).max(1)]
+}
+
+/// The memory for the next filter, if one is about to be needed.
+#[derive(Default)]
+pub(in crate::history) struct Spare(Option<Vec<Block>>);
+
 impl Bloom {
-    fn new(bytes: usize, heights: RangeInclusive<u64>, is_rising: bool) -> Self {
-        let blocks = vec![Block::default(); bytes.div_ceil(size_of::<Block>()).max(1)];
+    fn new(blocks: Vec<Block>, heights: RangeInclusive<u64>, is_rising: bool) -> Self {
         Self { room: 8 * size_of_val(&blocks[..]) / BITS_PER_ID, blocks, heights, is_rising }
     }
 
@@ -105,9 +112,28 @@ pub(in crate::history) struct IdFilter {
 }
 
 impl IdFilter {
-    /// Fetches what the next block's `keys` will change, so that [`insert`](Self::insert) holds its lock briefly.
-    pub(in crate::history) fn fetch_for_insert(&self, keys: &[Posting]) {
-        self.blooms.iter().rfind(|it| it.is_rising).inspect(|bloom| bloom.fetch(keys));
+    /// Fetches what the next block's `keys` will change, and has the system find the pages of a new filter.
+    /// Gateways wait while [`insert`](Self::insert) holds its lock, and not for this.
+    pub(in crate::history) fn prepare(&self, keys: &[Posting], bytes_max: usize) -> Spare {
+        const BLOCKS_PER_PAGE: usize = 4096 / size_of::<Block>();
+        let last = self.blooms.iter().rfind(|it| it.is_rising).inspect(|bloom| bloom.fetch(keys));
+        let ids = || keys.iter().filter(|key| is_id(key)).count();
+        Spare(last.filter(|it| it.room < keys.len() && it.room < ids()).map(|last| {
+            let mut blocks = blank(self.bytes_after(Some(last), bytes_max));
+            blocks.iter_mut().step_by(BLOCKS_PER_PAGE).for_each(|block| block[0] = black_box(0));
+            blocks
+        }))
+    }
+
+    /// The size of the filter that follows `last`.
+    fn bytes_after(&self, last: Option<&Bloom>, bytes_max: usize) -> usize {
+        let bytes = match last {
+            None => FIRST_BYTES,
+            // It has outlasted some of its ids, so it is large enough for all that are retained.
+            Some(last) if *last.heights.start() < self.oldest.0 => last.bytes(),
+            Some(last) => 4 * last.bytes(),
+        };
+        bytes.min(bytes_max / LARGEST_SHARE)
     }
 
     /// Adds the ids among `keys`, which are some of those at these heights.
@@ -116,15 +142,19 @@ impl IdFilter {
         keys: &[Posting],
         heights: RangeInclusive<u64>,
         bytes_max: usize,
+        mut spare: Spare,
     ) {
         let is_rising = *heights.start() > self.newest;
         self.newest = self.newest.max(*heights.end());
         let mut ids = keys.iter().copied().filter(is_id).peekable();
         while ids.peek().is_some()
-            && let Some(bloom) = self.open_bloom(&heights, is_rising, bytes_max)
+            && let Some(bloom) = self.open_bloom(&heights, is_rising, bytes_max, &mut spare)
         {
             bloom.heights = *bloom.heights.start().min(heights.start())
                 ..=*bloom.heights.end().max(heights.end());
+            if !is_rising {
+                bloom.fetch(keys);
+            }
             ids.by_ref().take(bloom.room).for_each(|key| bloom.insert(key));
         }
     }
@@ -141,20 +171,16 @@ impl IdFilter {
         heights: &RangeInclusive<u64>,
         is_rising: bool,
         bytes_max: usize,
+        spare: &mut Spare,
     ) -> Option<&mut Bloom> {
         if *heights.end() <= self.dropped_through.0 {
             return None;
         }
-        let bytes = match self.blooms.iter().rposition(|it| it.is_rising == is_rising) {
-            None => FIRST_BYTES,
-            Some(last) if self.blooms[last].room > 0 => return Some(&mut self.blooms[last]),
-            // It has outlasted some of its ids, so it is large enough for all that are retained.
-            Some(last) if *self.blooms[last].heights.start() < self.oldest.0 => {
-                self.blooms[last].bytes()
-            }
-            Some(last) => 4 * self.blooms[last].bytes(),
-        };
-        let bytes = bytes.min(bytes_max / LARGEST_SHARE);
+        let last = self.blooms.iter().rposition(|it| it.is_rising == is_rising);
+        if let Some(last) = last.filter(|last| self.blooms[*last].room > 0) {
+            return Some(&mut self.blooms[last]);
+        }
+        let bytes = self.bytes_after(last.map(|last| &self.blooms[last]), bytes_max);
         while self.bytes() + bytes > bytes_max {
             let ends = self.blooms.iter().map(|it| *it.heights.end());
             let through = ends.fold(*heights.end(), u64::min);
@@ -164,7 +190,8 @@ impl IdFilter {
                 return None;
             }
         }
-        self.blooms.push(Bloom::new(bytes, heights.clone(), is_rising));
+        let blocks = spare.0.take().unwrap_or_else(|| blank(bytes));
+        self.blooms.push(Bloom::new(blocks, heights.clone(), is_rising));
         self.blooms.last_mut()
     }
 
@@ -234,7 +261,7 @@ mod tests {
     fn filled(heights: u64, retained: u64, bytes_max: usize) -> IdFilter {
         let mut filter = IdFilter::default();
         for height in 1..=heights {
-            filter.insert(&keys(height), height..=height, bytes_max);
+            filter.insert(&keys(height), height..=height, bytes_max, Spare::default());
             filter.cover(height..=height);
             filter.trim(Height(height.saturating_sub(retained) + 1));
         }

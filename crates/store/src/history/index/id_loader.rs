@@ -68,7 +68,12 @@ impl IdLoader {
             let rest = table.map_or(Ok(None), read);
 
             let mut filter = shared.id_filter.write();
-            filter.insert(&keys, first.0..=last.0, shared.options.id_filter_bytes_max);
+            filter.insert(
+                &keys,
+                first.0..=last.0,
+                shared.options.id_filter_bytes_max,
+                Default::default(),
+            );
             rows += SEGMENT_ROWS + keys.len();
             match rest {
                 Ok(Some(next)) => self.next = Some((serial, next)),

@@ -125,9 +125,6 @@ impl Index {
         self.ids.add_keys(ids, block.header.height);
         Piece::cut(block, summary.salt, offset + at.bytes_start, |piece, batches, mut effects| {
             let is_recorded = |effect: &Effect| matches!(effect, Effect::Recorded(_));
-            if !effects.iter().any(is_recorded) {
-                return;
-            }
             let place = self.pieces.len() as u32;
             frame::append(&mut self.pieces, piece_salt(summary.serial, place), piece);
             for batch in batches {

@@ -221,6 +221,13 @@ impl<D: Disk> HistoryReader<D> {
         }
     }
 
+    /// Whether the filters have yet to be given some blocks that their budget has room for.
+    pub fn is_loading_ids(&self) -> bool {
+        let retained = self.shared.catalog.read().retained();
+        let filter = self.shared.id_filter.read();
+        !filter.uncovered(&above(filter.dropped_through(), &retained)).is_empty()
+    }
+
     /// The memory that the filters of payment ids take.
     pub fn id_filter_bytes(&self) -> usize {
         self.shared.id_filter.read().bytes()

@@ -61,8 +61,8 @@ impl Attempts {
 }
 
 impl Piece {
-    /// Hands each piece of a block to `take`, with its batches and their effects. The block's bytes
-    /// start at `offset` in the file.
+    /// Hands each piece of a block that used up a number to `take`, with its batches and their effects. The
+    /// block's bytes start at `offset` in the file.
     pub(in crate::history) fn cut(
         executed: &Executed,
         salt: Salt,
@@ -79,6 +79,13 @@ impl Piece {
             (own_spans, spans) = spans.split_at(1 + more);
             let requests = own.iter().map(|batch| batch.requests.len()).sum();
             let effects = &executed.effects[piece.index as usize..][..requests];
+            let mut decided = own.iter().flat_map(|batch| &batch.requests).zip(effects);
+            if !decided
+                .any(|(it, effect)| matches!(effect, Effect::Recorded(_)) && it.number().is_some())
+            {
+                piece.index += requests as u32;
+                continue;
+            }
             let bytes = &block.bytes[start as usize..own_spans[more].end as usize];
 
             (piece.offset, piece.length) = (offset + start, bytes.len() as u32);
