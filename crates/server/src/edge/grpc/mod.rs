@@ -106,6 +106,7 @@ async fn reserve_batch(
         let _quota = service.reserve_batch(&bearer(&head.headers)?).await?;
         let body = read_body(body, PREFIX_BYTES + BATCH_BYTES_MAX).await?;
         let body = body.ok_or_else(|| Status::out_of_range(too_long()))?;
+        submit_codec::check_batch(body.get(PREFIX_BYTES..).unwrap_or_default())?;
         Ok(next.run(axum::extract::Request::from_parts(head, body.into())).await)
     };
     run.await.unwrap_or_else(Status::into_http)
