@@ -3,18 +3,24 @@
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 
+use crate::helpers::Helpers;
+
 /// More than one, so that a thread that comes late leaves its share to the others.
 const PIECES_PER_THREAD: usize = 3;
 
-/// A ledger's own threads. They sleep when there is nothing to share.
-pub(crate) struct Pool(Option<ThreadPool>);
+/// A ledger's own threads: some for work that is cut into pieces, and as many for the stages of blocks. They
+/// sleep when there is nothing to share.
+pub(crate) struct Pool(Option<(ThreadPool, Helpers)>);
 
 impl Pool {
     /// One thread is the caller's own. So is any number that the system refuses: the results are
     /// the same.
     pub(crate) fn new(threads: usize) -> Self {
         let builder = ThreadPoolBuilder::new().num_threads(threads);
-        let start = || builder.thread_name(|nth| format!("ledger-{nth}")).build().ok();
+        let start = || {
+            let pool = builder.thread_name(|nth| format!("ledger-{nth}")).build().ok()?;
+            Some((pool, Helpers::start(threads).ok()?))
+        };
         Self((threads > 1).then(start).flatten())
     }
 
@@ -23,19 +29,19 @@ impl Pool {
     }
 
     pub(crate) fn threads(&self) -> usize {
-        self.0.as_ref().map_or(1, ThreadPool::current_num_threads)
+        self.0.as_ref().map_or(1, |(pool, _)| pool.current_num_threads())
     }
 
     /// Whether the caller is one of its threads.
     pub(crate) fn is_current(&self) -> bool {
-        self.0.as_ref().is_some_and(|pool| pool.current_thread_index().is_some())
+        self.has_threads() && Helpers::is_current()
     }
 
     /// Has one of its threads do `work`, or does it at once if it has none.
-    pub(crate) fn spawn(&self, work: impl FnOnce(Parallelism) + Send + 'static) {
+    pub(crate) fn spawn(&self, work: impl FnOnce() + Send + 'static) {
         match &self.0 {
-            Some(pool) => pool.spawn_fifo(|| work(Parallelism(rayon::current_num_threads()))),
-            None => work(Parallelism::ONE),
+            Some((_, helpers)) => helpers.spawn(work),
+            None => work(),
         }
     }
 
@@ -46,7 +52,7 @@ impl Pool {
         work: impl FnOnce(Parallelism) -> T + Send,
     ) -> T {
         match &self.0 {
-            Some(pool) if threads_max > 1 => {
+            Some((pool, _)) if threads_max > 1 => {
                 pool.install(|| work(Parallelism(threads_max.min(pool.current_num_threads()))))
             }
             _ => work(Parallelism::ONE),

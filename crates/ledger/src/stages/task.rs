@@ -27,7 +27,7 @@ impl<T: Send + 'static> Task<T> {
     /// Lets a thread of the pool begin it.
     pub(crate) fn offer(&self, pool: &Pool) {
         let shared = Arc::clone(&self.0);
-        pool.spawn(move |_| {
+        pool.spawn(move || {
             let mut state = shared.lock();
             *state = match mem::replace(&mut *state, State::Taken) {
                 State::Waiting(work) => State::Done(work()),
