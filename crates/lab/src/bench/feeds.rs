@@ -67,7 +67,7 @@ impl Feeds {
             let through = through.clone();
             readers.spawn_on(
                 async move { (member, read(feed, &through).await) },
-                load.runtime().handle(),
+                load.runtime(member).handle(),
             );
         }
         Self { through, readers }
