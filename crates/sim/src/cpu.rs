@@ -50,7 +50,7 @@ impl Costs {
     /// What a block of this many transfers costs the thread that applies it, and those that hash it
     /// meanwhile, beyond what any block does.
     pub(crate) fn stages(&self, transfers: usize) -> (Duration, Duration) {
-        const SHARED_FROM: usize = 6000;
+        const SHARED_FROM: usize = 2000;
         let whole = self.ledger.mul_f64(transfers as f64 / 1000.0);
         if transfers < SHARED_FROM {
             (whole, Duration::ZERO)

@@ -2,7 +2,7 @@
 //!
 //! The rate is the least of three terms, and [`Bottleneck`] says which:
 //!
-//! - **The leader's executor.** The leader sees its own backlog with no delay, and keeps it to two
+//! - **The leader's executor.** The leader sees its own backlog with no delay, and keeps it to three
 //!   full blocks, whose stages overlap. So even the start of a flood builds no queue there.
 //! - **The quorum.** One *window* of transfers may be ordered in each trip. It shrinks while blocks
 //!   take longer to become final than the network explains, as in FAST TCP, and so finds whatever is
@@ -11,11 +11,10 @@
 //! - **A replica that falls behind**, if it is about as fast as the rest or most of the load enters
 //!   through it. Its members wait for its executor, and at the others' rate it would never catch up.
 //!
-//! A full block spends one *quantum* in an executor. A larger block is cheaper for each transfer, but
-//! holds up everybody in it and behind it. So the quantum is [whole](Limits::quantum) while blocks carry
-//! what has just arrived, and falls to half as they fill with the backlog of members who flood.
+//! A full block holds one *quantum* of an executor's work. A transfer costs about the same in a block of any
+//! size, but waits while all of its block passes through each stage. So blocks stay short under any load.
 
-use std::{cmp::Reverse, collections::VecDeque, fmt, mem, ops::RangeInclusive, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque, fmt, ops::RangeInclusive, time::Duration};
 
 use kestrel_types::{Height, ReplicaId};
 use serde::{Deserialize, Serialize};
@@ -25,9 +24,17 @@ use super::{amount_in, time_for};
 /// A block may take this much longer than the network needs before it counts as late. That covers
 /// its execution and two syncs of a poor disk.
 const SLACK: Duration = Duration::from_millis(40);
-/// Capacity grows with the size of blocks, and reports of it are a round trip old. So the rate may be
-/// this many times the quorum's, or a step in the load would be let in only slowly.
+/// A report understates what an executor can do once its stages overlap. So the rate may be this many
+/// times the quorum's.
 const OVERCOMMIT: f64 = 2.0;
+/// A follower's report is of the blocks that the leader executed up to this many heartbeats ago.
+const REPORT_AGE_HEARTBEATS: usize = 5;
+/// The leader's executor is given another block while it holds no more than this many quanta. It then has
+/// one to decode, one to apply and one to hash.
+const HELD_QUANTA: u32 = 2;
+/// A block takes the leader's link for at most this many quanta. On a thin link, a shorter one would be
+/// mostly votes and framing.
+const SENDING_QUANTA: u32 = 3;
 /// Delay that is no queue, such as jitter, must not choke the cluster. So the window falls no lower
 /// than this many transfers, unless the quorum could not execute those in time.
 const WINDOW_MIN: f64 = 16.0 * 1024.0;
@@ -36,7 +43,7 @@ const WINDOW_MIN: f64 = 16.0 * 1024.0;
 const KEEPS_UP: f64 = 0.8;
 /// It is behind if blocks wait for its executor longer than this many quanta, which is more than they
 /// do at the leader.
-const BEHIND_QUANTA: f64 = 1.5;
+const BEHIND_QUANTA: f64 = 4.0;
 /// The rate is then set so that it works off the excess in this time. That is well over the age of a
 /// report, or the rate would swing.
 const CATCH_UP_IN: Duration = Duration::from_millis(200);
@@ -47,8 +54,6 @@ const DUTY_DIVISOR: u32 = 2;
 /// A block may always hold this many transfers. A smaller one is mostly overhead, which would
 /// lower the measured capacity, and so make the next one smaller still.
 const BLOCK_TRANSFERS_MIN: u64 = 256;
-/// A block, or a quantum, is large if it exceeds this part of the whole quantum.
-const LARGE_PART: f64 = 0.875;
 
 /// What a replica reports of itself in each heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,8 +142,6 @@ pub(crate) struct Budget {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Contents {
     pub(crate) transfers: u64,
-    /// Those of them for which an earlier block had no room.
-    pub(crate) passed_over: u64,
     pub(crate) bytes: usize,
     /// How long followers must wait for copies that take a detour. That is no queue.
     pub(crate) lateness: Duration,
@@ -146,10 +149,10 @@ pub(crate) struct Contents {
 
 pub(crate) struct FlowController {
     limits: Limits,
-    /// The most work that the next block holds.
-    quantum: Duration,
-    /// What a majority of the executors can do.
+    /// What a majority of the executors say that they can do.
     quorum_rate: u64,
+    /// What the leader's own executor can do, and what it could at each recent heartbeat, the last first.
+    own_rates: [u64; REPORT_AGE_HEARTBEATS + 1],
     /// The replica that is waited for, and the rate that lets it catch up.
     straggler: Option<(ReplicaId, u64)>,
     /// How long a block may take to become final without being late.
@@ -163,9 +166,6 @@ pub(crate) struct FlowController {
     batch_due: Duration,
     paced_until: Duration,
     last_cut: Cut,
-    /// Whether the last block was large, and the next may be too.
-    was_large: bool,
-    full_due: Duration,
 }
 
 /// What the pace after a block is worked out from.
@@ -191,8 +191,8 @@ impl FlowController {
     pub(crate) fn new(limits: Limits) -> Self {
         Self {
             limits,
-            quantum: limits.quantum,
             quorum_rate: 0,
+            own_rates: [u64::MAX; _],
             straggler: None,
             trip: SLACK,
             window: f64::INFINITY,
@@ -201,8 +201,6 @@ impl FlowController {
             batch_due: Duration::ZERO,
             paced_until: Duration::ZERO,
             last_cut: Cut::default(),
-            was_large: false,
-            full_due: Duration::ZERO,
         }
     }
 
@@ -214,8 +212,14 @@ impl FlowController {
         self.limits.link_rate = rate;
     }
 
+    /// Takes the present [`Capacity::rate`] of the leader's own executor.
+    pub(crate) fn set_own_rate(&mut self, rate: u64) {
+        self.own_rates[0] = rate;
+    }
+
     /// Takes in the latest reports of the live replicas, the leader's included.
     pub(crate) fn update(&mut self, reports: &[Report], quorum: usize) {
+        self.own_rates.copy_within(..REPORT_AGE_HEARTBEATS, 1);
         let voters = || reports.iter().filter_map(|it| Some((it.capacity, it.vote_time?)));
         self.quorum_rate =
             best(quorum, voters().map(|(it, _)| Reverse(it.rate))).map_or(0, |it| it.0);
@@ -226,7 +230,7 @@ impl FlowController {
         self.trip = best(quorum, votes).unwrap_or_default() + SLACK;
 
         let limit = |Report { replica, capacity, is_source, .. }: &Report| {
-            let excess = capacity.queue_delay.checked_sub(self.quantum.mul_f64(BEHIND_QUANTA))?;
+            let excess = capacity.queue_delay.checked_sub(self.quantum().mul_f64(BEHIND_QUANTA))?;
             let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
             (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
         };
@@ -238,26 +242,21 @@ impl FlowController {
 
     /// What a block may hold now, or `None` if the pipeline is full.
     pub(crate) fn budget(&self, executor: &Executor) -> Option<Budget> {
-        let (quantum, link_rate) = (self.quantum, self.limits.link_rate);
+        let (quantum, link_rate) = (self.quantum(), self.limits.link_rate);
         // A straggler makes blocks rarer and not smaller, which would slow it further.
         let rate = self.quorum_limit();
         let amount = |time, rate| amount_in(time, rate).max(BLOCK_TRANSFERS_MIN);
         let transfers = amount(quantum, rate.min(executor.rate));
-        let has_room = self.backlog(executor) <= amount(quantum, executor.rate)
+        let has_room = self.backlog(executor) <= amount(quantum * HELD_QUANTA, executor.rate)
             && self.transfers_in_flight < amount(self.trip, rate);
-        let bytes = link_rate.map_or(usize::MAX, |rate| amount_in(quantum, rate).max(1) as usize);
+        let bytes = link_rate
+            .map_or(usize::MAX, |rate| amount_in(quantum * SENDING_QUANTA, rate).max(1) as usize);
         has_room.then_some(Budget { transfers, bytes })
     }
 
     /// When the next block should be cut, unless the last was full.
     pub(crate) fn batch_due(&self) -> Duration {
         self.batch_due
-    }
-
-    /// When the next block should be cut if the last was full. That is at once, except in a run of large
-    /// blocks. Those would queue in the executor, where no member can pass a flood that is just beginning.
-    pub(crate) fn full_due(&self) -> Duration {
-        self.full_due
     }
 
     /// No block may be cut before this.
@@ -267,9 +266,7 @@ impl FlowController {
 
     /// Takes note of a block that was cut. `own_rate` is the mean rate of the leader's executor.
     pub(crate) fn on_cut(&mut self, now: Duration, height: Height, held: Contents, own_rate: u64) {
-        let (Limits { interval, quantum, link_rate }, transfers) = (self.limits, held.transfers);
-        let backlog_share = held.passed_over as f64 / transfers.max(1) as f64;
-        self.quantum = quantum.mul_f64(1.0 - backlog_share / 2.0);
+        let (Limits { interval, link_rate, .. }, transfers) = (self.limits, held.transfers);
         self.transfers_in_flight += transfers;
         let share = transfers as f64 / self.transfers_in_flight.max(1) as f64;
         let before = self.in_flight.back().map_or(now, |block| block.timed_from);
@@ -278,14 +275,15 @@ impl FlowController {
 
         let (rate, _) = self.followers_rate();
         let work = time_for(transfers, rate.min(own_rate));
-        self.batch_due = now + (work * DUTY_DIVISOR).min(self.quantum).max(interval);
-        let is_large =
-            transfers > BLOCK_TRANSFERS_MIN && work.min(self.quantum) > quantum.mul_f64(LARGE_PART);
-        let is_run = mem::replace(&mut self.was_large, is_large) && is_large;
-        self.full_due = if is_run { now + work.min(self.quantum) } else { Duration::ZERO };
+        self.batch_due = now + (work * DUTY_DIVISOR).clamp(interval, self.quantum());
         let sending = link_rate.map_or(Duration::ZERO, |rate| time_for(held.bytes as u64, rate));
         self.last_cut = Cut { at: now, transfers, sending };
         self.paced_until = self.pace();
+    }
+
+    /// A block holds at least what can arrive in one interval.
+    fn quantum(&self) -> Duration {
+        self.limits.quantum.max(self.limits.interval)
     }
 
     /// When the last block's share of time is over, at the present rate.
@@ -330,8 +328,21 @@ impl FlowController {
     }
 
     fn window_in_force(&self) -> f64 {
-        let capacity = amount_in(self.trip, self.quorum_rate) as f64;
+        let capacity = amount_in(self.trip, self.quorum_capacity()) as f64;
         self.window.clamp((KEEPS_UP * capacity).min(WINDOW_MIN), OVERCOMMIT * capacity)
+    }
+
+    /// What a majority of the executors can do with the blocks that are being cut now.
+    ///
+    /// After a step in the load, their reports are still of small blocks, which are mostly overhead. Each will
+    /// save about as much time for a transfer as the leader has since. That is nothing to one that is slow.
+    fn quorum_capacity(&self) -> u64 {
+        let [own, .., before] = self.own_rates;
+        if own <= before || own <= self.quorum_rate {
+            return self.quorum_rate;
+        }
+        let cost = |rate: u64| 1.0 / rate.max(1) as f64;
+        (1.0 / (cost(own) + (cost(self.quorum_rate) - cost(before)).max(0.0))).round() as u64
     }
 
     /// The transfers that the executor holds.

@@ -60,9 +60,9 @@ impl<T> FairQueue<T> {
         Some((item, transfers))
     }
 
-    /// The transfers of the next item.
-    pub(crate) fn next_size(&self) -> Option<u64> {
-        self.items.first_key_value().map(|(_, (_, transfers))| *transfers)
+    /// What [`pop`](Self::pop) would return.
+    pub(crate) fn peek(&self) -> Option<&(T, u64)> {
+        self.items.first_key_value().map(|(_, next)| next)
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -56,33 +56,31 @@ fn transfers(budget: Option<Budget>) -> u64 {
 }
 
 #[test]
-fn the_leaders_executor_holds_two_full_blocks_or_one_that_is_too_large() {
+fn the_leaders_executor_holds_three_full_blocks_or_one_that_is_too_large() {
     let mut controller = controller(LIMITS, |_| {});
-    for (height, size) in [(1, 10_000), (2, 10_000), (3, 10_001)] {
+    for (height, size) in [(1, 10_000), (2, 10_000), (3, 10_000), (4, 20_001)] {
         cut(&mut controller, Duration::ZERO, height, size);
     }
-    assert_eq!(transfers(controller.budget(&executor(1..=1))), 10_000);
-    assert_eq!(controller.budget(&executor(1..=2)), None);
-    assert_eq!(controller.budget(&executor(3..=3)), None);
+    assert_eq!(transfers(controller.budget(&executor(1..=2))), 10_000);
+    assert_eq!(controller.budget(&executor(1..=3)), None);
+    assert_eq!(controller.budget(&executor(4..=4)), None);
 }
 
 #[test]
-fn only_a_run_of_large_blocks_is_held_to_the_pace_of_the_leaders_executor() {
-    let mut controller = controller(LIMITS, |_| {});
-    let sizes = [(5000, 0), (5000, 0), (10_000, 0), (9000, 9), (30_000, 10), (5000, 0)];
-    for (height, (size, due_ms)) in (1..).zip(sizes) {
-        cut(&mut controller, Duration::ZERO, height, size);
-        assert_eq!(controller.full_due(), due_ms * MS);
-    }
-}
-
-#[test]
-fn blocks_shrink_to_half_as_they_fill_with_a_backlog() {
-    let mut controller = controller(LIMITS, |_| {});
-    for (height, passed_over, next) in [(1, 1000, 5000), (2, 500, 7500), (3, 0, 10_000)] {
-        let held = Contents { transfers: 1000, passed_over, bytes: 20_000, ..Contents::default() };
-        controller.on_cut(Duration::ZERO, Height(height), held, RATE);
-        assert_eq!(transfers(controller.budget(&idle())), next);
+fn after_a_step_followers_are_expected_to_save_as_much_as_the_leader_until_they_have_reported() {
+    for (reported, expected) in [(250_000, RATE), (200_000, 500_000), (10_000, 10_309)] {
+        let mut reports = reports();
+        reports.iter_mut().for_each(|report| report.capacity = steady(reported));
+        let mut controller = FlowController::new(LIMITS);
+        let heartbeats = |controller: &mut FlowController| {
+            (0..REPORT_AGE_HEARTBEATS).for_each(|_| controller.update(&reports, 4));
+        };
+        controller.set_own_rate(250_000);
+        heartbeats(&mut controller);
+        controller.set_own_rate(RATE);
+        assert_eq!(controller.quorum_capacity(), expected);
+        heartbeats(&mut controller);
+        assert_eq!(controller.quorum_capacity(), reported);
     }
 }
 
