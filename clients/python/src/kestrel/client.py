@@ -2,21 +2,25 @@
 
 import math
 import threading
+import time
 import uuid
 import weakref
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import Any, Literal, Self
 
 from google.protobuf.message import Message
 
 from . import errors, model
 from .continuity import Continuity, height_of
-from .driver import Driver, M
+from .driver import ROUND_PAUSE_S, Driver, M
 from .events import FeedPage, FoundPayments, feed_page
+from .finality import epoch_of
 from .model import (
     Accept,
     Account,
     BalancePage,
+    Credit,
     Decision,
     FeedEntry,
     LogEntry,
@@ -102,7 +106,7 @@ class Client:
         if math.isnan(deadline_s):
             raise ValueError("a deadline is a number of seconds")
         self.member = own.member
-        self._profile, self._deadline_s = profile, deadline_s
+        self._deadline_s = deadline_s
         self._continuity = Continuity()
         self._driver = Driver(
             profile,
@@ -238,6 +242,19 @@ class Client:
     ) -> list[Decision | errors.KestrelError]:
         """Answers up to 1,024 offers in one round trip, and gives each one's result."""
         return self._send(0, [model.wire_request(0, answer) for answer in answers], None)
+
+    def received(self, payment_id: str | uuid.UUID, payer: int | None = None) -> Credit:
+        """The one payment of this id that the member has received, from the member `payer` or any.
+
+        To give it back, `pay` its `returning(...)` under an id of the return's own.
+        """
+        found = self.find_payments(payment_id, payer=payer, freshness="linearizable")
+        legs = [it for entry in found.entries for it in entry.received if not it.returns]
+        if not legs:
+            raise errors.NotFound(f"this member has received no payment with the id {payment_id}")
+        if len({(it.payer, it.payee) for it in legs}) > 1:
+            raise errors.Invalid(f"several payments have the id {payment_id}: use `find_payments`")
+        return replace(legs[0], amount=sum(it.amount for it in legs))
 
     def _answer(self, answer: Accept | Reject) -> Decision:
         [result] = self.answer_batch([answer])
@@ -391,14 +408,29 @@ class Client:
         self._observe(reply.height)
         return reply
 
+    @property
+    def profile(self) -> Profile:
+        """The profile, with every change of the voters that the client has learned of."""
+        return self._driver.directory.profile
+
+    def _profile_for(self, finality: proof_pb2.Finality) -> Profile:
+        """Fetches any handovers that a proof needs. The replica that is asked may lag a moment."""
+        give_up_at = time.monotonic() + self._deadline_s
+        while self.profile.epoch < epoch_of(finality) and time.monotonic() <= give_up_at:
+            self._driver.directory.learn(
+                lambda it: self._read("Ledger/GetHandovers", it, ledger_pb2.GetHandoversResponse)
+            )
+            if self.profile.epoch < epoch_of(finality):
+                time.sleep(ROUND_PAUSE_S)
+        return self.profile
+
     def receipt(self, place: Place) -> Receipt:
         """The receipt of the request at `place`, checked against the profile's keys."""
         request = ledger_pb2.GetReceiptRequest(
             height=whole(place.height), index=whole(place.position)
         )
-        receipt = Receipt(
-            self._read("Ledger/GetReceipt", request, proof_pb2.Receipt), self._profile
-        )
+        wire = self._read("Ledger/GetReceipt", request, proof_pb2.Receipt)
+        receipt = Receipt(wire, self._profile_for(wire.finality))
         if receipt.place != place:
             raise errors.InvalidProof("the receipt is of another request")
         self._observe(place.height)
@@ -409,7 +441,7 @@ class Client:
         token, told = self._token_for(freshness), self._told
         request = ledger_pb2.GetBalanceProofRequest(account=whole(account), token=token)
         wire = self._read_at(freshness, "Ledger/GetBalanceProof", request, proof_pb2.BalanceProof)
-        proof = BalanceProof(wire, self._profile)
+        proof = BalanceProof(wire, self._profile_for(wire.finality))
         if proof.account.id != account or proof.account.height < height_of(request.token):
             raise errors.InvalidProof("the proof is of another account or an earlier height")
         self._observe(proof.account.height, covers=0 if request.HasField("token") else told)

@@ -89,6 +89,22 @@ async fn money_is_issued_once_and_only_by_the_very_order_that_two_approvers_sign
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_funding_that_is_proposed_and_approved_twice_is_applied_once() -> Result<()> {
+    let cluster = launch(1).await?;
+    for file in ["a.json", "b.json"] {
+        approved(&cluster, "account issue 20 --amount 500 --reference RTGS-1", file)?;
+    }
+    let (first, second) =
+        (run(&cluster, "order submit a.json")?, run(&cluster, "order submit b.json")?);
+    assert_eq!((&second["outcome"], &second["height"]), (&first["outcome"], &first["height"]));
+    assert!(first["note"].is_null() && second["note"].to_string().contains("already decided"));
+    assert!(order(&cluster, "account issue 20 --amount 501 --reference RTGS-1").is_err());
+    order(&cluster, "account issue 20 --amount 500 --reference RTGS-2")?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 1000);
+    Ok(())
+}
+
 /// Proposes a command and has it approved. Returns the client number of the order.
 fn approved(cluster: &Cluster, command: &str, file: &str) -> Result<u64> {
     run(cluster, &format!("{command} --propose {file}"))?;
@@ -406,6 +422,27 @@ async fn an_observer_is_admitted_and_shut_out_only_by_an_approved_order() -> Res
         assert_eq!(is_listed()?, !adds);
         run(&cluster, command)?;
         assert_eq!(is_listed()?, adds);
+    }
+    Ok(())
+}
+
+/// The first key is in the archive's snapshot. The second is at first only in its blocks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_from_the_archive_bears_the_same_signature_as_one_from_a_replica() -> Result<()> {
+    let cluster = launch(1).await?;
+    run(&cluster, "member keys add 1 --as 1 --out new.key")?;
+    let paid =
+        [run(&cluster, &format!("{PAY} --as 1"))?, run(&cluster, &format!("{PAY} --key new.key"))?];
+    run(&cluster, "member keys revoke 1 1 --key new.key")?;
+    for snapshot_seconds in [3600, 0] {
+        run(&cluster, &format!("archive --once --to a --snapshot-seconds {snapshot_seconds}"))?;
+        for answer in &paid {
+            let place = format!("{}:{}", answer["height"], answer["index"]);
+            let archived = run(&cluster, &format!("archive receipt {place} --from a"))?;
+            let live = run(&cluster, &format!("receipt {place} --key new.key"))?;
+            assert!(archived["authorisation"].is_object(), "{archived}");
+            assert_eq!(archived["authorisation"], live["authorisation"]);
+        }
     }
     Ok(())
 }

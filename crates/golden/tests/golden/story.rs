@@ -3,10 +3,10 @@
 
 use anyhow::{Result, bail};
 use kestrel_ledger::{Genesis, Ledger, Options};
-use kestrel_model::{Shape, Traffic, attested_block, block};
+use kestrel_model::{Shape, Traffic, attested_block, block, closing_block, next_roster};
 use kestrel_server::Transcript;
 use kestrel_types::*;
-use kestrel_types::{Epoch, Roster};
+use kestrel_types::{Epoch, Original, Return, ReturnOf, Roster};
 
 use crate::{cases, files, release::Files};
 
@@ -55,6 +55,7 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
             ledger.rollback(parent.height);
         }
     }
+    blocks.push(unready_rosters(ledger.tip().height.next(), &mut ledger));
     let activate =
         Admin::ActivateRules { rules: RulesVersion::TRIAL, without: [ReplicaId(2)].into() };
     let support = Support(vec![Some(RulesSet::KNOWN), Some(RulesSet::KNOWN), None]);
@@ -62,6 +63,21 @@ fn blocks(traffic: &mut Traffic, mut ledger: Ledger) -> Vec<Block> {
     let batch = operators_batch(1000, vec![floor(1), floor(u64::MAX), floor(2), admin(activate)]);
     blocks.push(attested_block(ledger.tip().height.next(), Timestamp(0), &support, &[batch]));
     blocks
+}
+
+/// Executes and returns a block whose rosters cannot close the epoch.
+fn unready_rosters(height: Height, ledger: &mut Ledger) -> Block {
+    let previous =
+        ledger.globals_proof(height.previous()).expect("it is executed").globals.roster.hash;
+    let propose = |id| admin(Admin::SetRoster { roster: next_roster(Epoch(1), previous, &[id]) });
+    let block = closing_block(
+        height,
+        Timestamp(0),
+        &[],
+        &[operators_batch(900, vec![propose(9), propose(0)])],
+    );
+    ledger.execute(std::slice::from_ref(&block));
+    block
 }
 
 fn admin(command: Admin) -> Operation {
@@ -146,7 +162,21 @@ fn bounds(height: Height) -> Block {
         operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));
     }
     let late = Batch { timeline: TimelineId(1), ..operators_batch(0, operations[..1].to_vec()) };
-    block(height, Timestamp(0), &[late, operators_batch(0, operations)])
+    block(height, Timestamp(0), &[late, operators_batch(0, operations), returns(transfer)])
+}
+
+/// Returns of a payment of 1: one that fits, one too many, one of no payment, and one with no evidence.
+fn returns(transfer: Transfer) -> Batch {
+    let of = ReturnOf { payment_id: PaymentId([1; 16]), reason: "AC04".parse().unwrap() };
+    let sent =
+        Operation::from(Return { transfer: transfer.clone(), payer: MemberId::OPERATOR, of });
+    let stated = ["EUR", "USD"]
+        .map(|it| Operation::Transfer(transfer.clone()).in_currency(it.parse().unwrap()));
+    let operations = (20..24).map(|nth| sent.clone().with_id(PaymentId([nth; 16])));
+    let mut batch = operators_batch(100, stated.into_iter().chain(operations).collect());
+    let original = Some(Original { amount: Amount(1), date: Timestamp(0) });
+    batch.annex.originals = [(2, original), (3, original), (4, None)].into();
+    batch
 }
 
 /// More holds that expire together than a block releases, of two members in turn; and more holds

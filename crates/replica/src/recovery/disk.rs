@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use kestrel_types::{BlockId, DiskState, Generations, Record};
+use kestrel_types::{
+    BlockId, DiskState, EpochEntry, Generations, HardState, Record, ReplicaId, ReplicaSet,
+};
 
 use super::protocol::{Local, Protocol};
 use crate::{
@@ -63,12 +65,15 @@ impl Disks {
 
     fn local(&self, log: &Log, cx: &Context<'_>) -> Local {
         Local {
-            id: cx.id(),
-            voters: cx.peers.voters(),
+            id: cx.peers.seat(cx.id()),
+            voters: ReplicaSet::first(cx.peers.voters().len()),
             disk_state: self.disk_state,
             generations: self.generations,
             has_generation: self.has_generation,
-            hard_state: log.hard_state(),
+            hard_state: HardState {
+                voted_for: log.hard_state().voted_for.map(|id| cx.peers.seat(id)),
+                ..log.hard_state()
+            },
             log_end: log.chain().end(),
         }
     }
@@ -101,7 +106,12 @@ impl Disks {
         }
         (self.disk_state, self.has_generation) = (local.disk_state, local.has_generation);
         self.learn(&local.generations, log);
-        log.set_hard_state(local.hard_state);
+        let holder =
+            |seat: ReplicaId| cx.peers.voters().iter().nth(seat.index()).unwrap_or(cx.id());
+        log.set_hard_state(HardState {
+            voted_for: local.hard_state.voted_for.map(holder),
+            ..local.hard_state
+        });
         result
     }
 
@@ -117,6 +127,31 @@ impl Disks {
     pub(crate) fn clear_generations(&mut self, log: &mut Log) {
         *self = Self::new(self.disk_state, Generations::default(), self.last_block);
         log.writer.write(Record::Generations(self.generations));
+    }
+
+    /// The replica leaves its epoch as a trusted one, so whatever its disk had lost has been made good.
+    pub(crate) fn forget_loss(&mut self) {
+        if self.disk_state == DiskState::Stale {
+            self.disk_state = DiskState::Unknown;
+        }
+    }
+
+    /// Makes it count as rebooted, unless it counts as lost.
+    pub(crate) fn void_boot_marker(&mut self, cx: &mut Context<'_>) {
+        cx.command(Command::Log(LogJob::VoidBootMarker));
+        if self.disk_state == DiskState::Current {
+            self.disk_state = DiskState::Unknown;
+        }
+    }
+
+    /// The log has entered an epoch.
+    pub(crate) fn begin_epoch(&mut self, entry: &EpochEntry) {
+        let last_block = Some(self.last_block).filter(|it| *it > entry.generation);
+        *self = Self::new(
+            self.disk_state,
+            Generations::all(entry.generation),
+            last_block.unwrap_or_default(),
+        );
     }
 
     pub(crate) fn on_synced(&mut self, synced: WriteId) {

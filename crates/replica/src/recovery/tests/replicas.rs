@@ -26,7 +26,7 @@ fn config(replicas: usize, id: u8, incarnation: Incarnation) -> Config {
         id: ReplicaId(id),
         incarnation,
         entropy: [id; 32],
-        signer: Box::new(|_| Signature::from_bytes(&[0; 64])),
+        signer: Box::new(|_, _| Some(Signature::from_bytes(&[0; 64]))),
         verifier: Arc::new(Credulous(replicas)),
         supported_rules: RulesSet::RELEASED,
         tuning: Tuning::default(),
@@ -43,7 +43,11 @@ pub(super) struct Machine {
     pub(super) history: Vec<FinalBlock>,
     pub(super) halt: Option<Halt>,
     fetches_hang: bool,
+    /// What a thief does to each block before executing it.
+    pub(super) alter: Option<Box<Alteration>>,
 }
+
+type Alteration = dyn Fn(&mut Block);
 
 impl Machine {
     fn new(id: u8, disk: Recovered) -> Self {
@@ -64,8 +68,18 @@ impl Machine {
         let synced =
             vec![Record::Generations(disk.generations), Record::Timeline(disk.timeline.clone())];
         let replica = Replica::new(config(replicas, id, incarnation), disk, Clock::default());
-        let (sync_time, history, halt) = Default::default();
-        Self { replica, sync_time, unsynced, synced, headers, history, halt, fetches_hang: false }
+        let (sync_time, history, halt, alter) = Default::default();
+        Self {
+            replica,
+            sync_time,
+            unsynced,
+            synced,
+            headers,
+            history,
+            halt,
+            fetches_hang: false,
+            alter,
+        }
     }
 
     /// Replaces the process of an idle replica of three, all of whose blocks are final.
@@ -126,7 +140,8 @@ impl Machine {
         sent
     }
 
-    fn execute(&mut self, block: Block) -> Arc<Executed> {
+    fn execute(&mut self, mut block: Block) -> Arc<Executed> {
+        self.alter.iter().for_each(|alter| alter(&mut block));
         let BlockId { term, height } = block.id;
         self.headers.truncate(height.0 as usize);
         let parent = self.headers[height.0 as usize - 1];
@@ -143,6 +158,7 @@ impl Machine {
             currencies,
             openings,
             events: Vec::new(),
+            close: None,
         })
     }
 
@@ -229,6 +245,7 @@ pub(super) fn disk(disk_state: DiskState) -> Recovered {
     let (hard_state, generations, timeline, final_header, certificate, blocks) = Default::default();
     let (headers, last_block) = Default::default();
     Recovered {
+        epochs: Default::default(),
         disk_state,
         clocks: None,
         withdrawn: Vec::new(),
@@ -421,7 +438,7 @@ fn no_message_of_a_timeline_reaches_a_worker_until_that_timeline_is_on_disk() {
     cluster.tell(0, order(&timeline));
     let [to, from] = [0, 1]
         .map(|id| Endpoint { replica: ReplicaId(id), incarnation: Incarnation(u64::from(id) + 1) });
-    let route = Route { from, to, timeline: timeline.first_term };
+    let route = Route { from, to, timeline: timeline.first_term, epoch: Default::default() };
     for (wait, expected) in [(SECOND / 2, 0), (3 * SECOND, 2)] {
         cluster.run(wait);
         for message in [Message::Archive(Default::default()), Message::Snapshot(Default::default())]
@@ -675,7 +692,7 @@ impl Election {
         });
         let kind = RaftKind::ElectionVote(ElectionVote { candidate: to.replica, end });
         let election_vote = Message::Raft(RaftMessage { term: self.term, kind });
-        let route = Route { from, to, timeline: Term(0) };
+        let route = Route { from, to, timeline: Term(0), epoch: Default::default() };
         self.cluster.tell(self.candidate, Event::Message(route.carry(election_vote)));
     }
 
