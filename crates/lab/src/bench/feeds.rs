@@ -67,7 +67,7 @@ impl Feeds {
             let through = through.clone();
             readers.spawn_on(
                 async move { (member, read(feed, &through).await) },
-                load.runtime(member).handle(),
+                load.runtime().handle(),
             );
         }
         Self { through, readers }

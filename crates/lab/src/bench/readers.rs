@@ -62,7 +62,7 @@ impl Readers {
         let (rate, mut rng) = (args.reads_per_second, Rng::new(args.seed, u64::MAX));
         let freshness =
             if args.linearizable_reads { Freshness::Linearizable } else { Freshness::Session };
-        load.runtime(kestrel_types::MemberId::OPERATOR).spawn(async move {
+        load.runtime().spawn(async move {
             let times_us = (0..).map(|nth| nth * 1_000_000 / rate);
             for due_us in times_us.take_while(|&due_us| due_us < tally.end_us()) {
                 let due = start + Duration::from_micros(due_us);
