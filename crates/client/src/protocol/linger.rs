@@ -2,11 +2,20 @@
 //!
 //! Holding a request back saves a message only if another joins it meanwhile. So a client lingers
 //! only while requests keep coming faster than one for each linger, or when its replica asks.
+//!
+//! It also lingers while its own batches queue in the cluster. A batch costs every replica far more than a
+//! request in it, so small ones would lower the capacity just when that is short, and keep the queue long.
 
 use std::time::{Duration, Instant};
 
 /// How many requests may come too closely together before that is taken for more than chance.
 const CHANCE_REQUESTS: u32 = 8;
+/// An answer that takes longer than this has waited in a queue, on any network.
+const LATE_AFTER: Duration = Duration::from_millis(400);
+/// Messages are then apart by half of that wait, up to this.
+const BACKOFF_MAX: Duration = Duration::from_millis(250);
+/// A message of this many requests would gain little from more.
+const AMPLE_REQUESTS: usize = 64;
 
 pub(crate) struct Linger {
     length: Duration,
@@ -15,19 +24,36 @@ pub(crate) struct Linger {
     /// When the recent requests would all have left, at one for each `length`.
     caught_up_at: Instant,
     until: Instant,
+    /// When the last message left, if it was small.
+    small_sent_at: Option<Instant>,
+    /// How long the last reply took.
+    pub(crate) last_wait: Duration,
 }
 
 impl Linger {
     pub(crate) fn new(now: Instant, length: Duration) -> Self {
-        Self { length, send_interval: Duration::ZERO, caught_up_at: now, until: now }
+        Self {
+            length,
+            send_interval: Duration::ZERO,
+            caught_up_at: now,
+            until: now,
+            small_sent_at: None,
+            last_wait: Duration::ZERO,
+        }
     }
 
-    /// Nothing leaves before this.
-    pub(crate) fn until(&self) -> Instant {
-        self.until
+    /// Nothing leaves before this. The oldest batch that the replica holds was sent at `oldest`.
+    ///
+    /// Only a queue makes both that batch and the last reply late. In an outage the last reply was prompt,
+    /// and after one the oldest batch is young.
+    pub(crate) fn until(&self, oldest: Option<Instant>) -> Instant {
+        let Some((sent_at, oldest)) = self.small_sent_at.zip(oldest) else { return self.until };
+        let wait = sent_at.saturating_duration_since(oldest).min(self.last_wait);
+        self.until.max(sent_at + (wait.saturating_sub(LATE_AFTER) / 2).min(BACKOFF_MAX))
     }
 
     pub(crate) fn sent(&mut self, now: Instant, requests: usize) {
+        self.small_sent_at = (requests < AMPLE_REQUESTS).then_some(now);
         let chance = self.length * CHANCE_REQUESTS;
         let added = self.length.saturating_mul(requests.try_into().unwrap_or(u32::MAX));
         let behind = self.caught_up_at.saturating_duration_since(now).saturating_add(added);
@@ -62,7 +88,25 @@ mod tests {
             now += ms(after_ms);
             linger.send_interval = ms(asked_ms);
             linger.sent(now, requests);
-            assert_eq!(linger.until() - now, ms(wait_ms), "{requests} after {after_ms} ms");
+            assert_eq!(linger.until(None) - now, ms(wait_ms), "{requests} after {after_ms} ms");
+        }
+    }
+
+    #[test]
+    fn small_messages_back_off_only_while_the_oldest_batch_and_the_last_reply_are_both_late() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        for (requests, oldest_ms, last_wait_ms, wait_ms) in [
+            (1, 600, 700, 100),
+            (1, 9000, 9000, 250),
+            (1, 9000, 120, 0),
+            (1, 120, 9000, 0),
+            (AMPLE_REQUESTS, 9000, 9000, 0),
+        ] {
+            let (mut linger, now) = (Linger::new(start, Duration::ZERO), start + ms(oldest_ms));
+            linger.last_wait = ms(last_wait_ms);
+            linger.sent(now, requests);
+            assert_eq!(linger.until(Some(start)) - now, ms(wait_ms));
+            assert_eq!(linger.until(None), now, "nothing waits after a failover");
         }
     }
 }
