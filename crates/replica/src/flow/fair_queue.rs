@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use kestrel_types::{BATCH_REQUESTS_MAX, MemberId};
 
 /// The virtual time that one transfer takes at a weight of one.
@@ -20,7 +22,7 @@ pub(crate) struct FairQueue<T> {
     items: BTreeMap<(u128, u64), (T, u64)>,
     arrivals: u64,
     /// The stamp of each member's newest item.
-    newest: BTreeMap<MemberId, u128>,
+    newest: HashMap<MemberId, u128, FixedState>,
     /// The highest stamp that has left.
     virtual_time: u128,
     /// What that was when the queue was last empty. Nobody is owed anything from before.
