@@ -66,7 +66,7 @@ impl Signers {
     pub(crate) fn prepare_tables(&self, pool: &Pool) {
         if pool.has_threads() {
             let keys = Vec::from_iter(self.known.read().values().map(|signer| signer.key));
-            pool.spawn(|_| Verifier::shared().prepare(keys));
+            pool.spawn(|| Verifier::shared().prepare(keys));
         }
     }
 

@@ -15,8 +15,8 @@ use crate::{
     ArchiveWork, ExecutionWork, Fatal, Options, Schedule, SnapshotWork, Staged, Work, Worker,
 };
 
-/// It looks for new jobs after executing this much.
-const ROUND_BYTES_MAX: usize = 512 << 10;
+/// It looks for new jobs after executing this much. Another thread can decode a block only once it has been seen.
+const ROUND_BYTES_MAX: usize = 32 << 10;
 
 /// Takes a result to the replica from any thread.
 pub type Outlet = Arc<dyn Fn(Event) + Send + Sync>;

@@ -4,12 +4,15 @@
 
 use bytes::Buf;
 use kestrel_api::{Problem, ProblemCode, STREAM_BATCHES_MAX, pb};
-use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use prost::{
+    Message,
+    encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
+};
 use tonic::{
     Status,
     codec::{Codec, DecodeBuf, Decoder},
 };
-use tonic_prost::{ProstDecoder, ProstEncoder};
+use tonic_prost::ProstEncoder;
 
 /// The number of `SubmitRequest.batches`.
 const BATCHES_FIELD: u32 = 1;
@@ -53,7 +56,10 @@ impl Decoder for SubmitCodec {
 
     fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<Self::Item>, Status> {
         check_message(message.chunk())?;
-        ProstDecoder::default().decode(message)
+        // From a slice, because the buffer would update itself after every number.
+        let decoded = pb::SubmitRequest::decode(message.chunk());
+        message.advance(message.remaining());
+        decoded.map(Some).map_err(|error| Status::internal(error.to_string()))
     }
 }
 
@@ -106,7 +112,6 @@ fn fields(mut message: &[u8], number: u32) -> impl Iterator<Item = &[u8]> {
 #[cfg(test)]
 mod tests {
     use pb::request::Operation;
-    use prost::Message;
 
     use super::*;
 

@@ -37,7 +37,7 @@ use crate::{
     },
 };
 
-/// Large messages that may be decoded at once. Each can take fifty times its size meanwhile.
+/// Large messages that may be decoded at once. One in JSON can take fifty times its size meanwhile.
 const LARGE_DECODES_MAX: usize = 2;
 pub(super) const SUBMIT_STREAM: &str = "/kestrel.v1.Ledger/Submit";
 /// What a chunk of a response takes besides its bytes.
