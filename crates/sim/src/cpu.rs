@@ -21,6 +21,8 @@ pub struct Costs {
     pub block: Duration,
     /// Executing one transfer, in a model whose blocks cost in proportion to their size.
     pub execute: Duration,
+    /// Executing one batch besides its transfers, as in checking its signature.
+    pub execute_batch: Duration,
     /// Executing a block of 1,000 transfers in the real ledger, on top of that. See [`Costs::stages`].
     pub ledger: Duration,
     /// Adding one request to the history.
@@ -39,6 +41,7 @@ impl Costs {
         peer_message: us(15),
         block: us(200),
         execute: us(3),
+        execute_batch: Duration::ZERO,
         ledger: Duration::ZERO,
         archive: us(1),
         lookup: us(100),
@@ -46,6 +49,14 @@ impl Costs {
 
     /// The real ledger on a large machine, whose caches are shared (`journal/decisions/execution-roofline.md`).
     pub const LEDGER: Self = Self { execute: Duration::ZERO, ledger: us(500), ..Self::MEASURED };
+
+    /// Every stage as it was measured at a million transfers a second (`journal/decisions/short-blocks.md`).
+    pub const RELEASE: Self = Self {
+        member_message: us(30),
+        request: Duration::from_nanos(160),
+        archive: Duration::from_nanos(200),
+        ..Self::LEDGER
+    };
 
     /// What a block of this many transfers costs the thread that applies it, and those that hash it
     /// meanwhile, beyond what any block does.

@@ -182,6 +182,7 @@ impl Cluster {
         let (transfers, costs) = (transfers.sum::<usize>(), self.setup.costs);
         let (applying, hashing) = costs.stages(transfers);
         let cost = costs.block + site.request_time * transfers as u32 + applying;
+        let cost = cost + costs.execute_batch * executed.body.batches.len() as u32;
         let applied = self.cpus[id].charge(self.now, Thread::Execution, cost);
         let done = self.cpus[id].charge(applied, Thread::Hashing, hashing);
         self.deliver_at(done, id, Event::Executed(executed, Default::default()));

@@ -88,6 +88,43 @@ fn a_file_of_200_000_settles_within_450_ms_and_hardly_delays_the_others() {
     );
 }
 
+/// With this reference a simulated transfer is as long as a real one, so the file is several windows long.
+#[test]
+fn a_file_that_outgrows_its_gateways_window_leaves_room_for_the_others() {
+    const SENDER: u64 = FLOODER - 3;
+    let mut cluster = warm(Setup { costs: Costs::RELEASE, reference_bytes: 11, ..large() }, 60_000);
+    let start = cluster.now;
+    cluster.pay(SENDER, 200_000);
+    let others = p99_under(&mut cluster, 250 * MS, |it| it.offer(60_000), |it| it.member != SENDER);
+    let own = cluster.payments.iter().filter(|it| it.member == SENDER && it.due_at == start);
+    assert_within(own.map(|it| it.latency.unwrap()).max().unwrap(), 0..=270);
+    assert_within(others, 0..=135);
+}
+
+/// The members would send over 10,000 batches a second, and the executors take 5,000.
+#[test]
+fn batches_grow_when_small_ones_would_overload_the_executors() {
+    let costs = Costs { execute_batch: MS / 5, ..Costs::RELEASE };
+    let mut cluster = warm(Setup { costs, members: 14, ..large() }, 60_000);
+    cluster.run(5000 * MS, |it| it.offer(60_000));
+    let period = cluster.now..cluster.now + 3000 * MS;
+    cluster.run(5000 * MS, |it| it.offer(60_000));
+    println!("{}", cluster.goodput(4000 * MS, |_| true));
+    assert_within(cluster.worst_p99(|it| period.contains(&it.due_at)), 0..=1500);
+    assert_eq!(cluster.failovers(), 0);
+}
+
+#[test]
+fn a_step_to_a_million_a_second_stays_near_the_floor_of_every_network() {
+    for delays in networks() {
+        let floor = delays.floor(7).wait.as_millis();
+        let mut cluster = warm(Setup { delays, costs: Costs::RELEASE, ..large() }, 15_000);
+        let p99 = p99_under(&mut cluster, 600 * MS, |it| it.offer(1_000_000), |_| true);
+        // Windows open more slowly on a wider network.
+        assert_within(p99, 0..=floor + floor / 6 + 15);
+    }
+}
+
 #[test]
 fn the_others_do_not_notice_how_many_members_flood() {
     // On two cores a flooder's gateway has less left for execution than the others, and the rate
