@@ -101,16 +101,17 @@ fn a_file_that_outgrows_its_gateways_window_leaves_room_for_the_others() {
     assert_within(others, 0..=135);
 }
 
-/// The members would send over 10,000 batches a second, and the executors take 5,000.
+/// The members would send over 10,000 batches a second, and the executors take 5,000. They are alike, so all
+/// have a queue. A member below its fair share has none, and goes on sending small batches.
 #[test]
 fn batches_grow_when_small_ones_would_overload_the_executors() {
     let costs = Costs { execute_batch: MS / 5, ..Costs::RELEASE };
-    let mut cluster = warm(Setup { costs, members: 14, ..large() }, 60_000);
-    cluster.run(5000 * MS, |it| it.offer(60_000));
-    let period = cluster.now..cluster.now + 3000 * MS;
-    cluster.run(5000 * MS, |it| it.offer(60_000));
-    println!("{}", cluster.goodput(4000 * MS, |_| true));
-    assert_within(cluster.worst_p99(|it| period.contains(&it.due_at)), 0..=1500);
+    let mut cluster = warm(Setup { costs, members: 21, ..large() }, 1000);
+    let load = |cluster: &mut Cluster| (1..=21).for_each(|member| cluster.offer_from(member, 1000));
+    cluster.run(6000 * MS, load);
+    let period = cluster.now..cluster.now + 6000 * MS;
+    cluster.run(9000 * MS, load);
+    assert_within(cluster.worst_p99(|it| period.contains(&it.due_at)), 0..=2500);
     assert_eq!(cluster.failovers(), 0);
 }
 
