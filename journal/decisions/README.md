@@ -68,6 +68,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
 | [The roster, and the plan for changing the voters](roster.md) | One `Roster` names the replicas, the ledger commits to it, and every certificate names its epoch. The voters cannot be changed yet. They will be changed by closing an epoch, which a model has checked, and this page lists what remains to build. |
 | [What the operator sees of an attack](seeing-abuse.md) | Latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest. |
+| [Short blocks under any load](short-blocks.md) | A block holds 4 ms of execution, and the leader's executor holds three blocks. |
 | [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution. |
 | [The simulator](simulator.md) | Our own event queue, with the truth taken from the signers, and planted bugs to show its strength. |
 | [Spreading batches past the leader's link](spreading.md) | A busy gateway sends the followers copies of what it forwards, named by their hash, and appends leave those bytes out. Other followers carry what its link cannot. Logs hold whole blocks. |
