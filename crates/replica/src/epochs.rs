@@ -16,8 +16,8 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Epoch, EpochEntry, Handover, Readiness, Ready, ReplicaId, ReplicaKey, ReplicaSet, Tenure,
-    Timeline, Transition, Verifier,
+    Epoch, EpochEntry, Handover, Incarnation, Readiness, Ready, ReplicaId, ReplicaKey, ReplicaMap,
+    ReplicaSet, Tenure, Timeline, Transition, Verifier,
 };
 
 use crate::{
@@ -48,6 +48,8 @@ pub(crate) struct Epochs {
     pub(crate) entering: Option<Entering>,
     /// The last record of entry that this process has written, and when.
     pub(crate) entered: Option<(EpochEntry, Duration)>,
+    /// The last life in which each replica was a peer, as of the last handover.
+    pub(crate) former_peers: ReplicaMap<Incarnation>,
     /// Messages from voters that have entered sooner, and when each arrived.
     early: VecDeque<(Duration, Envelope)>,
     early_bytes: u64,
@@ -84,6 +86,7 @@ impl Epochs {
             has_new_keys: false,
             is_proving: false,
             entered: None,
+            former_peers: ReplicaMap::default(),
             early: VecDeque::new(),
             early_bytes: 0,
         }

@@ -42,7 +42,9 @@ pub(crate) struct MemoryCheck {
     saved: Option<(Clocks, Duration)>,
     /// When this process sent its latest heartbeats, in order.
     sent: VecDeque<Duration>,
-    /// By id, for the peer's present incarnation.
+    voters: ReplicaSet,
+    /// By id, for the last incarnation that was a peer. Former voters stay, since they may have forgotten
+    /// that they were released.
     peers: ReplicaMap<Peer>,
     doubt: Option<Doubt>,
 }
@@ -93,12 +95,14 @@ impl Peer {
 impl MemoryCheck {
     pub(crate) fn new(clocks: Clocks, voters: ReplicaSet) -> Self {
         let peers = voters.map(|_| Peer::default());
-        Self { clocks, saved: None, sent: VecDeque::new(), peers, doubt: None }
+        Self { clocks, saved: None, sent: VecDeque::new(), voters, peers, doubt: None }
     }
 
-    /// What it remembers of those who stay is still evidence against them.
+    /// What it remembers of its peers is still evidence against them.
     pub(crate) fn set_voters(&mut self, voters: ReplicaSet) {
-        self.peers = voters.map(|id| self.peers.remove(id).unwrap_or_default());
+        let all = voters.iter().fold(self.peers.ids(), ReplicaSet::with);
+        (self.voters, self.peers) =
+            (voters, all.map(|id| self.peers.remove(id).unwrap_or_default()));
         if let Some(doubt) = &mut self.doubt {
             doubt.agrees = voters.map(|id| *doubt.agrees.get(id)?);
         }
@@ -137,15 +141,17 @@ impl MemoryCheck {
         message: &Message,
         clock: Clock,
     ) -> Option<Box<Greeting>> {
-        let peer = &self.peers[to];
+        let peer = self.peers.get(to)?;
         let is_challenged = peer.is_silent(clock.monotonic) || !peer.has_answered();
-        (is_challenged || matches!(message, Message::Heartbeat(_))).then(|| {
-            Box::new(Greeting {
-                heard: peer.heard.map(|(sent, _)| sent),
-                own_clock: self.clocks.own(clock.raw),
-                your_clock: self.clocks.least(to, clock.raw),
-            })
-        })
+        (is_challenged || matches!(message, Message::Heartbeat(_) | Message::Handovers(_))).then(
+            || {
+                Box::new(Greeting {
+                    heard: peer.heard.map(|(sent, _)| sent),
+                    own_clock: self.clocks.own(clock.raw),
+                    your_clock: self.clocks.least(to, clock.raw),
+                })
+            },
+        )
     }
 
     /// Checks a message whose ends are both current. Returns it, unless it is dropped or held back.
@@ -235,7 +241,13 @@ impl MemoryCheck {
         Ok(())
     }
 
-    fn check(
+    /// Whether a peer has accused it of having lost time.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    /// Compares what a replica remembers of this process with its own memory.
+    pub(crate) fn check(
         &mut self,
         from: ReplicaId,
         greeting: &Greeting,
@@ -245,12 +257,13 @@ impl MemoryCheck {
             return Err(Restored::Heartbeat(from));
         }
         let own = self.clocks.own(clock.raw);
-        let Some(least) = greeting.your_clock.filter(|it| it.series == own.series) else {
+        let Some(least) =
+            greeting.your_clock.filter(|it| it.series == own.series && self.voters.contains(from))
+        else {
             return Ok(());
         };
         if let Some(lost) = own.lost_against(least) {
-            let new =
-                || Doubt { since: clock.monotonic, lost, agrees: self.peers.ids().map(|_| None) };
+            let new = || Doubt { since: clock.monotonic, lost, agrees: self.voters.map(|_| None) };
             self.doubt.get_or_insert_with(new).agrees[from] = Some(false);
         } else if let Some(doubt) =
             self.doubt.as_mut().filter(|it| greeting.heard >= Some(it.since))

@@ -71,7 +71,8 @@ impl Replica {
             Message::Handovers(_) => route.epoch < newest,
             _ => false,
         };
-        if is_asked {
+        let me = self.shell.peers.me().replica;
+        if is_asked && (route.epoch > newest || self.epochs.voters_from(route.epoch).contains(me)) {
             let answer = Message::Handovers(self.epochs.after(route.epoch));
             let back = self.shell.peers.route_to(route.from);
             self.shell.commands.push(Command::Send(back.carry(answer)));
@@ -106,29 +107,39 @@ impl Replica {
         None
     }
 
-    /// A machine that was restored with its memory must find that out while it is still a voter.
-    fn on_handovers(&mut self, envelope: Envelope) {
-        let (route, peers) = (envelope.route, &self.shell.peers);
-        let admitted = if peers.is_current(route) && !self.is_observer_link(route.from.replica) {
-            self.memory.admit(envelope, peers.stretch(), self.shell.clock)
-        } else {
-            Ok(Some(envelope))
-        };
-        match admitted {
-            Ok(Some(Envelope { message: Message::Handovers(all), .. })) => {
-                self.learn_handovers(all)
-            }
-            Ok(_) => {}
-            Err(evidence) => self.halt(Halt::Restored(evidence)),
+    /// A machine that was restored with its memory must find that out before it enters an epoch again. Its
+    /// peers send it no heartbeats of the old epoch, so their evidence comes with the handovers.
+    fn on_handovers(&mut self, Envelope { route, message, greeting, .. }: Envelope) {
+        let (from, is_for_this_life) = (route.from.replica, route.to == self.shell.peers.me());
+        if let Some(greeting) = greeting
+            .filter(|_| is_for_this_life && self.epochs.voters_from(Epoch::FIRST).contains(from))
+            && let Err(evidence) = self.memory.check(from, &greeting, self.shell.clock)
+        {
+            return self.halt(Halt::Restored(evidence));
+        }
+        if let Message::Handovers(all) = message
+            && !self.memory.is_in_doubt()
+        {
+            self.learn_handovers(all, Some(from));
         }
     }
 
     /// Takes those that continue the known ones in this timeline. A disk without a block may have yet to
-    /// follow the cluster into a later one.
-    pub(super) fn learn_handovers(&mut self, transitions: impl IntoIterator<Item = Transition>) {
+    /// follow the cluster into a later one. No signature covers who is named, so that is believed only `from`
+    /// a voter, or without a sender.
+    pub(super) fn learn_handovers(
+        &mut self,
+        transitions: impl IntoIterator<Item = Transition>,
+        from: Option<ReplicaId>,
+    ) {
         let (before, now) = (self.epochs.newest(), self.shell.clock.monotonic);
         let was_serving = self.mode.is_trusted() && self.standing() == Standing::Active;
-        for transition in transitions {
+        for mut transition in transitions {
+            let voters =
+                [self.epochs.voters_from(self.log.epoch()), transition.handover.roster.voters()];
+            if from.is_some_and(|id| !voters.iter().any(|it| it.contains(id))) {
+                transition.readiness = Readiness::default();
+            }
             let (timeline, finality) =
                 (self.shell.peers.timeline(), transition.handover.finality());
             let is_later = finality.certificate.claim.block.term.timeline() > timeline.first_term;
@@ -182,7 +193,12 @@ impl Replica {
         self.certifier.set_verifier(self.epochs.verifier().clone());
         self.recency.forget_survey();
         self.gateway.forwarder.forget_target();
-        self.shell.peers.others().for_each(|peer| self.assembler.forget(peer));
+        for Route { to, .. } in
+            self.shell.peers.others().filter_map(|id| self.shell.peers.route(id))
+        {
+            self.assembler.forget(to.replica);
+            self.epochs.former_peers.insert(to.replica, to.incarnation);
+        }
         (self.spreader, self.leader, self.farthest) = (Spreader::default(), None, None);
         self.choose_peers();
         if self.is_voter() != was_voter {
@@ -244,7 +260,7 @@ impl Replica {
                 Handover::new(closing.header, proof, certificate, closing.next_roster()?.clone());
             Some(Transition { handover, readiness: *closing.body.readiness.clone()? })
         });
-        self.learn_handovers(transition);
+        self.learn_handovers(transition, None);
     }
 
     /// Enters each epoch whose closing block is final here, in order.

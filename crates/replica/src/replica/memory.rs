@@ -5,7 +5,7 @@ use kestrel_types::Block;
 use super::Replica;
 use crate::{
     interface::{Command, Halt, LogJob},
-    message::Envelope,
+    message::{Envelope, Message},
 };
 
 impl Replica {
@@ -30,9 +30,14 @@ impl Replica {
 
     /// Adds the greeting to a message that needs one.
     pub(super) fn greet(&self, Envelope { route, message, greeting, .. }: &mut Envelope) {
-        if self.mode.observer().is_none()
-            && self.shell.peers.route(route.to.replica) == Some(*route)
-        {
+        let (to, present) = (route.to, self.shell.peers.route(route.to.replica));
+        let was_peer =
+            present.is_none() && self.epochs.former_peers.get(to.replica) == Some(&to.incarnation);
+        let needs_greeting = match message {
+            Message::Handovers(_) => present == Some(*route) || was_peer,
+            _ => present == Some(*route) && self.mode.observer().is_none(),
+        };
+        if needs_greeting {
             *greeting = self.memory.greeting(route.to.replica, message, self.shell.clock);
         }
     }

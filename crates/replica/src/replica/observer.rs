@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{DateStatus, DiskState, ReplicaId, ReplicaRole};
+use kestrel_types::{BlockId, DateStatus, DiskState, ReplicaId, ReplicaRole};
 
 use super::Replica;
 use crate::{
@@ -124,7 +124,12 @@ impl Replica {
         }
         let last = self.disks.stranded(&self.log).unwrap_or(self.log.chain().end());
         let is_blank = self.log.is_at_genesis() && last == self.log.chain().end();
-        if !is_blank && !timeline.admits(last.max(self.certifier.certified())) {
+        // A handover's certificate may be of a later term than its block, and is known before that is held.
+        let is_held = |it: &BlockId| {
+            self.epochs.known().iter().all(|known| known.handover.header.height != it.height)
+        };
+        let certified = Some(self.certifier.certified()).filter(is_held).unwrap_or_default();
+        if !is_blank && !timeline.admits(last.max(certified)) {
             return self.halt(Halt::LeftOut);
         }
         cx.notice(Notice::EnteredTimeline(timeline.first_term));
