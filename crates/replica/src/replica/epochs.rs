@@ -82,6 +82,12 @@ impl Replica {
         let closing = self.epochs.closing(route.epoch).map(|it| it.handover.header.height);
         match (&mut envelope.message, closing) {
             (Message::Handovers(_), _) => self.on_handovers(envelope),
+            // These would be dropped, and a newcomer whose pull must time out holds up the first election.
+            (Message::Pull(..) | Message::FinalBlocks(_), _)
+                if self.epochs.entering.is_some() && !self.log.writer.is_timeline_synced() =>
+            {
+                self.epochs.hold(envelope, now);
+            }
             (Message::Heartbeat(heartbeat), Some(_))
                 if is_between_voters && !self.is_between_epochs() =>
             {
@@ -275,6 +281,7 @@ impl Replica {
             let keys = self.epochs.verifier();
             self.shell.commands.push(Command::Archive(ArchiveJob::Keys(keys.clone())));
             self.shell.commands.push(Command::Snapshot(SnapshotJob::Keys(keys.clone())));
+            self.take_early_messages();
         }
     }
 
@@ -350,6 +357,11 @@ impl Replica {
         if let Some((voter, candidate)) = self.mode.voter_mut().zip(candidate) {
             voter.open_epoch(candidate, &mut self.log, &mut self.shell.context());
         }
+        self.take_early_messages();
+    }
+
+    /// Those that are still early are kept again.
+    fn take_early_messages(&mut self) {
         for envelope in self.epochs.release(self.shell.clock.monotonic) {
             if !self.is_halted {
                 self.receive(envelope);
