@@ -1,5 +1,6 @@
 //! Lookups in the history: blocks, requests, statements and feeds.
 
+pub(super) mod by_member;
 pub(super) mod cache;
 mod days;
 pub(super) mod feed;
