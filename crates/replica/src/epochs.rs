@@ -42,7 +42,7 @@ pub(crate) struct Epochs {
     pub(crate) next_key: Option<ReplicaKey>,
     /// Whether the workers have yet to be given that verifier.
     pub(crate) has_new_keys: bool,
-    /// Whether execution has been asked for the rest of the next handover.
+    /// Whether execution has been asked since the last tick for the rest of the next handover.
     pub(crate) is_proving: bool,
     /// Set from learning of an epoch until the record of entering it is synced.
     pub(crate) entering: Option<Entering>,

@@ -135,6 +135,12 @@ impl LedgerClock {
         self.gaps.set_majority(voters.quorum());
     }
 
+    /// Notes the raw clock of a replica that is no fellow voter. Should it become one, it can then bear out
+    /// a gap at once.
+    pub(crate) fn note_reading(&mut self, of: ReplicaId, raw_ms: u64, clock: Clock) {
+        self.gaps.note((of, Duration::from_millis(raw_ms)), clock.raw);
+    }
+
     /// Must come before any other use of this reading of the clock. While most machines are starved, gaps
     /// that are longer by `stretch` are usual, and are not doubted.
     pub(crate) fn read(&mut self, clock: Clock, stretch: Duration) {

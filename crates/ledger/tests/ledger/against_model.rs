@@ -95,6 +95,7 @@ fn the_traffic_meets_every_rule() {
             seen.extend(&executed.effects);
         }
     }
+    seen.extend(crate::epochs::effects_of_unready_rosters());
     // These need millions of rows, 90 days (see `returns`), the first rules or a mass expiry (see `offers`), or are only told by gateways.
     let refusals = Refusal::ALL.iter().filter(|it| {
         !matches!(

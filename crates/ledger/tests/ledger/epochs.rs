@@ -34,6 +34,13 @@ fn effect(refusal: Option<Refusal>) -> Effect {
     Effect::Recorded(refusal.map_or(Outcome::Settled, Outcome::Refused))
 }
 
+/// Random traffic has no leader to attest who is ready.
+pub(crate) fn effects_of_unready_rosters() -> Vec<Effect> {
+    let (_, mut ledger, mut model) = start(0, SMALL, 1);
+    let rosters = [0, 9].map(|id| next_roster(Epoch(1), Digest::default(), &[id]));
+    execute(&mut ledger, &mut model, &proposal(1, &[], &rosters)).effects
+}
+
 #[test]
 fn an_epoch_closes_only_onto_a_ready_majority_and_ready_newcomers() {
     for (epoch, voters, ready, refusal) in [

@@ -51,6 +51,12 @@ impl Gaps {
         }
     }
 
+    pub(super) fn note(&mut self, (from, theirs): (ReplicaId, Duration), now: Duration) {
+        if self.open.is_none() {
+            self.readings.insert(from, (theirs, now));
+        }
+    }
+
     /// Takes what a peer's clock said, at most `delay` ago if that is known. Returns whether this closes
     /// a gap that a majority's clocks do not bear out.
     pub(super) fn hear(
@@ -60,7 +66,7 @@ impl Gaps {
         now: Duration,
     ) -> bool {
         let Some(gap) = &mut self.open else {
-            self.readings.insert(from, (theirs, now));
+            self.note((from, theirs), now);
             return false;
         };
         let fresh_delay = delay.filter(|delay| gap.ended_at + *delay <= now);

@@ -18,7 +18,7 @@ use kestrel_types::{Height, ReplicaId};
 pub(crate) use self::surveyors::Surveyors;
 use crate::{
     context::Context,
-    interface::WriteId,
+    interface::{Clock, WriteId},
     log::Chain,
     message::{Heartbeat, Survey},
 };
@@ -69,13 +69,22 @@ impl Observer {
     }
 
     /// Begins a survey, and says whether every peer gets it or only the source.
-    pub(crate) fn survey(&mut self, now: Duration) -> (Survey, bool) {
+    pub(crate) fn survey(&mut self, Clock { monotonic: now, raw, .. }: Clock) -> (Survey, bool) {
         while self.surveys.pop_front_if(|(sent, _)| *sent + RECENT_FOR <= now).is_some() {}
         self.surveys.push_back((now, None));
         let is_round = self.until_round == 0;
         self.until_round = if is_round { SURVEYS_PER_ROUND } else { self.until_round } - 1;
         let (wants_block_above, wants_seal) = (self.wants_block_above, self.wants_seal.take());
-        (Survey { sent: now, wants_block_above, wants_seal, ready: None }, is_round)
+        (
+            Survey {
+                sent: now,
+                raw_ms: raw.as_millis() as u64,
+                wants_block_above,
+                wants_seal,
+                ready: None,
+            },
+            is_round,
+        )
     }
 
     /// Takes note of the survey that a heartbeat confirms. Returns when that was sent, and how far a read

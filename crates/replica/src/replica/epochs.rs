@@ -259,7 +259,6 @@ impl Replica {
     }
 
     pub(super) fn on_globals_proved(&mut self, proof: &GlobalsProof) {
-        self.epochs.is_proving = false;
         let transition = self.log.chain().closing().and_then(|closing| {
             let certificate = self.certifier.certificate_of(&closing.header)?.clone();
             let handover =

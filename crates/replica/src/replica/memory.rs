@@ -31,14 +31,15 @@ impl Replica {
     /// Adds the greeting to a message that needs one.
     pub(super) fn greet(&self, Envelope { route, message, greeting, .. }: &mut Envelope) {
         let (to, present) = (route.to, self.shell.peers.route(route.to.replica));
+        let is_peer = present == Some(*route);
+        if matches!(message, Message::Handovers(_)) || is_peer && self.mode.observer().is_none() {
+            *greeting = self.memory.greeting(to.replica, message, self.shell.clock);
+        }
+        // A machine's clock outlives its processes, but a heartbeat is evidence only against its sender.
         let was_peer =
             present.is_none() && self.epochs.former_peers.get(to.replica) == Some(&to.incarnation);
-        let needs_greeting = match message {
-            Message::Handovers(_) => present == Some(*route) || was_peer,
-            _ => present == Some(*route) && self.mode.observer().is_none(),
-        };
-        if needs_greeting {
-            *greeting = self.memory.greeting(route.to.replica, message, self.shell.clock);
+        if let Some(greeting) = greeting.as_mut().filter(|_| !is_peer && !was_peer) {
+            greeting.heard = None;
         }
     }
 

@@ -28,26 +28,28 @@ impl Replica {
         self.mode.observer().is_some() || !self.shell.peers.voters().contains(peer)
     }
 
+    /// Takes a message from a process that is no peer. It can only ask, or answer a worker.
+    pub(super) fn on_strangers_message(&mut self, Envelope { route, message, .. }: Envelope) {
+        let back = self.shell.peers.route_to(route.from);
+        let is_for_this_life = (route.to, route.timeline) == (back.from, back.timeline);
+        match message {
+            Message::Hello(challenge) => {
+                self.to_observers.push(back.carry(Message::Welcome(challenge)));
+            }
+            Message::Pull(..) | Message::Archive(_) | Message::Snapshot(_)
+                if is_for_this_life && self.log.writer.is_timeline_synced() =>
+            {
+                self.dispatch(route, message);
+            }
+            _ => {}
+        }
+    }
+
     /// Takes a message that has an observer at one end.
     pub(super) fn on_observer_message(&mut self, envelope: Envelope) {
-        let (route, peers) = (envelope.route, &self.shell.peers);
-        let back = peers.route_to(route.from);
-        let is_for_this_life = (route.to, route.timeline) == (back.from, back.timeline);
-        let is_synced = self.log.writer.is_timeline_synced();
-        if !peers.contains(route.from.replica) {
-            match envelope.message {
-                Message::Hello(challenge) => {
-                    self.to_observers.push(back.carry(Message::Welcome(challenge)));
-                }
-
-                message @ (Message::Pull(..) | Message::Archive(_) | Message::Snapshot(_))
-                    if is_for_this_life && is_synced =>
-                {
-                    self.dispatch(route, message);
-                }
-                _ => {}
-            }
-            return;
+        let (route, is_synced) = (envelope.route, self.log.writer.is_timeline_synced());
+        if !self.shell.peers.contains(route.from.replica) {
+            return self.on_strangers_message(envelope);
         }
         match self.shell.peers.screen(envelope, &mut self.shell.commands) {
             Screened::Current(Envelope { message, .. }) if is_synced => match message {
@@ -68,7 +70,8 @@ impl Replica {
     }
 
     pub(super) fn on_survey(&mut self, route: Route, survey: Survey) {
-        let Survey { sent, wants_block_above, wants_seal, ready } = survey;
+        let Survey { sent, raw_ms, wants_block_above, wants_seal, ready } = survey;
+        self.ledger_clock.note_reading(route.from.replica, raw_ms, self.shell.clock);
         let back = self.shell.peers.route_to(route.from);
         wants_seal.into_iter().for_each(|at_least| self.on_want_seal(at_least));
         let (now, header) = (self.shell.clock.monotonic, self.log.chain().final_header());
@@ -102,6 +105,7 @@ impl Replica {
 
     fn on_answer(&mut self, from: ReplicaId, heartbeat: Heartbeat) {
         let now = self.shell.clock.monotonic;
+        self.ledger_clock.note_reading(from, heartbeat.time.raw_ms, self.shell.clock);
         if heartbeat.is_answer
             && !self.is_between_epochs()
             && let Mode::Observing(observer, _) = &mut self.mode
@@ -192,7 +196,7 @@ impl Replica {
         };
         peers.review(now);
         peers.set_source(source);
-        let (survey, is_for_all) = observer.survey(now);
+        let (survey, is_for_all) = observer.survey(self.shell.clock);
         for peer in peers.others().filter(|id| is_for_all || source == Some(*id)) {
             let mut survey = Survey { ready: ready.clone(), ..survey };
             if source != Some(peer) {

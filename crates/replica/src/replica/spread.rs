@@ -1,6 +1,6 @@
 //! Wires in the [spreading](crate::spread) of batches.
 
-use kestrel_types::ReplicaId;
+use kestrel_types::{Epoch, ReplicaId};
 
 use super::Replica;
 use crate::message::{Envelope, Forward, Message};
@@ -11,6 +11,14 @@ impl Replica {
         let Some(envelope) = self.screen_epoch(envelope) else { return };
         if let Message::Survey(survey) = envelope.message {
             return self.on_survey(envelope.route, survey);
+        }
+        // A newcomer pulls the closing block before the voters have challenged it as one of their own.
+        let (route, peers) = (envelope.route, &self.shell.peers);
+        if matches!(envelope.message, Message::Pull(..))
+            && self.epochs.newest() > Epoch::FIRST
+            && peers.route(route.from.replica).is_none()
+        {
+            return self.on_strangers_message(envelope);
         }
         if self.is_observer_link(envelope.route.from.replica) {
             return self.on_observer_message(envelope);

@@ -78,7 +78,7 @@ fn a_change_of_the_voters_works_with_three_dead() {
 
 /// Voters that are new to each other first exchange their incarnations and check each other's memory.
 #[test]
-fn a_change_to_a_majority_of_newcomers_takes_a_few_round_trips_more() {
+fn a_change_to_a_majority_of_newcomers_meets_the_same_target() {
     let stalls = [&ALL[..], &[2, 3, 4]].map(|next| stall(3, &[], next));
-    assert!(stalls.iter().all(|it| *it <= 700 * MS), "{stalls:?}");
+    assert!(stalls.iter().all(|it| *it <= 250 * MS), "{stalls:?}");
 }
