@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use kestrel_types::{BATCH_REQUESTS_MAX, MemberId};
 
 /// The virtual time that one transfer takes at a weight of one.
@@ -20,7 +22,7 @@ pub(crate) struct FairQueue<T> {
     items: BTreeMap<(u128, u64), (T, u64)>,
     arrivals: u64,
     /// The stamp of each member's newest item.
-    newest: BTreeMap<MemberId, u128>,
+    newest: HashMap<MemberId, u128, FixedState>,
     /// The highest stamp that has left.
     virtual_time: u128,
     /// What that was when the queue was last empty. Nobody is owed anything from before.
@@ -60,9 +62,9 @@ impl<T> FairQueue<T> {
         Some((item, transfers))
     }
 
-    /// The transfers of the next item.
-    pub(crate) fn next_size(&self) -> Option<u64> {
-        self.items.first_key_value().map(|(_, (_, transfers))| *transfers)
+    /// What [`pop`](Self::pop) would return.
+    pub(crate) fn peek(&self) -> Option<&(T, u64)> {
+        self.items.first_key_value().map(|(_, next)| next)
     }
 
     pub(crate) fn is_empty(&self) -> bool {
