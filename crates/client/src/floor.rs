@@ -29,7 +29,7 @@ pub struct Retention {
 impl Client {
     /// The retention of the replica that answers.
     pub async fn retention(&self) -> Result<Retention, Error> {
-        let request = pb::GetStatusRequest {};
+        let request = pb::GetStatusRequest::default();
         let status =
             self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
         Ok(Retention {

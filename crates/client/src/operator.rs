@@ -158,13 +158,21 @@ impl Client {
         Ok(ready.ids().map(|id| ready[id].key.clone()))
     }
 
+    /// The observers to whose peer port the replica that answers cannot connect.
+    pub async fn unreachable_observers(&self) -> Result<Vec<ReplicaId>, Error> {
+        let request = pb::GetStatusRequest { dial_observers: true };
+        let status =
+            self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
+        Ok(status.unreachable_observers.iter().map(|id| ReplicaId(*id as u8)).collect())
+    }
+
     /// Whether the replica that answers has its whole history.
     pub async fn has_whole_history(&self) -> Result<bool, Error> {
         Ok(self.replica_status().await?.history_missing_blocks == 0)
     }
 
     async fn replica_status(&self) -> Result<pb::ReplicaStatus, Error> {
-        let request = pb::GetStatusRequest {};
+        let request = pb::GetStatusRequest::default();
         self.call(request, |to, it| async { operator(to).get_status(it).await }).await
     }
 

@@ -73,8 +73,9 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         )?;
     }
     let _lock = DirectoryLock::take(&layout.0)?;
+    let founders = kestrel_client::Profile::load(layout.profile())?.replicas.len();
     let configs: Result<Vec<_>, _> =
-        layout.configs().map(|path| Config::load(&path, &[])).collect();
+        layout.configs().take(founders).map(|path| Config::load(&path, &[])).collect();
     let configs = configs?;
     configs.iter().try_for_each(crate::old_files::refuse_old_files)?;
     let mut network = Network::new(&configs, args.wan)?;

@@ -20,8 +20,8 @@ use super::{
 
 const TIMEOUT_S: u32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A voter that has not said in this time whether it has its history is taken to be down.
-const ANSWER_MAX: Duration = Duration::from_secs(3);
+/// A replica that has not answered in this time is taken to be down.
+const ANSWER_MAX: Duration = Duration::from_secs(4);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -212,6 +212,11 @@ impl Change {
                 let ready = ready(&current.session).await?;
                 obstacles.extend(unready(&before, &roster, &ready, &self.without));
                 obstacles.extend(self.still_heard(&before, &ready));
+                if obstacles.is_empty() && !self.promote.is_empty() {
+                    let asked = roster.voters().iter().filter(|id| ready.get(*id).is_some());
+                    let answers = join_all(asked.map(|id| self.out_of_reach(current, id))).await;
+                    obstacles.extend(answers.into_iter().flatten());
+                }
             }
             Ok(obstacles)
         };
@@ -272,6 +277,25 @@ impl Change {
             format!(
                 "the cluster still hears {}: use --release, or cut that off first",
                 name_replicas(&live)
+            )
+        })
+    }
+
+    /// What keeps one of the next voters from the new ones. An observer has only ever dialed out.
+    async fn out_of_reach(&self, current: &Current, from: ReplicaId) -> Option<String> {
+        let replica = current.session.client.pinned(from);
+        let Ok(Ok(mut unreachable)) = timeout(ANSWER_MAX, replica.unreachable_observers()).await
+        else {
+            return self.promote.contains(&from).then(|| {
+                let address = &current.roster.replicas[from].client_address;
+                format!("replica {from} does not answer at {address}, where members would dial it")
+            });
+        };
+        unreachable.retain(|id| self.promote.contains(id));
+        (!unreachable.is_empty()).then(|| {
+            format!(
+                "replica {from} cannot connect to the peer port of {}: check the firewalls",
+                name_replicas(&unreachable)
             )
         })
     }

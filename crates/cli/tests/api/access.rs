@@ -51,7 +51,7 @@ async fn a_member_reads_only_what_is_its_own() {
         );
     }
     let status = OperatorClient::new(owner.channel.clone())
-        .get_status(owner.sign(pb::GetStatusRequest {}))
+        .get_status(owner.sign(pb::GetStatusRequest::default()))
         .await;
     assert_eq!(code(&status.unwrap_err()), ProblemCode::Forbidden);
 

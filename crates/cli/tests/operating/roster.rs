@@ -192,6 +192,25 @@ async fn a_change_that_would_endanger_the_cluster_is_refused_with_the_reason() -
         assert!(refusal.contains(reason) && refusal.contains("nothing was sent"), "{refusal}");
     }
 
+    sh(&cluster.dir(), "cp new.key replica-7/signing.key")?;
+    let mut behind_a_firewall = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    behind_a_firewall
+        .current_dir(cluster.dir())
+        .kill_on_drop(true)
+        .stderr(std::process::Stdio::null());
+    behind_a_firewall.args([
+        "start",
+        "--config=replica-7/replica.toml",
+        "--set=listen.peers=127.0.0.1:0",
+    ]);
+    let witness = format!("--set=witness_dir={}", cluster.marker_dir(ReplicaId(7)).display());
+    let _running = behind_a_firewall.arg(witness).spawn()?;
+    let is_refused = || async {
+        let refusal = cluster.roster("change --promote 7 --drop 2 --timeout 0").await.unwrap_err();
+        refusal.to_string().contains("cannot connect to the peer port of replica 7").then_some(())
+    };
+    eventually(is_refused).await.expect("the command says why");
+
     // A voter that sleeps through a change comes back as one.
     change(&cluster, "--promote 8 --release 0 --drop 7 --without 2").await?;
     retire(&cluster, &[0]).await?;

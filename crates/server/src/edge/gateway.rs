@@ -284,6 +284,10 @@ impl Gateway {
         self.identity().membership().keys.clone()
     }
 
+    pub(crate) fn peers(&self) -> &crate::peers::Peers {
+        &self.dispatcher.peers
+    }
+
     pub(crate) fn identity(&self) -> &Identity {
         &self.dispatcher.peers.identity
     }

@@ -112,6 +112,20 @@ impl Peers {
         }
     }
 
+    /// The observers whose peer port takes no connection from here. They would be of no use as voters.
+    pub(crate) async fn unreachable_observers(&self) -> Vec<ReplicaId> {
+        let fails = async |id| {
+            let connected = timeout(HANDSHAKE_MAX, TcpStream::connect(self.address_of(id))).await;
+            (!matches!(connected, Ok(Ok(_)))).then_some(id)
+        };
+        let observers = self.identity.membership().roster.observers().without(self.id);
+        futures_util::future::join_all(observers.iter().map(fails))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
     /// The resolver has its own time limits. It may wait for several name servers in turn.
     async fn look_up(&self, id: ReplicaId) -> io::Result<Vec<SocketAddr>> {
         let peer = &self.peers[id];

@@ -115,13 +115,18 @@ impl Service {
     pub(crate) async fn get_status(
         &self,
         key: &MemberKey,
-        _: pb::GetStatusRequest,
+        request: pb::GetStatusRequest,
     ) -> Result<pb::ReplicaStatus, Problem> {
         self.authenticate_locally(key).await?.must_be_operator()?;
+        let unreachable = match request.dial_observers {
+            true => self.gateway.peers().unreachable_observers().await,
+            false => Vec::new(),
+        };
         let (extent, storage) = (self.gateway.history().extent(), self.gateway.storage());
         Ok(pb::ReplicaStatus {
             floor: extent.oldest.0,
             history_bytes: extent.bytes,
+            unreachable_observers: unreachable.iter().map(|id| id.0.into()).collect(),
             history_missing_blocks: extent.missing_blocks,
             retention_days: storage.retention_days.map(Into::into),
             retention_mib: storage.retention_mib.map(Into::into),
