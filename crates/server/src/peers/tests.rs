@@ -1,3 +1,5 @@
+mod rotation;
+
 use std::{net::TcpListener, time::Duration};
 
 use bytes::Bytes;
