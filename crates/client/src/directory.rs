@@ -61,7 +61,7 @@ impl Directory {
         let ask = async {
             let mut replica = ledger(channel.await?);
             loop {
-                let epoch = self.known().keys.epoch().0;
+                let epoch = Some(self.known().keys.epoch().0);
                 let page = replica.get_handovers(pb::GetHandoversRequest { epoch }).await.ok()?;
                 if !self.learn(page.into_inner()).await.ok()? {
                     return Some(());
@@ -109,7 +109,8 @@ impl Client {
             if keys.epoch() >= epoch {
                 return Ok(keys);
             }
-            let page = self.call(pb::GetHandoversRequest { epoch: keys.epoch().0 }, fetch).await?;
+            let page =
+                self.call(pb::GetHandoversRequest { epoch: Some(keys.epoch().0) }, fetch).await?;
             self.0.directory.learn(page).await?;
         }
     }

@@ -91,9 +91,12 @@ fn operation(endpoint: &Endpoint, schemas: &mut Schemas) -> Value {
     });
     if endpoint.is_open {
         operation["security"] = json!([]);
-        return operation;
+        if endpoint.input.fields().len() == 0 {
+            return operation;
+        }
     }
-    for (status, ..) in FAILURES.iter().filter(|(_, only_post, _)| is_post || !only_post) {
+    let failures = FAILURES.iter().filter(|(status, ..)| !endpoint.is_open || *status == "400");
+    for (status, ..) in failures.filter(|(_, only_post, _)| is_post || !only_post) {
         operation["responses"][status] =
             json!({ "$ref": format!("#/components/responses/{status}") });
     }
