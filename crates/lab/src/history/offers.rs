@@ -32,7 +32,7 @@ pub struct Report {
     log_bytes: f64,
     history_bytes: f64,
     execute_ns: f64,
-    /// Over the last quarter of the run. From 120 million operations on, the ledger's table of ids is full.
+    /// Over the last quarter of the run. With 90 million operations or more, the ledger's table of ids is full by then.
     execute_late_ns: f64,
     /// The longest that one block took to execute.
     execute_ms_max: f64,

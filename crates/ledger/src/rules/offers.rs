@@ -8,13 +8,17 @@
 //! more, and an answer to it only makes it expire.
 
 use kestrel_types::{
-    Amount, BLOCK_OFFER_EXPIRIES_MAX, Batch, Elapsed, EventKind, LedgerEvent, MemberId,
+    Amount, BLOCK_OFFER_EXPIRIES_MAX, Elapsed, EventKind, LedgerEvent, MemberId,
     OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT, OfferEnd, Operation, Outcome, PaymentId, Reference,
-    Refusal, Transfer,
+    Refusal, Request, Transfer,
 };
 
 use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
-use crate::{offer_table::OfferRow, state::State, storage::Slot};
+use crate::{
+    offer_table::OfferRow,
+    state::State,
+    storage::{BURST, Slot},
+};
 
 /// Open offers take about 150 bytes each, so this many take 1.3 GB.
 const CROWDED_OFFERS: usize = 1 << 23;
@@ -101,24 +105,29 @@ impl Rules<'_> {
 
     /// An answer takes four trips to memory, one after another: to the index, the row, the accounts and their
     /// positions. This makes each kind of trip for many answers at once, so that they overlap.
-    pub(crate) fn prefetch_offers(&self, batches: &[Batch]) {
+    pub(crate) fn prefetch_offers<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
         let State { offers, accounts, positions, .. } = &*self.state;
         if offers.rows().is_empty() {
             return;
         }
-        let requests = batches.iter().map(|it| it.requests.len()).sum();
-        let (index, mut answered) = (offers.slots(), Vec::with_capacity(requests));
-        for batch in batches {
-            for (payer, id, _) in batch.requests.iter().filter_map(|it| it.operation.answer()) {
-                answered.push((self.state.member(payer).unwrap_or_default(), id));
-            }
-        }
+        let (index, mut answered) = (offers.slots(), Vec::with_capacity(4 * BURST));
+        requests.filter_map(|it| it.operation.answer()).for_each(|(payer, id, _)| {
+            answered.push((self.state.member(payer).unwrap_or_default(), id));
+        });
+        // The last rows will move into the freed slots. They are not recent while answers outnumber offers.
+        let len = offers.rows().len() as Slot;
+        let moving = len.saturating_sub(answered.len() as Slot)..len;
+        moving.clone().for_each(|slot| offers.prefetch(slot));
         answered.iter().for_each(|name| index.by_name.prefetch(*name));
         let mut slots = Vec::with_capacity(answered.len());
         slots.extend(answered.iter().filter_map(|name| index.by_name.find(*name, |_| true)));
         for &slot in &slots {
             offers.prefetch(slot);
             index.prefetch_links(slot);
+        }
+        for slot in moving {
+            index.by_name.prefetch(offers[slot].name);
+            index.prefetch_neighbours(slot);
         }
         for &slot in &slots {
             accounts.prefetch(offers[slot].from);

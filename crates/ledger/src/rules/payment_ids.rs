@@ -6,7 +6,9 @@
 //! A dated payment does not depend on its gateway. It is recorded only if it is dated later than any
 //! payment that the table can have forgotten.
 
-use kestrel_types::{Batch, Effect, Identified, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request};
+use kestrel_types::{
+    Batch, Effect, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request,
+};
 
 use super::Rules;
 use crate::{
@@ -72,12 +74,12 @@ impl Rules<'_> {
     }
 
     /// Starts to fetch the index entries that a block's ids will need, so that those trips to memory overlap.
-    pub(crate) fn prefetch_ids(&self, batches: &[Batch]) {
+    pub(crate) fn prefetch_ids<'a>(&self, sent: impl Iterator<Item = (MemberId, &'a [Request])>) {
         let mut keys = Vec::new();
-        for batch in batches.iter().filter(|batch| batch.annex.absent_through.0 > 0) {
-            let Some(payer) = self.state.member(batch.client.member) else { continue };
-            keys.reserve(batch.requests.len().max(BURST));
-            let ids = batch.requests.iter().filter_map(|request| request.operation.payment_id());
+        for (member, requests) in sent {
+            let Some(payer) = self.state.member(member) else { continue };
+            keys.reserve(requests.len().max(BURST));
+            let ids = requests.iter().filter_map(|request| request.operation.payment_id());
             ids.for_each(|id| keys.push((payer, id)));
         }
         let (table, offers) = (&self.state.payment_ids, &self.state.offers.slots().by_name);

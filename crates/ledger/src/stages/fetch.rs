@@ -3,7 +3,7 @@
 //! A transfer's trips to memory depend on each other, and those of different transfers do not. So each step
 //! is taken for many transfers at once, and the processor overlaps their misses.
 
-use kestrel_types::Batch;
+use kestrel_types::{Batch, Request};
 
 use crate::{
     rules::{Guess, Rules},
@@ -36,18 +36,39 @@ pub(super) fn fetch_batches(rules: &Rules<'_>, batches: &[Batch]) -> usize {
     batches().filter_map(member).for_each(|slot| members.prefetch(*slot));
     let range = |batch: &Batch| rules.highest_range(batch.client);
     batches().filter_map(range).for_each(|slot| ranges.prefetch(slot));
+    fetch_requests(rules, batches().map(|batch| (batch, first_requests(&batch.requests))));
+    window.len()
+}
+
+/// Fetches for the next requests of a large batch, if those before `at` were all that had been fetched for.
+#[inline]
+pub(super) fn fetch_within(rules: &Rules<'_>, batch: &Batch, at: usize) {
+    if at > 0 && at.is_multiple_of(REQUESTS_AT_ONCE) {
+        fetch_requests(rules, [(batch, first_requests(&batch.requests[at..]))].into_iter());
+    }
+}
+
+fn first_requests(requests: &[Request]) -> &[Request] {
+    &requests[..requests.len().min(REQUESTS_AT_ONCE)]
+}
+
+/// Fetches the payment ids and offers of some requests of each of some batches.
+#[inline(never)]
+fn fetch_requests<'a>(
+    rules: &Rules<'_>,
+    parts: impl Iterator<Item = (&'a Batch, &'a [Request])> + Clone,
+) {
     // Another thread may have decoded the block, and a request with an id lies in two more allocations.
-    let searched = || batches().filter(|batch| batch.annex.absent_through.0 > 0);
+    let searched = || parts.clone().filter(|(batch, _)| batch.annex.absent_through.0 > 0);
     let identified =
-        || searched().flat_map(|it| &it.requests).filter_map(|it| it.operation.identified());
+        || searched().flat_map(|(_, requests)| requests).filter_map(|it| it.operation.identified());
     identified().for_each(prefetch);
     identified().for_each(|it| {
         let reference = it.operation.transfers().first().and_then(|it| it.reference.as_deref());
         reference.and_then(|text| text.as_bytes().first()).inspect(|byte| prefetch(*byte));
     });
-    rules.prefetch_ids(window);
-    rules.prefetch_offers(window);
-    window.len()
+    rules.prefetch_ids(searched().map(|(batch, requests)| (batch.client.member, requests)));
+    rules.prefetch_offers(parts.flat_map(|(_, requests)| requests));
 }
 
 /// Fetches the accounts of a block's transfers, and then their owners' positions.
