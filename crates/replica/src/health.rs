@@ -4,17 +4,19 @@ use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{Height, ReplicaId};
 
-use crate::{average::Average, context::Context, log::Log, placement::Map};
+use crate::{
+    average::Average,
+    context::Context,
+    exits::Exits,
+    log::Log,
+    message::{Cause, Wait},
+    placement::Map,
+};
 
 /// A replica is slow when its lag is above this, and several times the median replica's.
 const SLOW_LAG: Duration = Duration::from_millis(30);
 /// It counts as such for this much longer, which bridges the gaps between its heartbeats.
 const SLOW_HOLD: Duration = Duration::from_millis(300);
-/// A leader that has made way stays out for this long, since it may be slow only while it leads.
-const ASIDE_FOR: Duration = Duration::from_secs(15);
-/// One whose large messages did not pass stays out for this long. Only leading would show that they do
-/// again, and each trial stalls the cluster.
-const BLOCKED_ASIDE_FOR: Duration = Duration::from_secs(30 * 60);
 /// When most replicas lag, so may a sound leader's messages. Timeouts grow by this many such lags.
 const SLACK_LAGS: u32 = 3;
 /// A replica that is further than this behind the certificates should not be used.
@@ -29,9 +31,9 @@ pub(crate) struct Health {
     /// How long execution, the disk or this thread have been keeping work waiting.
     lag: Average,
     slow_until: Duration,
-    aside_until: Duration,
-    /// How often it has given up the lead because large messages did not pass, and until when that counts.
-    blocked: (u8, Duration),
+    pub(crate) exits: Exits,
+    /// What its own gateway sees of the leader.
+    pub(crate) wait: Wait,
     /// Added to timeouts while the whole cluster lags.
     slack: Duration,
     /// When this replica was last in touch with a leader or, being one, with a majority.
@@ -51,6 +53,7 @@ impl Health {
         cx: &Context<'_>,
     ) {
         let now = cx.now;
+        self.exits.review(now);
         // What was certified meanwhile is not new, although it is news here. So the record begins
         // again only once a majority has said how far that is. The same goes for a pause.
         if self.is_leaderless(now) || lateness >= BEHIND_MAX {
@@ -88,27 +91,6 @@ impl Health {
         now < self.slow_until
     }
 
-    /// It has given up the lead for its own fault.
-    pub(crate) fn stand_aside(&mut self, now: Duration) {
-        (self.slow_until, self.aside_until) = (now + ASIDE_FOR, now + ASIDE_FOR);
-    }
-
-    /// Whether it has lately done so, or has given up because large messages did not pass.
-    pub(crate) fn stands_aside(&self, now: Duration) -> bool {
-        now < self.aside_until || self.times_blocked(now) > 0
-    }
-
-    /// It has given up the lead because large messages did not pass.
-    pub(crate) fn note_blocked(&mut self, now: Duration) {
-        self.blocked = (self.times_blocked(now).saturating_add(1), now + BLOCKED_ASIDE_FOR);
-    }
-
-    /// How often that has happened lately.
-    pub(crate) fn times_blocked(&self, now: Duration) -> u8 {
-        let (times, until) = self.blocked;
-        if now < until { times } else { 0 }
-    }
-
     pub(crate) fn slack(&self) -> Duration {
         self.slack
     }
@@ -142,17 +124,13 @@ impl Health {
     /// The voters of `map` that could lead, best first.
     pub(crate) fn successors(&self, map: &Map, cx: &Context<'_>) -> Vec<ReplicaId> {
         let is_slow = |id| if id == cx.id() { self.is_slow(cx.now) } else { cx.peers.is_slow(id) };
-        let times_blocked = |id| match cx.peers.last_heartbeat(id) {
-            _ if id == cx.id() => self.times_blocked(cx.now),
-            heartbeat => heartbeat.map_or(0, |it| it.times_blocked),
-        };
+        let strikes =
+            |id| self.exits.strikes(id, cx.now) + Cause::Slow.strikes() * u32::from(is_slow(id));
         let mut ids = map.voters().to_vec();
         ids.retain(|id| *id != cx.id() || !self.is_draining);
         let reach = |id| cx.peers.last_heartbeat(id).map(|it| it.reach.len());
         ids.retain(|id| reach(*id).is_none_or(|peers| peers + 1 >= cx.quorum()));
-        ids.sort_by_cached_key(|id| {
-            (times_blocked(*id), is_slow(*id), map.worst_floor(*id).as_millis(), *id)
-        });
+        ids.sort_by_cached_key(|id| (strikes(*id), map.worst_floor(*id).as_millis(), *id));
         ids
     }
 }

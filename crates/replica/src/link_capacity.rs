@@ -39,11 +39,16 @@ impl LinkCapacity {
     }
 
     pub(crate) fn get(&self, now: Duration) -> u64 {
+        self.at_least(self.least, now)
+    }
+
+    /// The estimate, if no sample is believed to be below `least`.
+    pub(crate) fn at_least(&self, least: f64, now: Duration) -> u64 {
         let grown = self.measured.map_or(self.most, |(rate, at)| {
             let (age, doubted) = (now - at, (now - at).saturating_sub(DOUBTED_AFTER));
             let doublings = age.div_duration_f64(DOUBLED_AFTER)
                 + doubted.div_duration_f64(DOUBTED_DOUBLED_AFTER);
-            rate * doublings.exp2()
+            rate.max(least) * doublings.exp2()
         });
         grown.min(self.most) as u64
     }
@@ -57,8 +62,7 @@ impl LinkCapacity {
         let (since, before) = *self.sample.get_or_insert((now, delivered));
         if now - since >= SAMPLE_TIME {
             let rate = (delivered - before) as f64 / (now - since).as_secs_f64();
-            (self.measured, self.sample) =
-                (Some((rate.max(self.least), now)), Some((now, delivered)));
+            (self.measured, self.sample) = (Some((rate, now)), Some((now, delivered)));
         }
     }
 }

@@ -10,6 +10,7 @@ mod answer;
 mod forward;
 mod read;
 mod unsealed;
+mod watch;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -19,7 +20,7 @@ use std::{
 use kestrel_types::{Header, Height, Term};
 
 pub(crate) use self::forward::{STALLED_AFTER, Target};
-use self::{forward::Forwarder, read::Reads};
+use self::{forward::Forwarder, read::Reads, watch::Watch};
 use crate::{
     config::Tuning,
     context::Context,
@@ -36,6 +37,7 @@ const HISTORY_STUCK_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Gateway {
     pub(crate) forwarder: Forwarder,
+    pub(crate) watch: Watch,
     /// The batches that are final, and wait for the history's word on their repeats.
     resolving: BTreeSet<CallId>,
     /// When the history last worked on any of those, or was given the first.
@@ -51,6 +53,7 @@ impl Gateway {
     pub(crate) fn new(me: Endpoint, archived: Height, tuning: &Tuning) -> Self {
         Self {
             forwarder: Forwarder::new(me, tuning),
+            watch: Watch::default(),
             resolving: BTreeSet::new(),
             resolving_moved_at: Duration::ZERO,
             unarchived: VecDeque::new(),
@@ -137,7 +140,6 @@ impl Gateway {
     pub(crate) fn review(&mut self, cx: &mut Context<'_>) {
         self.reads.expire(cx);
         self.forwarder.note_silence(cx);
-        self.forwarder.test_leader(cx);
     }
 
     /// Whether any batch has had no reply yet.

@@ -1,15 +1,16 @@
-//! When a leader should make way: because it is stopping, slow or badly placed, or because it
-//! cannot get blocks certified. None of this bears on safety.
+//! When a leader should make way: because it is stopping, slow or badly placed, or because it is
+//! [unfit](super::fitness). None of this bears on safety.
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{BlockId, Height, ReplicaId};
+use kestrel_types::{Height, ReplicaId};
 
+use super::fitness::Fitness;
 use crate::{
     context::Context,
     health::Health,
     log::Chain,
-    message::{Forward, Heartbeat, Standing},
+    message::{Cause, Standing},
     placement::Map,
 };
 
@@ -23,46 +24,18 @@ const CONFIRM_FOR_RESTART: Duration = Duration::from_secs(5);
 const CONFIRM_FOR_SLOW: Duration = Duration::from_secs(1);
 /// A move holds up this much time's worth of transfers, for about as long.
 const MOVE_STALL: Duration = Duration::from_millis(100);
-/// A leader gives up after this long without finality, if a peer reaches a replica that it does not.
-const STALLED_AFTER: Duration = Duration::from_secs(2);
-/// Or after this long in which heartbeats pass, but its blocks or its gateways' batches do not. They may
-/// be only slow, so the wait doubles with each leader that has lately given up for this reason.
-const BLOCKED_AFTER: Duration = Duration::from_secs(5);
-const DOUBLINGS_MAX: u32 = 8;
-/// Blocks that trickle through are progress, so a backlog gets this many times as long to reach a majority.
-const BACKLOG_WAITS: u32 = 2;
-/// A single gateway may as well be at fault itself, so its word takes this many times as long.
-const ONE_GATEWAY_WAITS: u32 = 4;
 
 /// What the leader should do.
 pub(crate) enum Verdict {
     Stay,
     /// Vote for this replica in the next term.
-    HandOver(ReplicaId),
-    StepDown,
-}
-
-/// The blocks that were not final at some moment.
-struct Backlog {
-    final_height: Height,
-    end: BlockId,
-    since: Duration,
+    HandOver(ReplicaId, Cause),
+    StepDown(Cause),
 }
 
 #[derive(Default)]
 pub(crate) struct Handover {
-    /// The final height, and since when blocks have waited on top of it.
-    stalled_since: Option<(Height, Duration)>,
-    /// The block that a majority had, and since when nothing more has reached one.
-    undelivered_since: Option<(BlockId, Duration)>,
-    /// Those that have not wholly reached a majority, oldest first.
-    backlogs: VecDeque<Backlog>,
-    /// Since when several gateways' batches have not arrived.
-    unreached_since: Option<Duration>,
-    /// Since when one gateway's have not, and no large message has come from any other.
-    doubted_since: Option<Duration>,
-    /// Where the log ended, and since when batches have waited for a block with none in flight.
-    uncut_since: Option<(Height, Duration)>,
+    pub(super) fitness: Fitness,
     /// For how long a better leader has been known, less the time since in which none was. Noise that
     /// hides the gain for a moment so delays the move only by as much.
     misplaced_for: Duration,
@@ -79,17 +52,6 @@ impl Handover {
         self.is_placed
     }
 
-    /// This many bytes of batches have come from another replica in one message.
-    pub(super) fn on_batches(&mut self, bytes: u64) {
-        self.doubted_since.take_if(|_| bytes > Forward::PACKET_BYTES as u64);
-    }
-
-    /// Runs at every heartbeat, with the end of the log if a block should follow it.
-    pub(super) fn on_uncut(&mut self, end: Option<Height>, now: Duration) {
-        self.uncut_since.take_if(|(height, _)| Some(*height) != end);
-        self.uncut_since = self.uncut_since.or(end.map(|it| (it, now)));
-    }
-
     /// Runs at every heartbeat. `keeps_up` says whether a follower has been sent the whole log, and
     /// has been taking what was sent. `is_full` says whether the leader refuses batches.
     pub(crate) fn review(
@@ -98,7 +60,7 @@ impl Handover {
         chain: &Chain,
         keeps_up: impl Fn(ReplicaId) -> bool,
         is_full: bool,
-        health: &mut Health,
+        health: &Health,
         cx: &Context<'_>,
     ) -> Verdict {
         let now = cx.now;
@@ -106,18 +68,18 @@ impl Handover {
         let elapsed = elapsed.min(2 * cx.tuning.heartbeat_interval);
         self.ends.push_back((now, chain.end().height));
         self.ends.retain(|(at, _)| now - *at <= CONFIRM_FOR);
-        if self.is_stalled(chain, cx) {
-            health.stand_aside(now);
-            return Verdict::StepDown;
-        }
-        if self.is_blocked(chain, is_full, health, cx) {
-            health.note_blocked(now);
-            return Verdict::StepDown;
+        if self.fitness.review(elapsed, is_full, chain, health, cx) {
+            // A successor that lacks blocks might never get them, and the followers then elect one themselves.
+            let is_ready = |to: &ReplicaId| keeps_up(*to) && self.is_within_call(*to, cx);
+            return match successor(map, health, cx).filter(is_ready) {
+                Some(to) => Verdict::HandOver(to, Cause::Unfit),
+                None => Verdict::StepDown(Cause::Unfit),
+            };
         }
         if health.leaderless_for(now)
             > cx.tuning.election_timeout + health.slack() + cx.peers.stretch()
         {
-            return Verdict::StepDown;
+            return Verdict::StepDown(Cause::Lost);
         }
         if expects_a_return(cx) {
             self.restart_until = now + CONFIRM_FOR;
@@ -138,10 +100,7 @@ impl Handover {
         if !keeps_up(to) || !(is_time || health.is_draining()) {
             return Verdict::Stay;
         }
-        if health.is_slow(now) {
-            health.stand_aside(now);
-        }
-        Verdict::HandOver(to)
+        Verdict::HandOver(to, if health.is_slow(now) { Cause::Slow } else { Cause::Planned })
     }
 
     /// How long staying takes to cost members as much as moving would. Waiting that long never costs
@@ -167,87 +126,25 @@ impl Handover {
         let mut overdue = self.ends.iter().filter(|(at, _)| cx.now - *at > allowed);
         overdue.all(|(_, end)| heartbeat.ordered >= *end)
     }
+}
 
-    /// Whether large messages have stopped passing from or to this leader, as when its site drops large
-    /// packets, or it has stopped cutting blocks. Its heartbeats still pass, so the others would never elect another.
-    fn is_blocked(
-        &mut self,
-        chain: &Chain,
-        is_full: bool,
-        health: &Health,
-        cx: &Context<'_>,
-    ) -> bool {
-        let (now, end) = (cx.now, chain.end());
-        let live = || cx.peers.live(now).map(|(_, it)| it);
-        let followers = Vec::from_iter(live().filter(|it| it.follows == Some(end.term)));
-
-        let log_end = |it: &&Heartbeat| BlockId { term: it.ordered_term, height: it.ordered };
-        let mut ends = Vec::from_iter(followers.iter().map(log_end).chain([end]));
-        ends.sort_unstable();
-        // If a majority has a block that waits for its certificate, the network is not to blame.
-        let is_short =
-            |it: &BlockId| *it < end && (it.term < end.term || it.height <= chain.final_height());
-        let delivered = ends.into_iter().nth_back(cx.quorum() - 1);
-        if self.backlogs.back().is_none_or(|it| it.end != end) {
-            self.backlogs.push_back(Backlog {
-                final_height: chain.final_height(),
-                end,
-                since: now,
-            });
-        }
-        // A follower that lacks what was final already would be as far behind under any leader.
-        let is_over = |it: &mut Backlog| {
-            delivered.is_none_or(|block| block >= it.end || block.height < it.final_height)
-        };
-        while self.backlogs.pop_front_if(is_over).is_some() {}
-        let backlog_age = self.backlogs.front().map_or(Duration::ZERO, |it| now - it.since);
-        let delivered = delivered.filter(is_short);
-        self.undelivered_since.take_if(|(block, _)| Some(*block) != delivered);
-        self.undelivered_since = self.undelivered_since.or(delivered.map(|it| (it, now)));
-
-        // One gateway alone may be at fault itself, and so may a few that no earlier leader heard either.
-        let unheard = followers.iter().filter(|it| it.unheard_by > 0).count();
-        let only_here = followers.iter().filter(|it| it.unheard_by == 1).count();
-        let is_unreached = !is_full && (2 * unheard > followers.len() || only_here >= 2);
-        self.unreached_since = is_unreached.then(|| self.unreached_since.unwrap_or(now));
-        let is_doubted = !is_full && only_here > 0;
-        self.doubted_since = is_doubted.then(|| self.doubted_since.unwrap_or(now));
-
-        let given_up = live().map(|it| it.times_blocked).chain([health.times_blocked(now)]);
-        let wait = BLOCKED_AFTER * (1 << given_up.map(u32::from).sum::<u32>().min(DOUBLINGS_MAX));
-        let undelivered_since = self.undelivered_since.map(|(_, since)| since);
-        undelivered_since.into_iter().chain(self.unreached_since).any(|since| now - since >= wait)
-            || (delivered.is_some() && backlog_age >= wait * BACKLOG_WAITS)
-            || self.uncut_since.is_some_and(|(_, since)| now - since >= wait)
-            || self.doubted_since.is_some_and(|since| now - since >= wait * ONE_GATEWAY_WAITS)
-    }
-
-    /// Whether this leader should let another try. A majority that answers its heartbeats, and so
-    /// elects nobody else, may still be unable to certify: one of them may have a stuck disk, say.
-    /// A leader that also reaches the replicas that this one cannot might not need that one.
-    fn is_stalled(&mut self, chain: &Chain, cx: &Context<'_>) -> bool {
-        let is_reached = |id| cx.peers.live(cx.now).any(|(_, it)| it.reach.contains(id));
-        if chain.blocks() == 0 || !cx.peers.absent(cx.now).any(is_reached) {
-            self.stalled_since = None;
-            return false;
-        }
-        self.stalled_since.take_if(|(height, _)| *height != chain.final_height());
-        let (_, since) = *self.stalled_since.get_or_insert((chain.final_height(), cx.now));
-        cx.now - since >= STALLED_AFTER + cx.peers.stretch()
-    }
+/// The best of the other replicas.
+fn successor(map: &Map, health: &Health, cx: &Context<'_>) -> Option<ReplicaId> {
+    health.successors(&map.clone().without(cx.id()), cx).first().copied()
 }
 
 fn better_leader(map: &Map, health: &Health, cx: &Context<'_>) -> Option<ReplicaId> {
     let me = cx.id();
     if health.is_draining() {
-        return health.successors(&map.clone().without(me), cx).first().copied();
+        return successor(map, health, cx);
     }
     let best = *health.successors(map, cx).first().filter(|best| **best != me)?;
     if health.is_slow(cx.now) {
         return Some(best).filter(|best| !cx.peers.is_slow(*best));
     }
     let gains = map.worst_floor(best).saturating_add(GAIN_MIN) < map.worst_floor(me);
-    (cx.tuning.place_leader && map.is_complete() && gains).then_some(best)
+    let may_lead = health.exits.strikes(best, cx.now) == 0;
+    (cx.tuning.place_leader && map.is_complete() && gains && may_lead).then_some(best)
 }
 
 /// Whether some peer was last heard to be stopping, or is catching up, or is slow, as it is for a

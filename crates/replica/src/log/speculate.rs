@@ -121,6 +121,11 @@ impl Chain {
         self.slots.iter().rev().find_map(stamp).unwrap_or(last_final)
     }
 
+    /// When the oldest block that is not final arrived.
+    pub(crate) fn waiting_since(&self) -> Option<Duration> {
+        self.slots.front().map(|slot| slot.arrived_at)
+    }
+
     pub(crate) fn grown_at(&self) -> Duration {
         self.grown_at
     }

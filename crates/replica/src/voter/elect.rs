@@ -223,7 +223,7 @@ impl Election {
         let since = *self.electable_since.insert(was_electable_since.unwrap_or(cx.now));
         let rank = candidates.iter().position(|id| *id == me).unwrap_or(candidates.len());
         let wait = cx.tuning.heartbeat_interval + cx.peers.longest_round_trip(cx.now);
-        let aside = ASIDE_WAIT * u32::from(health.stands_aside(cx.now));
+        let aside = ASIDE_WAIT * u32::from(health.exits.stands_aside(me, cx.now));
         (since + wait * rank as u32 + self.backoff + aside <= cx.now)
             .then_some(Step::Vote(election_vote))
     }

@@ -221,8 +221,10 @@ fn describe(notice: Notice) -> (&'static str, String) {
         Notice::Leader { leader, term } => {
             ("leader", format!("replica {leader} leads term {term}"))
         }
-        Notice::HandingOver { to } => ("handover", format!("handing the lead to replica {to}")),
-        Notice::SteppedDown => ("stepped_down", "stepped down: heard from no majority".into()),
+        Notice::HandingOver { to, cause } => {
+            ("handover", format!("handing the lead to replica {to}: {cause}"))
+        }
+        Notice::SteppedDown { cause } => ("stepped_down", format!("stepped down: {cause}")),
         Notice::CopiedLog { end } => {
             ("copied_log", format!("elected with a peer's log, up to block {}", end.height))
         }

@@ -285,7 +285,7 @@ impl World {
             Notice::RolledBack { .. } => Mark::Rollback,
             Notice::Disputed { .. } => Mark::Disputed,
             Notice::HandingOver { .. } => Mark::Handover,
-            Notice::SteppedDown => Mark::SteppedDown,
+            Notice::SteppedDown { .. } => Mark::SteppedDown,
             Notice::InheritedFinal { .. } => Mark::InheritedFinal,
             Notice::CaughtUp { .. } => Mark::CaughtUp,
             Notice::SnapshotInstalled { at } => {

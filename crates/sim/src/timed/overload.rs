@@ -125,7 +125,9 @@ impl Overload {
         let (mut seen, mut returned_at) = (cluster.notices.len(), None);
         cluster.run(SETTLING + MEASURED + ms(1000), |cluster| {
             let mut news = cluster.notices[seen..].iter();
-            if news.any(|(_, notice)| *notice == Notice::HandingOver { to: first_leader }) {
+            if news
+                .any(|(_, it)| matches!(it, Notice::HandingOver { to, .. } if *to == first_leader))
+            {
                 returned_at.get_or_insert(cluster.now);
             }
             seen = cluster.notices.len();

@@ -3,6 +3,7 @@
 
 mod batching;
 mod failover;
+mod fitness;
 mod flow;
 mod isolation;
 mod known_bugs;

@@ -1,0 +1,109 @@
+//! Whether the leader is fit to lead. It is not, once **most gateways have waited too long for a while,
+//! and another leader could do better**.
+//!
+//! The gateways [say](crate::message::Wait) where their work waits.
+//!
+//! | It waits | That counts against the leader | As with |
+//! |---|---|---|
+//! | in the pipeline | unless the workers of a majority lag, which any leader would wait for | lost or trickling blocks or batches, a hung thread, followers that cannot certify |
+//! | in the leader's queue | only if the followers are half idle, and have twice its executor or its link | a slow uplink or executor, but no overload of the whole cluster |
+//!
+//! One gateway is no majority, and a member can lengthen only the queue. Some faults of all replicas still look
+//! like a fault of the leader, so the *while* doubles with each leader that has lately been found unfit.
+
+use std::time::Duration;
+
+use kestrel_types::{ReplicaId, ReplicaSet};
+
+use crate::{
+    average::Rate,
+    context::Context,
+    health::Health,
+    log::Chain,
+    message::{Heartbeat, Wait},
+};
+
+/// How long the gateways must have waited. The backlog of an election or a pause is gone sooner.
+const UNFIT_AFTER: Duration = Duration::from_secs(2);
+const DOUBLINGS_MAX: usize = 8;
+/// A replica with more lag than this is held up by its own workers.
+const LAG_MAX: Duration = Duration::from_millis(60);
+/// Another leader must promise this many times the throughput. Measurements differ by less.
+const ADVANTAGE: u64 = 2;
+/// Or this many times the link's rate, of which headers, parity and votes may take a third.
+const LINK_ADVANTAGE: u64 = 3;
+
+#[derive(Default)]
+pub(crate) struct Fitness {
+    /// The transfers that the leader orders.
+    ordered: Rate,
+    /// For how long it has been at fault, less the time since in which it was not.
+    at_fault_for: Duration,
+}
+
+impl Fitness {
+    pub(super) fn on_cut(&mut self, transfers: u64, now: Duration) {
+        self.ordered.add(transfers, now);
+    }
+
+    /// Runs at every heartbeat, `elapsed` after the last. `is_full` says whether the leader refuses
+    /// batches. Returns whether it is unfit.
+    pub(super) fn review(
+        &mut self,
+        elapsed: Duration,
+        is_full: bool,
+        chain: &Chain,
+        health: &Health,
+        cx: &Context<'_>,
+    ) -> bool {
+        self.at_fault_for = match self.is_at_fault(is_full, chain, health, cx) {
+            true => self.at_fault_for + elapsed,
+            false => self.at_fault_for.saturating_sub(elapsed),
+        };
+        self.at_fault_for >= UNFIT_AFTER * (1 << health.exits.unfit().min(DOUBLINGS_MAX))
+    }
+
+    fn is_at_fault(&self, is_full: bool, chain: &Chain, health: &Health, cx: &Context<'_>) -> bool {
+        let follows = |it: &&Heartbeat| it.follows == Some(chain.end().term);
+        let followers = Vec::from_iter(cx.peers.live(cx.now).map(|(_, it)| it).filter(follows));
+        let is_bottleneck = self.is_bottleneck(&followers, chain, cx);
+        // A full queue that moves refuses probes too.
+        let is_overloaded = is_full && !is_bottleneck && self.ordered.get(cx.now) > 0;
+        if followers.is_empty() || is_overloaded || prompt_voters(health, cx).len() < cx.quorum() {
+            return false;
+        }
+        let complaint = |(wait, lag)| match wait {
+            Wait::Idle if is_bottleneck => None,
+            Wait::Idle | Wait::Short => Some(false),
+            Wait::InQueue => Some(is_bottleneck && lag <= LAG_MAX),
+            Wait::InPipeline => Some(lag <= LAG_MAX),
+        };
+        let theirs = followers.iter().map(|it| complaint((it.wait, it.lag)));
+        let all = theirs.clone().chain([complaint((health.wait, health.lag()))]).flatten();
+        // The leader's own gateway sees no fault of the network, and so must not cancel a lone follower's word.
+        2 * all.clone().filter(|it| *it).count() > all.count()
+            || theirs.into_iter().all(|it| it == Some(true))
+    }
+
+    /// Whether the median follower, if it led, would order far more than this leader does.
+    fn is_bottleneck(&self, followers: &[&Heartbeat], chain: &Chain, cx: &Context<'_>) -> bool {
+        let most_exceed = |own: u64, theirs: fn(&Heartbeat) -> u64| {
+            2 * followers.iter().filter(|it| theirs(it) > own).count() > followers.len()
+        };
+        most_exceed(self.ordered.get(cx.now), |it| it.capacity.mean_rate / ADVANTAGE)
+            && (most_exceed(chain.capacity().rate, |it| it.capacity.mean_rate / ADVANTAGE)
+                || most_exceed(cx.uplink.throughput_max(cx.now), |it| {
+                    it.link.rate / LINK_ADVANTAGE
+                }))
+    }
+}
+
+/// The voters whose workers are not known to lag. Another leader may reach some that this one does not.
+fn prompt_voters(health: &Health, cx: &Context<'_>) -> ReplicaSet {
+    let is_prompt = |id: &ReplicaId| match cx.peers.live_heartbeat(*id, cx.now) {
+        _ if *id == cx.id() => health.lag() <= LAG_MAX,
+        Some(heartbeat) => heartbeat.lag <= LAG_MAX,
+        None => cx.peers.live(cx.now).any(|(_, it)| it.reach.contains(*id)),
+    };
+    cx.peers.voters().iter().filter(is_prompt).collect()
+}
