@@ -126,12 +126,19 @@ impl Model {
     /// A link's trial may pay an account that cannot be paid. That money goes nowhere.
     pub(crate) fn pay(&mut self, transfer: &Transfer) {
         let payee = self.is_payable(transfer).then_some((transfer.to, 1));
+        let owner = |id| self.account(id).map(|it| it.owner);
+        let is_external = owner(transfer.from) != owner(transfer.to);
         for (id, sign) in [(transfer.from, -1)].into_iter().chain(payee) {
             let change = sign * i128::from(transfer.amount.0);
             let account = self.edit(id);
             account.balance.0 = (i128::from(account.balance.0) + change).try_into().expect("fits");
             let Account { owner, currency, .. } = *account;
-            self.position(owner, currency).net_debit -= change;
+            let position = self.position(owner, currency);
+            position.net_debit -= change;
+            let tally = if sign < 0 { &mut position.sent } else { &mut position.received };
+            if is_external {
+                *tally = (tally.0 + 1, tally.1 + u128::from(transfer.amount.0));
+            }
         }
     }
 
@@ -172,10 +179,12 @@ impl Model {
         let Withdrawal { account, amount, ref reference } = *withdrawal;
         refuse_if([(amount.0 == 0, ZeroAmount)])?;
         let (old, sum) = (self.own(sender, account).ok_or(NotOwner)?, i128::from(amount.0));
+        let own =
+            self.balance_of(sender, old.currency) - self.held_for_others(sender, old.currency);
         refuse_if([
             (old.status == Closed, AccountClosed),
             (matches!(old.status, Frozen | DebitsBlocked), AccountFrozen),
-            (sum > unreserved(&old), InsufficientFunds),
+            (sum > unreserved(&old) || sum > own, InsufficientFunds),
             (sum > *self.money(old.currency), SupplyExceeded),
         ])?;
         self.edit(account).balance.0 -= amount.0 as i64;
@@ -254,18 +263,7 @@ impl Model {
                 self.member(member)?;
                 self.position(member, currency).cap = cap;
             }
-            Admin::SetRoster { ref roster } => {
-                let in_force = self.roster.as_ref().map(|it| it.hash()).unwrap_or_default();
-                let is_voter =
-                    |(id, entry): (kestrel_types::ReplicaId, &kestrel_types::RosterEntry)| {
-                        id.0 < 7 || entry.role == kestrel_types::ReplicaRole::Voter
-                    };
-                refuse_if([
-                    (roster.previous != in_force, RosterOutdated),
-                    (roster.epoch.0 != 0 || roster.replicas.iter().any(is_voter), InvalidRoster),
-                ])?;
-                (self.globals.roster.hash, self.roster) = (roster.hash(), Some(roster.clone()));
-            }
+            Admin::SetRoster { ref roster } => self.set_roster(roster)?,
             Admin::SetFloor { height, .. } => {
                 refuse_if([
                     (height.0 < 2 || height <= self.globals.floor, FloorNotHigher),
@@ -275,7 +273,7 @@ impl Model {
             }
             Admin::ActivateRules { rules, ref without } => {
                 let mut counted = self.support.clone();
-                let mut ids = 0..;
+                let mut ids = self.voters.iter().copied().chain(0..);
                 counted
                     .retain(|_| ids.next().is_some_and(|id| without.iter().all(|it| it.0 != id)));
                 refuse_if([
