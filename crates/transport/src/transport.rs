@@ -32,6 +32,8 @@ const RESIDUAL_AMPLE: f64 = 1e-10;
 /// And one with the least. A cluster then sends 5,000 groups a second, and a lost one holds up a link
 /// for a round trip. With less parity the repairs would take more bytes than were saved.
 const RESIDUAL_LEAST: f64 = 1e-5;
+/// Parity for an outage is put off. So much more leaves at once, or every single loss would wait for that too.
+const PROMPT_PARITY_MIN: usize = 1;
 /// About what the headers of a datagram take, those of IP, UDP and QUIC included.
 const DATAGRAM_OVERHEAD_BYTES: usize = 110;
 
@@ -262,7 +264,7 @@ impl Transport {
         let affordable = |share| on_path(share).min(room(&uplink, now, share) / size);
 
         let for_outage = if outage.is_zero() { 0 } else { originals };
-        let ample = parity_for(originals, RESIDUAL_AMPLE).max(3 * for_outage);
+        let ample = parity_for(originals, RESIDUAL_AMPLE).max(3 * for_outage + PROMPT_PARITY_MIN);
         let least = parity_for(originals, RESIDUAL_LEAST).min(on_path(ORIGINAL_SHARE));
         let parity = if affordable(AMPLE_SHARE) >= ample {
             ample

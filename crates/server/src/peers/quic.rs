@@ -9,6 +9,7 @@
 
 use std::{
     any::Any,
+    collections::VecDeque,
     io,
     net::SocketAddr,
     sync::Arc,
@@ -41,6 +42,8 @@ pub(super) type Invitation = [u8; 16];
 /// Longer than the time between heartbeats, so that QUIC's acknowledgements ride on those.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(40);
 const PACKETS_FOR_AN_ACK: u32 = 32;
+/// Datagrams, which come to about a megabyte.
+const UNSENT_MAX: usize = 1024;
 const ROUND_TRIP_AT_FIRST: Duration = Duration::from_millis(100);
 
 /// The invitation that a packet shows, if it has a long header (RFC 8999) with an id of that length.
@@ -67,6 +70,11 @@ pub(super) struct Connection {
     handle: ConnectionHandle,
     quic: quinn_proto::Connection,
     scratch: Vec<u8>,
+    /// QUIC would put several small datagrams into one packet. A shard would then be lost together with its parity,
+    /// and two lost packets would look like an outage. So they wait here, and it is given one at a time.
+    unsent: VecDeque<Bytes>,
+    /// The room in its own queue while that is empty.
+    room_when_empty: usize,
 }
 
 impl Connection {
@@ -116,7 +124,7 @@ impl Connection {
         socket: Arc<UdpSocket>,
         (identity, peer): (Arc<Identity>, ReplicaId),
         endpoint: Endpoint,
-        (handle, quic): (ConnectionHandle, quinn_proto::Connection),
+        (handle, mut quic): (ConnectionHandle, quinn_proto::Connection),
     ) -> Self {
         let (remote, scratch) = (quic.remote_address(), Vec::new());
         let (session, proof, is_authenticated) = (None, Vec::new(), false);
@@ -130,6 +138,8 @@ impl Connection {
             is_authenticated,
             endpoint,
             handle,
+            unsent: VecDeque::new(),
+            room_when_empty: quic.datagrams().send_buffer_space(),
             quic,
             scratch,
         }
@@ -206,7 +216,10 @@ impl Connection {
     /// Queues a datagram until the next [`drive`](Self::drive). A full queue drops its oldest.
     pub(super) fn send(&mut self, datagram: Bytes) {
         if self.is_authenticated {
-            _ = self.quic.datagrams().send(datagram, true);
+            if self.unsent.len() == UNSENT_MAX {
+                self.unsent.pop_front();
+            }
+            self.unsent.push_back(datagram);
         }
     }
 
@@ -221,6 +234,11 @@ impl Connection {
             }
         }
         loop {
+            if self.quic.datagrams().send_buffer_space() == self.room_when_empty
+                && let Some(datagram) = self.unsent.pop_front()
+            {
+                _ = self.quic.datagrams().send(datagram, true);
+            }
             self.scratch.clear();
             let Some(packet) = self.quic.poll_transmit(now, 1, &mut self.scratch) else { break };
             // A packet that the kernel does not take is lost like any other.
