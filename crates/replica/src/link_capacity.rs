@@ -15,6 +15,9 @@ const DOUBLED_AFTER: Duration = Duration::from_secs(8);
 /// While nothing has queued for this long although the estimate has grown, it was wrong, and doubles this often.
 const DOUBTED_AFTER: Duration = Duration::from_secs(5);
 const DOUBTED_DOUBLED_AFTER: Duration = Duration::from_secs(1);
+/// Each sample is reported for this much longer, up to a bound. So one that a late thread caused is soon forgotten.
+const REPORTED_FOR: Duration = Duration::from_secs(10);
+const REPORTED_FOR_MAX: Duration = Duration::from_secs(60);
 /// A configured rate is believed to at least this part.
 const CONFIGURED_PART_MIN: f64 = 0.6;
 
@@ -26,6 +29,7 @@ pub(crate) struct LinkCapacity {
     sample: Option<(Duration, u64)>,
     /// The last sample's rate, and when it ended.
     measured: Option<(f64, Duration)>,
+    reported_until: Duration,
 }
 
 impl LinkCapacity {
@@ -35,7 +39,13 @@ impl LinkCapacity {
             Some(configured) => configured as f64 * CONFIGURED_PART_MIN,
             None => rate_min.min(most) as f64,
         };
-        Self { least, most: most as f64, sample: None, measured: None }
+        Self {
+            least,
+            most: most as f64,
+            sample: None,
+            measured: None,
+            reported_until: Duration::ZERO,
+        }
     }
 
     pub(crate) fn get(&self, now: Duration) -> u64 {
@@ -53,6 +63,11 @@ impl LinkCapacity {
         grown.min(self.most) as u64
     }
 
+    /// What the site delivered when its links were last full, if that was lately.
+    pub(crate) fn full_at(&self, now: Duration) -> Option<u64> {
+        self.measured.filter(|_| now < self.reported_until).map(|(rate, _)| rate as u64)
+    }
+
     /// Runs at every heartbeat, with the bytes that all links have ever delivered.
     pub(crate) fn review(&mut self, are_all_queued: bool, delivered: u64, now: Duration) {
         if !are_all_queued {
@@ -61,6 +76,8 @@ impl LinkCapacity {
         }
         let (since, before) = *self.sample.get_or_insert((now, delivered));
         if now - since >= SAMPLE_TIME {
+            self.reported_until =
+                (self.reported_until.max(now) + REPORTED_FOR).min(now + REPORTED_FOR_MAX);
             let rate = (delivered - before) as f64 / (now - since).as_secs_f64();
             (self.measured, self.sample) = (Some((rate, now)), Some((now, delivered)));
         }

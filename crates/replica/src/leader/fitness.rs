@@ -5,11 +5,12 @@
 //!
 //! | It waits | That counts against the leader | As with |
 //! |---|---|---|
-//! | in the pipeline | unless the workers of a majority lag, which any leader would wait for | lost or trickling blocks or batches, a hung thread, followers that cannot certify |
+//! | in the pipeline | unless the workers of a majority lag, or most links are as full as its own | lost or trickling blocks or batches, a hung thread, followers that cannot certify |
 //! | in the leader's queue | only if the followers are half idle, and have twice its executor or its link | a slow uplink or executor, but no overload of the whole cluster |
 //!
 //! One gateway is no majority, and a member can lengthen only the queue. Some faults of all replicas still look
-//! like a fault of the leader, so the *while* doubles with each leader that has lately been found unfit.
+//! like a fault of the leader, so one that has done no better than its predecessors gets three times as long
+//! for each of them.
 
 use std::time::Duration;
 
@@ -25,13 +26,17 @@ use crate::{
 
 /// How long the gateways must have waited. The backlog of an election or a pause is gone sooner.
 const UNFIT_AFTER: Duration = Duration::from_secs(2);
-const DOUBLINGS_MAX: usize = 8;
+const TRIPLINGS_MAX: usize = 6;
+/// A leader that has been without fault for this long has shown that the fault lay with its predecessors.
+const PROVEN_AFTER: Duration = Duration::from_secs(10);
 /// A replica with more lag than this is held up by its own workers.
 const LAG_MAX: Duration = Duration::from_millis(60);
 /// Another leader must promise this many times the throughput. Measurements differ by less.
 const ADVANTAGE: u64 = 2;
 /// Or this many times the link's rate, of which headers, parity and votes may take a third.
 const LINK_ADVANTAGE: u64 = 3;
+/// Full links explain no longer wait of a block than this.
+const LINK_QUEUE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Fitness {
@@ -39,6 +44,8 @@ pub(crate) struct Fitness {
     ordered: Rate,
     /// For how long it has been at fault, less the time since in which it was not.
     at_fault_for: Duration,
+    /// For how long it has been without fault. It stays once it has reached [`PROVEN_AFTER`].
+    sound_for: Duration,
 }
 
 impl Fitness {
@@ -56,11 +63,16 @@ impl Fitness {
         health: &Health,
         cx: &Context<'_>,
     ) -> bool {
-        self.at_fault_for = match self.is_at_fault(is_full, chain, health, cx) {
-            true => self.at_fault_for + elapsed,
-            false => self.at_fault_for.saturating_sub(elapsed),
-        };
-        self.at_fault_for >= UNFIT_AFTER * (1 << health.exits.unfit().min(DOUBLINGS_MAX))
+        let is_proven = self.sound_for >= PROVEN_AFTER;
+        if self.is_at_fault(is_full, chain, health, cx) {
+            self.at_fault_for += elapsed;
+            self.sound_for *= u32::from(is_proven);
+        } else {
+            self.at_fault_for = self.at_fault_for.saturating_sub(elapsed);
+            self.sound_for += elapsed;
+        }
+        let predecessors = if is_proven { 0 } else { health.exits.unfit().min(TRIPLINGS_MAX) };
+        self.at_fault_for >= UNFIT_AFTER * 3u32.pow(predecessors as u32)
     }
 
     fn is_at_fault(&self, is_full: bool, chain: &Chain, health: &Health, cx: &Context<'_>) -> bool {
@@ -68,7 +80,8 @@ impl Fitness {
         let followers = Vec::from_iter(cx.peers.live(cx.now).map(|(_, it)| it).filter(follows));
         let is_bottleneck = self.is_bottleneck(&followers, chain, cx);
         // A full queue that moves refuses probes too.
-        let is_overloaded = is_full && !is_bottleneck && self.ordered.get(cx.now) > 0;
+        let is_overloaded = (is_full && !is_bottleneck && self.ordered.get(cx.now) > 0)
+            || are_all_links_full(&followers, chain, cx);
         if followers.is_empty() || is_overloaded || prompt_voters(health, cx).len() < cx.quorum() {
             return false;
         }
@@ -96,6 +109,15 @@ impl Fitness {
                     it.link.rate / LINK_ADVANTAGE
                 }))
     }
+}
+
+/// Whether blocks still become final, and most followers' links have filled at about the same rate as the leader's.
+fn are_all_links_full(followers: &[&Heartbeat], chain: &Chain, cx: &Context<'_>) -> bool {
+    let own = cx.uplink.full_at(cx.now).unwrap_or_default();
+    let alike =
+        followers.iter().filter_map(|it| it.link.full_at).filter(|it| it / LINK_ADVANTAGE < own);
+    2 * alike.count() >= followers.len()
+        && chain.waiting_since().is_none_or(|since| cx.now - since < LINK_QUEUE_MAX)
 }
 
 /// The voters whose workers are not known to lag. Another leader may reach some that this one does not.

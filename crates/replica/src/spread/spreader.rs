@@ -76,7 +76,7 @@ impl Spreader {
         let demand = self.offloaded.get(cx.now) + forwarded / IDLE_DEMAND_DIVISOR;
         let others = cx.peers.live(cx.now).map(|(_, it)| it.link.demand);
         let demands = others.fold(demand, u64::saturating_add);
-        LinkLoad { rate, spare, demand, demands, open }
+        LinkLoad { rate, full_at: cx.uplink.full_at(cx.now), spare, demand, demands, open }
     }
 
     /// Sends copies of a message for `leader` to those who have none, if that pays. Returns all its holders,
