@@ -4,10 +4,11 @@
 //! the ledger refuses it, and the refusal has a place in the log.
 
 use kestrel_types::{
-    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Confirm, Currency, Height, Hold, HoldId,
-    Identified, InvalidPaymentId, InvalidReason, KeyId, LINKED_TRANSFERS_MAX, MemberId, Operation,
-    PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request, RulesVersion, Seq, TEXT_BYTES_MAX,
-    Timestamp, Transfer, Withdrawal,
+    AccountId, Admin, Amount, BATCH_REQUESTS_MAX, Balance, BusinessDate, Confirm, Currency, Height,
+    Hold, HoldId, Identified, InvalidDate, InvalidPaymentId, InvalidReason, KeyId,
+    LINKED_TRANSFERS_MAX, MemberId, Operation, PaymentId, REPLICAS_MAX, Reason, ReplicaId, Request,
+    Return, ReturnOf, RulesVersion, Seq, Settlement, TEXT_BYTES_MAX, Timestamp, Transfer,
+    Withdrawal,
 };
 
 use crate::{
@@ -23,7 +24,23 @@ pub fn requests(requests: Vec<pb::Request>) -> Result<Vec<Request>, Invalid> {
     if !(1..=BATCH_REQUESTS_MAX).contains(&requests.len()) {
         return Err(REQUEST_COUNT);
     }
-    requests.into_iter().map(Request::try_from).collect()
+    requests.into_iter().map(|it| it.try_into().and_then(require_iso_4217)).collect()
+}
+
+/// Only a new request is held to this, since the history may have accounts from before the check.
+fn require_iso_4217(request: Request) -> Result<Request, Invalid> {
+    if let Operation::Admin(admin) = &request.operation
+        && let Admin::OpenAccount { currency, .. } = **admin
+        && !currency.is_iso_4217()
+    {
+        return Err(Invalid(Currency::ISO_4217));
+    }
+    Ok(request)
+}
+
+/// Checks and converts the date of a business day.
+pub fn business_date(text: &str) -> Result<BusinessDate, Invalid> {
+    text.parse().map_err(|InvalidDate| Invalid(InvalidDate::ADVICE))
 }
 
 pub(crate) fn text(text: String) -> Result<Box<str>, Invalid> {
@@ -39,14 +56,16 @@ pub fn currency(code: &str) -> Result<Currency, Invalid> {
 }
 
 fn replicas(ids: &[u32]) -> Result<Box<[ReplicaId]>, Invalid> {
-    if ids.len() > REPLICAS_MAX || ids.iter().any(|id| *id as usize >= REPLICAS_MAX) {
-        return Err(Invalid("there are at most 7 replicas, numbered from 0"));
+    if ids.len() > REPLICAS_MAX || ids.iter().any(|id| *id as usize >= kestrel_types::REPLICA_IDS) {
+        return Err(Invalid("there are at most 7 voters, with ids below 32"));
     }
     Ok(ids.iter().map(|id| ReplicaId(*id as u8)).collect())
 }
 
 fn required(transfer: Option<pb::Transfer>) -> Result<Transfer, Invalid> {
-    transfer.ok_or(Invalid("an offer, a hold or its confirmation needs a transfer"))?.try_into()
+    transfer
+        .ok_or(Invalid("an offer, a return, a hold or its confirmation needs a transfer"))?
+        .try_into()
 }
 
 impl From<&Transfer> for pb::Transfer {
@@ -68,6 +87,20 @@ impl TryFrom<pb::Transfer> for Transfer {
     ) -> Result<Self, Invalid> {
         let reference = if reference.is_empty() { None } else { Some(text(reference)?) };
         Ok(Self { from: AccountId(from), to: AccountId(to), amount: Amount(amount), reference })
+    }
+}
+
+impl From<ReturnOf> for pb::ReturnOf {
+    fn from(of: ReturnOf) -> Self {
+        Self { payment_id: of.payment_id.to_string(), reason: of.reason.to_string() }
+    }
+}
+
+impl TryFrom<pb::ReturnOf> for ReturnOf {
+    type Error = Invalid;
+
+    fn try_from(of: pb::ReturnOf) -> Result<Self, Invalid> {
+        Ok(Self { payment_id: payment_id(&of.payment_id)?, reason: reason(&of.reason)? })
     }
 }
 
@@ -106,14 +139,21 @@ impl From<&Request> for pb::Request {
             })),
             Operation::Release(id) => Wire::Release(pb::Release { id: id.0 }),
             Operation::Admin(admin) => Wire::Admin(Box::new(admin.as_ref().into())),
-            // An id inside an id has no form on the wire, and a request with no operation is invalid.
-            Operation::Identified(_) => return Self::default(),
+            Operation::Return(it) => Wire::ReturnPayment(Box::new(pb::Return {
+                transfer: Some((&it.transfer).into()),
+                payer: it.payer.0,
+                payment_id: it.of.payment_id.to_string(),
+                reason: it.of.reason.to_string(),
+            })),
+            // A wrapper inside itself has no form on the wire, and a request with no operation is invalid.
+            Operation::Identified(_) | Operation::InCurrency(_) => return Self::default(),
         };
         let identified = request.operation.identified();
         Self {
             seq: request.seq.0,
             payment_id: identified.map(|it| it.id.to_string()),
             created_s: identified.map(|it| it.created_s).filter(|created_s| *created_s != 0),
+            currency: request.operation.stated_currency().map(|it| it.to_string()),
             operation: Some(operation),
         }
     }
@@ -149,6 +189,14 @@ impl TryFrom<pb::Request> for Request {
             Wire::Offer(_) if request.payment_id.is_none() => {
                 return Err(Invalid("an offer needs a `payment_id`"));
             }
+            Wire::ReturnPayment(_) if request.payment_id.is_none() => {
+                return Err(Invalid("a return needs a `payment_id` of its own"));
+            }
+            Wire::ReturnPayment(it) => Operation::from(Return {
+                transfer: required(it.transfer)?,
+                payer: MemberId(it.payer),
+                of: pb::ReturnOf { payment_id: it.payment_id, reason: it.reason }.try_into()?,
+            }),
             Wire::Offer(it) => {
                 Operation::Offer { transfer: required(it.transfer)?, lifetime_ms: it.lifetime_ms }
             }
@@ -162,6 +210,13 @@ impl TryFrom<pb::Request> for Request {
             },
             Wire::Release(release) => Operation::Release(HoldId(release.id)),
             Wire::Admin(admin) => Operation::Admin(Box::new((*admin).try_into()?)),
+        };
+        let operation = match request.currency {
+            None => operation,
+            Some(code) if operation.takes_currency() => operation.in_currency(currency(&code)?),
+            Some(_) => {
+                return Err(Invalid("only a transfer, an offer or a return states a `currency`"));
+            }
         };
         let id = request.payment_id.as_deref().map(payment_id).transpose()?;
         Ok(Self { seq: Seq(request.seq), operation: identify(operation, id, request.created_s)? })
@@ -241,6 +296,16 @@ impl From<&Admin> for pb::Admin {
             }
             Admin::SetBlocked { account, debits, credits } => {
                 Command::SetBlocked(pb::SetBlocked { account: account.0, debits, credits })
+            }
+            Admin::CloseDay { date } => Command::CloseDay(pb::CloseDay { date: date.to_string() }),
+            Admin::RecordSettlement { settlement: ref it } => {
+                Command::RecordSettlement(pb::RecordSettlement {
+                    member: it.member.0,
+                    currency: it.currency.to_string(),
+                    date: it.date.to_string(),
+                    amount: it.amount.0,
+                    reference: it.reference.to_string(),
+                })
             }
             Admin::SetOfferLimit { member: MemberId(member), offers_max } => {
                 Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max })
@@ -324,6 +389,16 @@ impl TryFrom<pb::Admin> for Admin {
             Command::SetOverdraft(pb::SetOverdraft { account, limit }) => {
                 Self::SetOverdraft { account: AccountId(account), limit: Amount(limit) }
             }
+            Command::CloseDay(it) => Self::CloseDay { date: business_date(&it.date)? },
+            Command::RecordSettlement(it) => Self::RecordSettlement {
+                settlement: Settlement {
+                    member: MemberId(it.member),
+                    currency: currency(&it.currency)?,
+                    date: business_date(&it.date)?,
+                    amount: Balance(it.amount),
+                    reference: text(it.reference)?,
+                },
+            },
             Command::SetOfferLimit(pb::SetOfferLimit { member, offers_max }) => {
                 Self::SetOfferLimit { member: MemberId(member), offers_max }
             }
@@ -400,6 +475,14 @@ mod tests {
             Operation::Linked([transfer("a"), transfer("b")].into()),
             Operation::Hold(Box::new(Hold { id, transfer: transfer("c"), lifetime_ms: 6 })),
             Operation::Confirm(Box::new(Confirm { id, transfer: transfer("d") })),
+            Operation::Transfer(transfer("e")).in_currency(currency),
+            Operation::from(Return {
+                transfer: transfer("f"),
+                payer: member,
+                of: ReturnOf { payment_id: PaymentId([1; 16]), reason: "AC04".parse().unwrap() },
+            })
+            .in_currency(currency)
+            .with_id(PaymentId([2; 16])),
             Operation::Release(id),
         ];
         for operation in commands.map(Box::new).map(Operation::Admin).into_iter().chain(payments) {

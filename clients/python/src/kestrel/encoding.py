@@ -4,6 +4,7 @@ import re
 import struct
 import uuid
 from dataclasses import fields
+from datetime import date
 from typing import Any
 
 from blake3 import blake3
@@ -14,10 +15,12 @@ from .model import (
     Accept,
     Confirm,
     Hold,
+    InCurrency,
     Linked,
     Offer,
     Reject,
     Release,
+    Return,
     Transfer,
     Withdraw,
 )
@@ -46,6 +49,15 @@ def _text(text: str) -> bytes:
     return u64(len(text.encode())) + text.encode()
 
 
+def _days(text: str) -> bytes:
+    """A business date, which is encoded as the days since 1970-01-01."""
+    require(re.fullmatch("[0-9]{4}-[0-9]{2}-[0-9]{2}", text), "a date is written as 2027-01-31")
+    try:
+        return u64((date.fromisoformat(text) - date(1970, 1, 1)).days)
+    except (ValueError, struct.error):
+        raise InvalidProof("a date is a day of the calendar from 1970 on") from None
+
+
 def currency_bytes(code: str) -> bytes:
     require(re.fullmatch("[A-Z]{3}", code), "a currency is three capital letters")
     return code.encode()
@@ -59,6 +71,9 @@ def transfer_bytes(transfer: Transfer) -> bytes:
 def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
     """A request as it is signed, and as its leaf holds it. A link has the hashes of its `legs`."""
     operation, leaf = model.operation(request), _payment_id(request)
+    if isinstance(operation, InCurrency):
+        leaf += bytes([111]) + currency_bytes(operation.currency)
+        operation = operation.operation
     match operation:
         case Transfer():
             leaf += b"\0" + transfer_bytes(operation)
@@ -76,6 +91,10 @@ def operation_bytes(request: operation_pb2.Request, legs: list[bytes]) -> bytes:
             leaf += bytes([57]) + u64(payer) + uuid.UUID(payment_id).bytes
         case Reject(payer, payment_id, reason):
             leaf += bytes([58]) + u64(payer) + uuid.UUID(payment_id).bytes + reason.encode()
+        case Return(transfer, payer, payment_id, reason):
+            require(re.fullmatch(UUID, payment_id), "a payment id is a UUID in lower case")
+            leaf += bytes([110]) + u64(payer) + uuid.UUID(payment_id).bytes
+            leaf += sized(reason.encode(), 4) + transfer_bytes(transfer)
         case Withdraw(account, amount, reference):
             leaf += bytes([62]) + u64(account, amount) + _text(reference)
         case _:
@@ -118,6 +137,11 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
             return bytes([64]) + u64(it.account) + bytes([it.debits, it.credits])
         case "set_offer_limit":
             return bytes([65]) + u64(it.member, it.offers_max)
+        case "close_day":
+            return bytes([130]) + _days(it.date)
+        case "record_settlement":
+            numbers = u64(it.member) + _days(it.date) + struct.pack("<q", it.amount)
+            return bytes([131]) + numbers + currency_bytes(it.currency) + _text(it.reference)
         case "issue" if it.reference:
             return bytes([63]) + u64(it.account, it.amount) + _text(it.reference)
         case "issue":
@@ -134,7 +158,7 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
         case "release_holds":
             return b"\x1b" + u64(it.member, it.lasting_until_us)
         case "set_roster":
-            return b"\x5a" + _roster_hash(it)
+            return b"\x5a" + roster_hash(it)
         case "set_floor" if len(it.parent) == 32:
             return b"\x20" + u64(it.height) + bytes(it.parent)
         case "activate_rules":
@@ -144,7 +168,7 @@ def _admin(admin: operation_pb2.Admin) -> bytes:
     raise InvalidProof("the operator's command is unknown")
 
 
-def _roster_hash(roster: operation_pb2.Roster) -> bytes:
+def roster_hash(roster: operation_pb2.Roster) -> bytes:
     message = b"kestrel roster v1" + u64(roster.epoch) + sized(roster.previous, 32)
     for entry in roster.replicas:
         message += u64(entry.replica) + bytes([entry.votes]) + sized(entry.public_key, 32)
