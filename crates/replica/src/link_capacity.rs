@@ -16,7 +16,7 @@ const DOUBLED_AFTER: Duration = Duration::from_secs(8);
 const DOUBTED_AFTER: Duration = Duration::from_secs(5);
 const DOUBTED_DOUBLED_AFTER: Duration = Duration::from_secs(1);
 /// Each sample is reported for this much longer, up to a bound. So one that a late thread caused is soon forgotten.
-const REPORTED_FOR: Duration = Duration::from_secs(10);
+const REPORTED_FOR: Duration = Duration::from_secs(20);
 const REPORTED_FOR_MAX: Duration = Duration::from_secs(60);
 /// A configured rate is believed to at least this part.
 const CONFIGURED_PART_MIN: f64 = 0.6;
@@ -73,6 +73,9 @@ impl LinkCapacity {
         if !are_all_queued {
             self.sample = None;
             return;
+        }
+        if now < self.reported_until {
+            self.reported_until = self.reported_until.max(now + REPORTED_FOR);
         }
         let (since, before) = *self.sample.get_or_insert((now, delivered));
         if now - since >= SAMPLE_TIME {

@@ -111,9 +111,9 @@ impl Fitness {
     }
 }
 
-/// Whether blocks still become final, and most followers' links have filled at about the same rate as the leader's.
+/// Whether blocks still become final, and half of the followers' links have filled without beating the leader's.
 fn are_all_links_full(followers: &[&Heartbeat], chain: &Chain, cx: &Context<'_>) -> bool {
-    let own = cx.uplink.full_at(cx.now).unwrap_or_default();
+    let own = cx.uplink.full_at(cx.now).unwrap_or(u64::MAX);
     let alike =
         followers.iter().filter_map(|it| it.link.full_at).filter(|it| it / LINK_ADVANTAGE < own);
     2 * alike.count() >= followers.len()

@@ -151,6 +151,11 @@ impl Connection {
         frames.datagram + frames.acks + frames.ping
     }
 
+    #[cfg(test)]
+    pub(super) fn packets_sent(&self) -> u64 {
+        self.quic.stats().udp_tx.datagrams
+    }
+
     /// Takes any bytes that came to the socket.
     pub(super) fn on_packet(&mut self, now: Instant, packet: &[u8]) {
         let Self { endpoint, remote, scratch, .. } = self;

@@ -313,6 +313,15 @@ async fn a_link_that_falls_silent_is_dialed_again_and_the_replica_is_told() {
 
 /// Dials a path by hand. Says whether the target answered at all, and whether it let the dialer in.
 async fn dial_path(dialer: &Peers, target: &Peers, invitation: Invitation) -> (bool, bool) {
+    let (path, is_answered) = open_path(dialer, target, invitation).await;
+    (is_answered, !path.is_closed())
+}
+
+async fn open_path(
+    dialer: &Peers,
+    target: &Peers,
+    invitation: Invitation,
+) -> (quic::Connection, bool) {
     let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     socket.connect(target.address_of(target.id)).await.unwrap();
     let (socket, ends) = (Arc::new(socket), (dialer.identity.clone(), target.id));
@@ -324,10 +333,24 @@ async fn dial_path(dialer: &Peers, target: &Peers, invitation: Invitation) -> (b
             is_answered = true;
         }
         path.drive(Instant::now());
-        path.is_closed() || target.exchange.lock().is_authenticated(dialer.id)
+        path.is_closed()
+            || path.estimate().is_some() && target.exchange.lock().is_authenticated(dialer.id)
     })
     .await;
-    (is_answered, !path.is_closed())
+    (path, is_answered)
+}
+
+#[tokio::test]
+async fn small_datagrams_share_no_packet() {
+    let (rig, invitation) = (Rig::new(), [7; 16]);
+    let target = rig.run(2);
+    target.peers[ReplicaId(0)].invitation.send_replace(Some(invitation));
+    until(|| target.peers[ReplicaId(0)].awaited.lock().is_some()).await;
+    let (mut path, _) = open_path(&rig.replica(0, 0, &rig.authority), &target, invitation).await;
+    let before = path.packets_sent();
+    (0..6).for_each(|_| path.send(vec![0; 50].into()));
+    path.drive(Instant::now());
+    assert!(path.packets_sent() >= before + 6);
 }
 
 #[tokio::test]

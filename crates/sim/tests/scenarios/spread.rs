@@ -248,3 +248,20 @@ fn a_far_replica_catches_up_while_the_others_carry_a_million() {
     }
     assert_within(cluster.now - back_at, 2000..=9000);
 }
+
+/// The leader must send it some 30 MB of whole blocks, for which it has no copies.
+#[test]
+fn a_replica_that_catches_up_at_a_million_keeps_the_others_within_their_target() {
+    let (away, time) = [(2, 800 * MS), (6, 400 * MS)][seed::seed() as usize % 2];
+    let others = std::array::from_fn(|site| if site == away { 0 } else { 17 });
+    let mut cluster = on_links(GIGABIT, full_size());
+    cluster.sites[away].downlink = Some(GIGABIT);
+    offer(&mut cluster, 600 * MS, MILLION, others);
+    cluster.sites[away].cut_off = true;
+    offer(&mut cluster, time, MILLION, others);
+    cluster.sites[away].cut_off = false;
+    let back_at = cluster.now;
+    offer(&mut cluster, 6000 * MS, MILLION, others);
+    assert!(cluster.status(away).serving);
+    assert_within(super::worst_latency(&mut cluster, |it| it.made_at >= back_at), 0..=150);
+}
