@@ -27,7 +27,7 @@ use crate::{
 /// How long the gateways must have waited. The backlog of an election or a pause is gone sooner.
 const UNFIT_AFTER: Duration = Duration::from_secs(2);
 const TRIPLINGS_MAX: usize = 6;
-/// A leader that has been without fault for this long has shown that the fault lay with its predecessors.
+/// A leader that has served most gateways on time for this long has shown that the fault lay with its predecessors.
 const PROVEN_AFTER: Duration = Duration::from_secs(10);
 /// A replica with more lag than this is held up by its own workers.
 const LAG_MAX: Duration = Duration::from_millis(60);
@@ -44,7 +44,7 @@ pub(crate) struct Fitness {
     ordered: Rate,
     /// For how long it has been at fault, less the time since in which it was not.
     at_fault_for: Duration,
-    /// For how long it has been without fault. It stays once it has reached [`PROVEN_AFTER`].
+    /// For how long it has served most gateways on time. It stays once it has reached [`PROVEN_AFTER`].
     sound_for: Duration,
 }
 
@@ -63,14 +63,19 @@ impl Fitness {
         health: &Health,
         cx: &Context<'_>,
     ) -> bool {
+        self.at_fault_for = match self.is_at_fault(is_full, chain, health, cx) {
+            true => self.at_fault_for + elapsed,
+            false => self.at_fault_for.saturating_sub(elapsed),
+        };
         let is_proven = self.sound_for >= PROVEN_AFTER;
-        if self.is_at_fault(is_full, chain, health, cx) {
-            self.at_fault_for += elapsed;
-            self.sound_for *= u32::from(is_proven);
-        } else {
-            self.at_fault_for = self.at_fault_for.saturating_sub(elapsed);
-            self.sound_for += elapsed;
-        }
+        let late = cx
+            .peers
+            .live(cx.now)
+            .filter(|(_, it)| matches!(it.wait, Wait::InQueue | Wait::InPipeline));
+        self.sound_for = match is_proven || late.count() + 1 < cx.quorum() {
+            true => self.sound_for + elapsed,
+            false => Duration::ZERO,
+        };
         let predecessors = if is_proven { 0 } else { health.exits.unfit().min(TRIPLINGS_MAX) };
         self.at_fault_for >= UNFIT_AFTER * 3u32.pow(predecessors as u32)
     }

@@ -107,7 +107,7 @@ fn an_overload_of_all_executors_or_all_disks_moves_no_lead() {
 #[test]
 fn an_overload_of_all_links_moves_the_lead_once_at_most() {
     for (mbit, most) in [(Some(10), 0), (None, 1)] {
-        let mut cluster = Cluster::with(in_packets(told(mbit)));
+        let mut cluster = Cluster::with(told(mbit));
         cluster.sites.iter_mut().for_each(|site| site.uplink = Some(10 * MBIT));
         let count = elections(&mut cluster, 60, |_| {});
         assert!(count <= most, "{count} elections with {mbit:?}");
