@@ -124,7 +124,9 @@ impl World {
         let limit = self.rng.pick(&[1, 7, 1000]);
         // The pages of these members come from memory if they can, and the others' from the disk.
         if member.0 % 2 == 1 {
-            self.process(replica).node.history.follow(member);
+            let history = &self.process(replica).node.history;
+            history.follow((1..=member.0).step_by(2).map(MemberId));
+            history.feed_news();
         }
         let page = match self.process(replica).node.history.feed(member, from, limit) {
             Ok(page) => page,
@@ -207,13 +209,17 @@ impl World {
     fn check_proof(&mut self, whole: Receipt) -> Checked {
         let redacted = whole.clone().redacted(|transfer| transfer.amount.0.is_multiple_of(2));
         let mut receipt = if self.rng.chance(0.5) { whole } else { redacted };
-        let verdict = receipt.verify(&*self.keys).map(drop);
+        let verdict = receipt.verify(self.chain.keys()).map(drop);
         ensure!(verdict.is_ok(), Durable, "{verdict:?} for {receipt:?}");
         receipt.outcome = match receipt.outcome {
             Outcome::Settled => Outcome::Refused(Refusal::InsufficientFunds),
             Outcome::Refused(_) => Outcome::Settled,
         };
-        ensure!(receipt.verify(&*self.keys).is_err(), Durable, "the false {receipt:?} verifies");
+        ensure!(
+            receipt.verify(self.chain.keys()).is_err(),
+            Durable,
+            "the false {receipt:?} verifies"
+        );
         self.marks.hit(Mark::ReceiptVerified);
         Ok(())
     }
