@@ -17,6 +17,8 @@ use crate::{context::Context, health::Health, log::Chain, message::Wait};
 
 /// Work is late after this long, besides two of the longest round trips and what the workers' lag explains.
 const LATE_AFTER: Duration = Duration::from_millis(200);
+/// A longer round trip to the leader may be the very queue for which it should make way.
+const LEADER_ROUND_TRIP_MAX: Duration = Duration::from_millis(100);
 /// The time between two probes, while they are on time.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -65,8 +67,7 @@ impl Watch {
             return Wait::Idle;
         }
         let (now, peers) = (cx.now, cx.peers);
-        let limit =
-            LATE_AFTER + 2 * (peers.longest_round_trip(now) + health.slack() + peers.stretch());
+        let limit = LATE_AFTER + 2 * (longest_round_trip(cx) + health.slack() + peers.stretch());
 
         let oldest = forwarder.oldest_batch();
         let is_queued = self.batches.read(now, |end| oldest.is_none_or(|it| it >= end)) > limit;
@@ -92,4 +93,12 @@ impl Watch {
             None => Wait::Idle,
         }
     }
+}
+
+/// The way to the leader counts in full only if there is no other to compare it with.
+fn longest_round_trip(cx: &Context<'_>) -> Duration {
+    let longest = cx.peers.longest_round_trip(cx.now);
+    let followers = cx.peers.live(cx.now).filter(|(_, it)| it.leads.is_none());
+    let others = followers.map(|(id, _)| cx.peers.round_trip_or_far(id)).max();
+    others.map_or(longest, |others| longest.min((2 * others).max(LEADER_ROUND_TRIP_MAX)))
 }
