@@ -106,6 +106,7 @@ async fn reserve_batch(
         let _quota = service.reserve_batch(&bearer(&head.headers)?).await?;
         let body = read_body(body, PREFIX_BYTES + BATCH_BYTES_MAX).await?;
         let body = body.ok_or_else(|| Status::out_of_range(too_long()))?;
+        submit_codec::check_batch(body.get(PREFIX_BYTES..).unwrap_or_default())?;
         Ok(next.run(axum::extract::Request::from_parts(head, body.into())).await)
     };
     run.await.unwrap_or_else(Status::into_http)
@@ -171,6 +172,8 @@ serve! {
     Operator {
         read_log(ReadLogRequest) -> ReadLogResponse;
         list_balances(ListBalancesRequest) -> ListBalancesResponse;
+        list_members(ListMembersRequest) -> ListMembersResponse;
+        get_trial_balance(GetTrialBalanceRequest) -> GetTrialBalanceResponse;
         get_roster(GetRosterRequest) -> GetRosterResponse;
         get_status(GetStatusRequest) -> ReplicaStatus;
         export_snapshot(ExportSnapshotRequest) -> ExportSnapshotResponse;
@@ -201,6 +204,10 @@ serve! {
         get_account(GetAccountRequest) -> GetAccountResponse;
         get_member(GetMemberRequest) -> GetMemberResponse;
         get_hold(GetHoldRequest) -> GetHoldResponse;
+        list_accounts(ListAccountsRequest) -> ListAccountsResponse;
+        list_holds(ListHoldsRequest) -> ListHoldsResponse;
+        list_offers(ListOffersRequest) -> ListOffersResponse;
+        get_day_statement(GetDayStatementRequest) -> GetDayStatementResponse;
         get_request(GetRequestRequest) -> GetRequestResponse;
         find_payments(FindPaymentsRequest) -> FindPaymentsResponse;
         get_client(GetClientRequest) -> GetClientResponse;
