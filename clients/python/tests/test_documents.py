@@ -22,7 +22,7 @@ import pytest
 from cluster import KESTREL, ROOT, dev
 
 DOCUMENTS = [*ROOT.glob("README.md"), ROOT / "docs/integrating.md", ROOT / "docs/offers.md"]
-DOCUMENTS += [ROOT / "docs/returns.md"]
+DOCUMENTS += [ROOT / "docs/returns.md", ROOT / "docs/files.md"]
 BLOCK = re.compile(r"^(<!-- not run.*\n)?```(\w+)\n((?s:.*?))^```$", re.MULTILINE)
 NOT_AN_EXAMPLE = re.compile(r"(--|kestrel) dev\b|pip install|cargo (test|build)|kestrel-lab|\.ci/")
 VARYING = re.compile(
@@ -68,7 +68,7 @@ def test_the_examples_do_what_the_document_says(document: Path, tmp_path: Path) 
     examples = steps(document.read_text())
     assert examples, "no example was found"
     (tmp_path / "target").symlink_to(KESTREL.parent.parent)
-    for name in "clients", "proto":
+    for name in "clients", "docs", "proto":
         (tmp_path / name).symlink_to(ROOT / name)
     path = f"{KESTREL.parent}:{Path(sys.executable).parent}:{os.environ['PATH']}"
     environment = os.environ | {"XDG_STATE_HOME": str(tmp_path), "PATH": path}

@@ -21,7 +21,7 @@ pub fn escape_controls(text: &str) -> String {
 ///
 /// A spreadsheet may split cells at semicolons whatever the quotes say, and may trim them. So a
 /// formula is disarmed, by a `'` in front, wherever a cell could begin.
-pub(crate) fn inert_cell(text: &str) -> String {
+pub fn inert_cell(text: &str) -> String {
     let escaped = escape_controls(&text.replace('\\', r"\\")).replace('\n', r"\u000a");
     let (mut cell, mut may_begin) = (String::with_capacity(escaped.len()), true);
     for character in escaped.chars() {

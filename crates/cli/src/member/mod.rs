@@ -9,6 +9,7 @@ mod add_key;
 mod administer;
 mod date;
 mod describe;
+mod file;
 mod find;
 mod floor;
 mod history;
@@ -51,6 +52,8 @@ pub(crate) enum Command {
     Offer(offer::Args),
     /// Give back all or part of a payment that you received.
     Return(returns::Args),
+    /// Pay or check a CSV or ISO 20022 file, or write a statement as one.
+    File(file::Args),
     /// Take money out of the ledger, for the operator to pay out.
     Withdraw(withdraw::Args),
     /// Show an account's balance.
@@ -91,6 +94,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Hold(args) => pay::hold(args, json).await,
         Command::Offer(args) => offer::run(args, json).await,
         Command::Return(args) => returns::run(args, json).await,
+        Command::File(args) => file::run(args, json).await,
         Command::Withdraw(args) => withdraw::run(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,
         Command::Request(args) => read::request(args, json).await,

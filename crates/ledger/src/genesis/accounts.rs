@@ -2,12 +2,10 @@
 
 use std::io::Read;
 
+use kestrel_sheet::{Columns, SheetError, whole_number};
 use kestrel_types::{AccountId, Amount, Currency, MemberId};
 
-use super::{
-    GenesisAccount, GenesisError,
-    sheet::{self, Columns, whole_number},
-};
+use super::{GenesisAccount, GenesisError};
 
 const COLUMNS: Columns =
     Columns { required: &["account", "member", "balance"], optional: &["currency"] };
@@ -23,7 +21,7 @@ impl GenesisAccount {
     /// that names no other currency.
     pub fn from_csv(input: impl Read) -> Result<Vec<Self>, GenesisError> {
         let (mut accounts, mut first_blank_line) = (Vec::new(), None);
-        sheet::read(input, &COLUMNS, |row| {
+        kestrel_sheet::read::<SheetError>(input, &COLUMNS, |row| {
             let id = AccountId(row.required("account", whole_number, ID_ADVICE)?);
             let owner = MemberId(row.required("member", whole_number, ID_ADVICE)?);
             let balance = Amount(row.required("balance", whole_number, BALANCE_ADVICE)?);

@@ -1,7 +1,6 @@
 //! The state that a cluster starts with.
 
 mod accounts;
-mod sheet;
 
 use kestrel_types::{
     AccountId, Amount, ClusterId, Credential, Currency, Digest, Globals, Header, Identity, KeyId,
@@ -9,7 +8,6 @@ use kestrel_types::{
 };
 use parking_lot::Mutex;
 
-pub use self::sheet::SheetError;
 use crate::{
     Ledger, Limits, Options,
     digest::{ChunkDigests, GenesisParams, Roots},
@@ -19,6 +17,7 @@ use crate::{
     state::{ROWS_MAX, State},
     storage::{AnyTable, Slot},
 };
+pub use kestrel_sheet::SheetError;
 
 /// What a new cluster holds. The order of members and of accounts is part of its digest.
 #[derive(Clone, Default)]

@@ -37,47 +37,56 @@ pub enum SheetError {
 }
 
 /// The names of a table's columns, in lower case.
-pub(super) struct Columns {
-    pub(super) required: &'static [&'static str],
-    pub(super) optional: &'static [&'static str],
+pub struct Columns {
+    /// The header must have these.
+    pub required: &'static [&'static str],
+    /// It may have these, and no others.
+    pub optional: &'static [&'static str],
 }
 
 /// A row that is not empty.
-pub(super) struct Row<'a> {
+pub struct Row<'a> {
     record: &'a ByteRecord,
     names: &'a [Option<&'static str>],
-    pub(super) line: u64,
+    /// The line on which it ends.
+    pub line: u64,
 }
 
 /// Calls `visit` with each row of the table, in order.
-pub(super) fn read(
+pub fn read<E: From<SheetError>>(
     input: impl Read,
     columns: &Columns,
-    mut visit: impl FnMut(Row<'_>) -> Result<(), SheetError>,
-) -> Result<(), SheetError> {
+    mut visit: impl FnMut(Row<'_>) -> Result<(), E>,
+) -> Result<(), E> {
     let decoded = DecodeReaderBytesBuilder::new().strip_bom(true).build(input);
     let mut input = Newlines { input: decoded, follows_return: false };
     let mut head = Vec::new();
-    input.by_ref().take(HEAD_BYTES_MAX).read_to_end(&mut head).map_err(csv::Error::from)?;
+    input
+        .by_ref()
+        .take(HEAD_BYTES_MAX)
+        .read_to_end(&mut head)
+        .map_err(|error| SheetError::Unreadable(error.into()))?;
     let (delimiter, title_rows) = columns.find_header(&head).unwrap_or((b',', 0));
     // With a last newline, every record ends in one, and so has its line just before the reader's.
     let mut reader = reader(delimiter, Cursor::new(head).chain(input).chain(&b"\n"[..]));
     let mut record = ByteRecord::new();
     for _ in 0..title_rows {
-        reader.read_byte_record(&mut record)?;
+        reader.read_byte_record(&mut record).map_err(SheetError::from)?;
         let is_number = |cell: &&[u8]| trim(cell).first().is_some_and(u8::is_ascii_digit);
         if record.iter().filter(is_number).count() >= columns.required.len() {
-            return Err(SheetError::AboveHeader(reader.position().line() - 1));
+            return Err(SheetError::AboveHeader(reader.position().line() - 1).into());
         }
     }
-    reader.read_byte_record(&mut record)?;
+    reader.read_byte_record(&mut record).map_err(SheetError::from)?;
     let names = columns.names_in(&record)?;
-    while reader.read_byte_record(&mut record)? {
+    while reader.read_byte_record(&mut record).map_err(SheetError::from)? {
         let line = reader.position().line() - 1;
         let mut is_empty = true;
         for (at, cell) in record.iter().map(trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {
             if names.get(at).is_none_or(Option::is_none) {
-                return Err(SheetError::UnnamedColumn { line, column: at + 1, text: quote(cell) });
+                return Err(
+                    SheetError::UnnamedColumn { line, column: at + 1, text: quote(cell) }.into()
+                );
             }
             is_empty = false;
         }
@@ -89,15 +98,24 @@ pub(super) fn read(
 }
 
 impl Row<'_> {
+    /// The text in a column, unless the column is absent, or its cell is blank or not UTF-8.
+    pub fn text(&self, column: &str) -> Option<&str> {
+        str::from_utf8(self.cell(column)).ok().filter(|text| !text.is_empty())
+    }
+
+    fn cell(&self, column: &str) -> &[u8] {
+        let at = self.names.iter().position(|name| *name == Some(column));
+        at.and_then(|at| self.record.get(at)).map(trim).unwrap_or_default()
+    }
+
     /// The value in a column, unless the column is absent or its cell is blank.
-    pub(super) fn optional<T>(
+    pub fn optional<T>(
         &self,
         column: &'static str,
         parse: impl FnOnce(&str) -> Option<T>,
         advice: &'static str,
     ) -> Result<Option<T>, SheetError> {
-        let at = self.names.iter().position(|name| *name == Some(column));
-        let cell = at.and_then(|at| self.record.get(at)).map(trim).unwrap_or_default();
+        let cell = self.cell(column);
         if cell.is_empty() {
             return Ok(None);
         }
@@ -105,7 +123,8 @@ impl Row<'_> {
         str::from_utf8(cell).ok().and_then(parse).map(Some).ok_or_else(invalid)
     }
 
-    pub(super) fn required<T>(
+    /// Likewise, but there must be one.
+    pub fn required<T>(
         &self,
         column: &'static str,
         parse: impl FnOnce(&str) -> Option<T>,
@@ -159,7 +178,7 @@ impl Columns {
 
 /// A whole number, with or without separators between its thousands. A single point or comma may be
 /// a decimal one, so that is refused.
-pub(super) fn whole_number(text: &str) -> Option<u64> {
+pub fn whole_number(text: &str) -> Option<u64> {
     if let Ok(number) = text.parse() {
         return Some(number);
     }

@@ -1,0 +1,263 @@
+//! `kestrel file`.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, BufWriter},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use jiff::{Timestamp, tz::TimeZone};
+use kestrel_files::{
+    Directory, Item, PaymentFile, Sent, Status, Terms,
+    write::{self, AccountDay},
+};
+use kestrel_types::{AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX};
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
+
+use super::{
+    pay::iso_4217,
+    session::{Connection, FIRST_MEMBER},
+};
+use crate::output::{note, show};
+
+/// The most transactions that the summary names. The report has all.
+const PROBLEMS_SHOWN_MAX: usize = 10;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// The table of BICs and IBANs [default: directory.csv beside the profile, if any]
+    #[arg(long, global = true, env = "KESTREL_DIRECTORY", value_name = "FILE")]
+    directory: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Check a whole file, and then send it. It is safe to run this again, from any machine.
+    Send {
+        #[command(flatten)]
+        input: Input,
+        /// Write how each transaction stands: as CSV if the name ends in .csv, and else as a pacs.002.
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+    },
+    /// Check a file and add it up. This needs no connection.
+    Check(Input),
+    /// Write an account's statement of one business day as a camt.053.
+    Statement {
+        account: AccountId,
+        /// The date under which the day was closed [default: the present day so far]
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        date: Option<BusinessDate>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Input {
+    /// CSV, or a pain.001, pacs.008, pacs.002 or pacs.004.
+    file: PathBuf,
+    /// Refuse the file unless it has this many transactions.
+    #[arg(long)]
+    count: Option<usize>,
+    /// Refuse the file unless its amounts add up to this, such as 1234.50.
+    #[arg(long, value_name = "SUM")]
+    total: Option<String>,
+    /// CSV: your name for this file, from which rows with no id get theirs. Give the same at every run.
+    #[arg(long, value_name = "NAME")]
+    message_id: Option<String>,
+    /// CSV: the account or IBAN that pays the rows which name none.
+    #[arg(long, value_name = "ACCOUNT")]
+    from: Option<String>,
+    /// CSV: the currency of the rows which name none [default: EUR]
+    #[arg(long, value_name = "CODE", value_parser = iso_4217)]
+    currency: Option<Currency>,
+    /// pacs.008: how long each payee has to accept.
+    #[arg(long, default_value_t = OFFER_LIFETIME_MS_MAX, value_name = "MS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(OFFER_LIFETIME_MS_MAX)))]
+    lifetime_ms: u32,
+    /// pacs.008: pay at once, without asking the payees.
+    #[arg(long, conflicts_with = "lifetime_ms")]
+    settle: bool,
+    /// pacs.002 and pacs.004: the member that made the payments, which saves a search for each.
+    #[arg(long, value_name = "MEMBER")]
+    payer: Option<MemberId>,
+    /// Pay now, although the file asks for a later date.
+    #[arg(long)]
+    early: bool,
+}
+
+impl Input {
+    fn read(self, directory: &Directory) -> Result<PaymentFile> {
+        let Self {
+            file,
+            count,
+            total,
+            message_id,
+            from,
+            currency,
+            lifetime_ms,
+            settle,
+            payer,
+            early,
+        } = self;
+        let today = (!early).then(|| Timestamp::now().to_zoned(TimeZone::UTC).date());
+        let offer_lifetime_ms = (!settle).then_some(lifetime_ms);
+        let terms =
+            Terms { message_id, from, currency, count, total, offer_lifetime_ms, payer, today };
+        let read = || anyhow::Ok(PaymentFile::read(&fs::read(&file)?, directory, &terms)?);
+        read().with_context(|| file.display().to_string())
+    }
+}
+
+pub(super) async fn run(
+    Args { command, directory, connection }: Args,
+    json: bool,
+) -> Result<ExitCode> {
+    let usual = Some(connection.layout().0.join("directory.csv")).filter(|path| path.exists());
+    let directory =
+        directory.or(usual).map(|path| read_directory(&path)).transpose()?.unwrap_or_default();
+    match command {
+        Command::Send { input, report } => send(input, report, &directory, &connection, json).await,
+        Command::Check(input) => {
+            let (summary, text) = describe_file(&input.read(&directory)?);
+            show(json, &summary, text)
+        }
+        Command::Statement { account, date } => {
+            let session = connection.open(MemberId::OPERATOR, json)?;
+            let day = session
+                .wait("the statement", AccountDay::fetch(&session.client, account, date))
+                .await?;
+            write::camt_053(BufWriter::new(io::stdout()), &day, &directory, Timestamp::now())?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+fn read_directory(path: &Path) -> Result<Directory> {
+    let read = || anyhow::Ok(Directory::read(&fs::read(path)?)?);
+    read().with_context(|| path.display().to_string())
+}
+
+async fn send(
+    input: Input,
+    report: Option<PathBuf>,
+    directory: &Directory,
+    connection: &Connection,
+    json: bool,
+) -> Result<ExitCode> {
+    const UNSENT: &str = "this run sent nothing";
+    let path = input.file.clone();
+    let file = input.read(directory).context(UNSENT)?;
+    let report = report.map(|to| Report::begin(to, &path)).transpose().context(UNSENT)?;
+    let session = connection.open(FIRST_MEMBER, json)?;
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} {msg}, {eta} left")?;
+    let bar = ProgressBar::new(file.items.len() as u64)
+        .with_style(style)
+        .with_finish(ProgressFinish::AndClear);
+    let progress = |stage, done| {
+        if done == 0 {
+            bar.reset();
+            bar.set_message(stage);
+        }
+        bar.set_position(done as u64);
+    };
+    let sent = kestrel_files::send(&session.client, &file, progress).await;
+    drop(bar);
+    let sent = sent.with_context(|| path.display().to_string()).context(UNSENT)?;
+
+    // The exit code speaks of the payments, whatever becomes of the output.
+    let (summary, text) = describe_sent(&file, &sent);
+    let reported = report.map_or(Ok(()), |report| report.finish(&file, &sent.statuses));
+    if let Err(error) = session.show(&summary, &text).and(reported) {
+        note(format_args!("cannot write the result ({error:#}), so run the command again: {text}"));
+    }
+    Ok(ExitCode::from(sent.statuses.iter().map(exit_code).max().unwrap_or(0)))
+}
+
+fn exit_code(status: &Status) -> u8 {
+    match status {
+        Status::Settled(_) | Status::Offered(_) => 0,
+        Status::Refused(..) | Status::Rejected(..) => 3,
+        Status::Conflict => 4,
+        Status::Unknown(_) => 5,
+    }
+}
+
+/// A report's file, which is known to be writable before anything is sent, and appears only whole.
+struct Report {
+    draft: NamedTempFile,
+    path: PathBuf,
+}
+
+impl Report {
+    fn begin(path: PathBuf, input: &Path) -> Result<Self> {
+        let is_input = path.canonicalize().is_ok_and(|it| input.canonicalize().ok() == Some(it));
+        ensure!(!is_input && !path.is_dir(), "the report cannot replace {}", path.display());
+        let draft = NamedTempFile::new_in(path.parent().unwrap_or(&path));
+        Ok(Self { draft: draft.with_context(|| format!("cannot write {}", path.display()))?, path })
+    }
+
+    fn finish(self, file: &PaymentFile, statuses: &[Status]) -> Result<()> {
+        let out = BufWriter::with_capacity(1 << 16, self.draft.as_file());
+        if self.path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv")) {
+            write::csv_report(out, file, statuses)?;
+        } else {
+            write::pacs_002(out, file, statuses, Timestamp::now())?;
+        }
+        self.draft.persist(self.path)?;
+        Ok(())
+    }
+}
+
+/// How many some transactions are, and what they add up to.
+fn describe_items(items: &[&Item]) -> (Value, String) {
+    let totals = Item::totals(items.iter().copied()).into_iter();
+    let totals = BTreeMap::from_iter(
+        totals.map(|(currency, sum)| (currency.to_string(), currency.format_amount(sum))),
+    );
+    let sums =
+        String::from_iter(totals.iter().map(|(currency, sum)| format!(", {sum} {currency}")));
+    let noun = if items.len() == 1 { "transaction" } else { "transactions" };
+    (json!({ "count": items.len(), "totals": totals }), format!("{} {noun}{sums}", items.len()))
+}
+
+fn describe_file(file: &PaymentFile) -> (Value, String) {
+    let (mut json, text) = describe_items(&Vec::from_iter(&file.items));
+    (json["format"], json["message_id"]) = (json!(file.format), json!(file.message_id));
+    let name = file.message_id.as_ref().map(|name| format!(" {name:?}")).unwrap_or_default();
+    (json, format!("{}{name}: {text}", file.format))
+}
+
+fn describe_sent(file: &PaymentFile, Sent { statuses, repeats }: &Sent) -> (Value, String) {
+    let ((mut json, heading), mut by_status) = (describe_file(file), BTreeMap::<_, Vec<_>>::new());
+    let (mut lines, all) = (vec![heading], file.items.iter().zip(statuses));
+    for (item, status) in all.clone() {
+        by_status.entry((exit_code(status), status.code())).or_default().push(item);
+    }
+    for ((_, code), items) in &by_status {
+        let text;
+        (json[code], text) = describe_items(items);
+        lines.push(format!("{code}: {text}"));
+    }
+    json["repeats"] = json!(repeats);
+    lines.extend((*repeats > 0).then(|| format!("sent before, and not applied again: {repeats}")));
+    let problems = all.filter_map(|(item, status)| {
+        status.reason().map(|(code, detail)| format!("line {}: {code} {detail}", item.line))
+    });
+    lines.extend(problems.take(PROBLEMS_SHOWN_MAX));
+    lines
+        .extend(json.get("unknown").map(|_| {
+            "Those that are unknown may still settle. Run the same command again.".into()
+        }));
+    (json, lines.join("\n  "))
+}

@@ -1,0 +1,1 @@
+//! A file is paid once, however its runs end, on a cluster that requires signatures.

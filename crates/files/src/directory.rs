@@ -1,0 +1,161 @@
+//! Which member has a BIC, and which account an IBAN.
+
+use std::{collections::HashMap, hash::Hash};
+
+use iban::{BaseIban, ParseBaseIbanError};
+use kestrel_sheet::{Columns, whole_number};
+use kestrel_types::{AccountId, MemberId};
+
+use crate::{FileError, read::decode};
+
+const COLUMNS: Columns =
+    Columns { required: &["member", "account"], optional: &["iban", "bic", "name"] };
+const ID_ADVICE: &str = "write a whole number with all of its digits";
+
+/// The names by which files know members and accounts. The empty one knows none.
+#[derive(Clone, Debug, Default)]
+pub struct Directory {
+    accounts: HashMap<String, AccountId>,
+    ibans: HashMap<AccountId, Option<String>>,
+    owners: HashMap<AccountId, MemberId>,
+    members: HashMap<String, MemberId>,
+    /// For a BIC, the account that stands for all its customers who have none in the ledger.
+    settlement: HashMap<String, AccountId>,
+}
+
+/// What a file says of a payer or a payee.
+#[derive(Default)]
+pub(crate) struct Party<'a> {
+    pub(crate) iban: Option<&'a str>,
+    /// Any other id of its account.
+    pub(crate) number: Option<&'a str>,
+    pub(crate) bic: Option<&'a str>,
+    pub(crate) member: Option<MemberId>,
+}
+
+impl Directory {
+    /// Reads CSV with the columns `member`, `account`, and `iban` or `bic` or both. A row with a BIC and no IBAN
+    /// gives that bank's settlement account.
+    pub fn read(bytes: &[u8]) -> Result<Self, FileError> {
+        let mut directory = Self::default();
+        kestrel_sheet::read(decode(bytes)?.as_bytes(), &COLUMNS, |row| {
+            let member = MemberId(row.required("member", whole_number, ID_ADVICE)?);
+            let account = AccountId(row.required("account", whole_number, ID_ADVICE)?);
+            directory
+                .add(member, account, row.text("iban"), row.text("bic"))
+                .map_err(|why| FileError::at(row.line, why))
+        })?;
+        Ok(directory)
+    }
+
+    fn add(
+        &mut self,
+        member: MemberId,
+        account: AccountId,
+        iban: Option<&str>,
+        bic: Option<&str>,
+    ) -> Result<(), String> {
+        let (iban, bic) = (iban.map(checked_iban).transpose()?, bic.map(checked_bic).transpose()?);
+        assign(&mut self.owners, &account, member, "member")?;
+        bic.iter().try_for_each(|bic| assign(&mut self.members, bic, member, "member"))?;
+        match (iban, bic) {
+            (Some(iban), _) => {
+                self.ibans
+                    .entry(account)
+                    .or_insert(Some(iban.clone()))
+                    .take_if(|first| *first != iban);
+                assign(&mut self.accounts, &iban, account, "account")
+            }
+            (None, Some(bic)) => assign(&mut self.settlement, &bic, account, "settlement account"),
+            (None, None) => Err("the row needs an iban or a bic".into()),
+        }
+    }
+
+    /// The IBAN of an account, if it has exactly one.
+    pub(crate) fn iban(&self, account: AccountId) -> Option<&str> {
+        self.ibans.get(&account)?.as_deref()
+    }
+
+    /// The member that has a BIC, if the directory lists it.
+    pub(crate) fn member(&self, bic: &str) -> Result<Option<MemberId>, String> {
+        Ok(by_bic(&self.members, &checked_bic(bic)?))
+    }
+
+    /// A party's account in the ledger. Beside a BIC, a number is that bank's own name for its customer's
+    /// account, so it is never taken for a ledger's account unless the directory gives that to the same bank.
+    pub(crate) fn account(&self, party: &Party<'_>) -> Result<AccountId, String> {
+        let (iban, bic) =
+            (party.iban.map(checked_iban).transpose()?, party.bic.map(checked_bic).transpose()?);
+        let member = bic.as_ref().and_then(|bic| by_bic(&self.members, bic)).or(party.member);
+        let is_listed =
+            |account: &AccountId| member.is_some() && self.owners.get(account) == member.as_ref();
+        let numbered = party.number.and_then(whole_number).map(AccountId);
+        let account = (iban.as_ref().and_then(|iban| self.accounts.get(iban).copied()))
+            .or_else(|| by_bic(&self.settlement, bic.as_ref()?))
+            .or_else(|| numbered.filter(|account| bic.is_none() || is_listed(account)));
+        let account = account.ok_or_else(|| match (&iban, &bic, party.number) {
+            (Some(iban), Some(bic), _) => {
+                format!("the directory has neither {iban} nor a settlement account for {bic}")
+            }
+            (Some(iban), None, _) => format!("the directory does not have {iban}"),
+            (None, Some(bic), _) => format!("the directory has no settlement account for {bic}"),
+            (None, None, Some(text)) => {
+                format!("`{text}` is neither an IBAN nor the number of an account")
+            }
+            (None, None, None) => "no account is named".into(),
+        })?;
+        match member.zip(self.owners.get(&account)) {
+            Some((named, owner)) if named != *owner => Err(format!(
+                "the account is with member {owner}, but the bank that is named is member {named}"
+            )),
+            _ => Ok(account),
+        }
+    }
+}
+
+fn assign<K, V>(map: &mut HashMap<K, V>, key: &K, value: V, what: &str) -> Result<(), String>
+where
+    K: Clone + Eq + Hash + std::fmt::Display,
+    V: Copy + Eq + std::fmt::Display,
+{
+    let first = *map.entry(key.clone()).or_insert(value);
+    if first == value {
+        Ok(())
+    } else {
+        Err(format!("an earlier row gives {key} the {what} {first}"))
+    }
+}
+
+/// A branch that is not listed counts as its head office.
+fn by_bic<T: Copy>(map: &HashMap<String, T>, bic: &str) -> Option<T> {
+    map.get(bic).or_else(|| map.get(&bic[..8])).copied()
+}
+
+fn compact(text: &str) -> String {
+    text.chars().filter(|it| !it.is_whitespace()).map(|it| it.to_ascii_uppercase()).collect()
+}
+
+fn checked_iban(text: &str) -> Result<String, String> {
+    let iban = compact(text);
+    match iban.parse::<BaseIban>() {
+        Ok(_) => Ok(iban),
+        Err(ParseBaseIbanError::InvalidChecksum) => {
+            Err(format!("the check digits of the IBAN `{text}` are wrong"))
+        }
+        Err(_) => Err(format!("`{text}` is not an IBAN")),
+    }
+}
+
+/// A head office has eight characters, whether or not it is written with the branch `XXX`.
+fn checked_bic(text: &str) -> Result<String, String> {
+    let mut bic = compact(text);
+    let fits = |(at, it): (usize, u8)| {
+        it.is_ascii_uppercase() || it.is_ascii_digit() && !(4..6).contains(&at)
+    };
+    if ![8, 11].contains(&bic.len()) || !bic.bytes().enumerate().all(fits) {
+        return Err(format!("`{text}` is not a BIC"));
+    } else if &bic[8..] == "XXX" {
+        bic.truncate(8);
+    }
+    Ok(bic)
+}

@@ -1,0 +1,115 @@
+//! What a file asks for, whatever its format.
+
+use std::{collections::BTreeMap, fmt::Display};
+
+use jiff::civil::Date;
+use kestrel_sheet::SheetError;
+use kestrel_types::{Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
+
+/// A file that has passed every check that needs no ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentFile {
+    /// `csv`, or the name of a message, such as `pain.001.001.09`.
+    pub format: String,
+    /// Its sender's name for it. A CSV file may have none.
+    pub message_id: Option<String>,
+    /// In the order of the file.
+    pub items: Vec<Item>,
+}
+
+/// One transaction of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item {
+    /// Where it begins, counting from 1.
+    pub line: u64,
+    /// The id that it is sent under, or that of the offer which it answers.
+    pub id: PaymentId,
+    /// What a report calls it.
+    pub names: Names,
+    /// What it asks for.
+    pub action: Action,
+}
+
+/// The identifiers that a file gives a transaction, by their names in ISO 20022.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[expect(missing_docs, reason = "ISO 20022 defines them")]
+pub struct Names {
+    pub instruction: Option<String>,
+    pub end_to_end: Option<String>,
+    pub transaction: Option<String>,
+}
+
+/// What a transaction asks for. A `payer` that the file does not name is looked up.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's text covers its fields")]
+pub enum Action {
+    /// A payment. With a lifetime it is an offer.
+    Pay { transfer: Transfer, currency: Currency, lifetime_ms: Option<u32> },
+    /// The acceptance of an offer, or with a reason its rejection.
+    Answer { payer: Option<MemberId>, rejection: Option<Reason> },
+    /// A return.
+    Return { payer: Option<MemberId>, of: ReturnOf, amount: Amount, currency: Currency },
+}
+
+/// What the sender says of a file.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    /// The name of a CSV file, from which its rows that have no id get theirs.
+    pub message_id: Option<String>,
+    /// The account or IBAN that pays the CSV rows that name none.
+    pub from: Option<String>,
+    /// The currency of the CSV rows that name none. By default it is the euro.
+    pub currency: Option<Currency>,
+    /// How many transactions the file must have.
+    pub count: Option<usize>,
+    /// What its amounts must add up to, as a decimal number.
+    pub total: Option<String>,
+    /// How long the payees of a pacs.008 have to accept. With `None` they are paid unasked.
+    pub offer_lifetime_ms: Option<u32>,
+    /// The member whose payments a pacs.002 or a pacs.004 is about, where the file names none.
+    pub payer: Option<MemberId>,
+    /// A file that asks to be paid after this date is refused.
+    pub today: Option<Date>,
+}
+
+/// Why a file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    /// Something is wrong at this line.
+    #[error("line {0}: {1}")]
+    At(u64, String),
+    /// Something is wrong with the file as a whole.
+    #[error("{0}")]
+    Whole(String),
+    /// It is not the table that was expected.
+    #[error(transparent)]
+    Sheet(#[from] SheetError),
+}
+
+impl FileError {
+    pub(crate) fn at(line: u64, what: impl Display) -> Self {
+        Self::At(line, what.to_string())
+    }
+}
+
+impl Action {
+    /// The amount that the file states for it.
+    pub fn money(&self) -> Option<(Amount, Currency)> {
+        match *self {
+            Self::Pay { ref transfer, currency, .. } => Some((transfer.amount, currency)),
+            Self::Return { amount, currency, .. } => Some((amount, currency)),
+            Self::Answer { .. } => None,
+        }
+    }
+}
+
+impl Item {
+    /// What some transactions add up to in each currency, in minor units.
+    pub fn totals<'a>(items: impl IntoIterator<Item = &'a Self>) -> BTreeMap<Currency, u128> {
+        let mut totals = BTreeMap::new();
+        for (amount, currency) in items.into_iter().filter_map(|item| item.action.money()) {
+            *totals.entry(currency).or_default() += u128::from(amount.0);
+        }
+        totals
+    }
+}

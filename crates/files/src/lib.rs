@@ -1,0 +1,15 @@
+//! Payment files: CSV and ISO 20022. All of this runs at a member's own end, and no replica depends on it.
+//!
+//! [`PaymentFile::read`] checks a whole file and gives each of its payments an id that follows from the file
+//! alone. [`send`] therefore keeps no state, and can be run again from anywhere. [`write`] has the reports
+//! and statements. `docs/files.md` describes the formats.
+
+mod directory;
+mod file;
+mod read;
+mod send;
+pub mod write;
+
+pub use directory::Directory;
+pub use file::{Action, FileError, Item, Names, PaymentFile, Terms};
+pub use send::{SendError, Sent, Status, send};

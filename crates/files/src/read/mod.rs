@@ -1,0 +1,133 @@
+//! From bytes to a checked [`PaymentFile`].
+
+mod element;
+mod iso20022;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::{borrow::Cow, collections::HashMap};
+
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
+use kestrel_types::{AccountId, Amount, Currency, PaymentId, TEXT_BYTES_MAX, Transfer};
+
+use crate::{Action, Directory, FileError, Item, PaymentFile, Terms};
+
+impl PaymentFile {
+    /// Reads CSV, or a pain.001, pacs.008, pacs.002 or pacs.004 of any version. Its content says which.
+    pub fn read(bytes: &[u8], directory: &Directory, terms: &Terms) -> Result<Self, FileError> {
+        let text = decode(bytes)?;
+        let read = if text.trim_start().starts_with('<') { iso20022::read } else { table::read };
+        let file = read(&text, directory, terms)?;
+        let count = file.items.len();
+        if count == 0 {
+            return Err(FileError::Whole("the file has nothing to send".into()));
+        } else if let Some(expected) = terms.count.filter(|expected| *expected != count) {
+            return Err(FileError::Whole(format!(
+                "the count is {expected}, but the file has {count} transactions"
+            )));
+        } else if let Some(total) = &terms.total {
+            check_sum(total, &file.items)
+                .map_err(|why| FileError::Whole(format!("the total {why}")))?;
+        }
+        let mut lines = HashMap::with_capacity(count);
+        for Item { id, line, action, .. } in &file.items {
+            let payer = if let Action::Answer { payer, .. } = action { *payer } else { None };
+            if let Some(first) = lines.insert((id, payer), line) {
+                return Err(FileError::at(
+                    *line,
+                    format!("this has the same id as the transaction at line {first}"),
+                ));
+            }
+        }
+        Ok(file)
+    }
+}
+
+/// Text that has no byte order mark and is not UTF-8 is in the encoding that it declares, or else in Windows-1252.
+pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, FileError> {
+    let declared = || {
+        let declaration = bytes.strip_prefix(b"<?xml")?.split(|byte| *byte == b'>').next()?;
+        declaration.split(|byte| b"\"'".contains(byte)).find_map(Encoding::for_label)
+    };
+    let (text, encoding, is_malformed) = match bytes {
+        [1.., 0, ..] => UTF_16LE,
+        [0, 1.., ..] => UTF_16BE,
+        _ if str::from_utf8(bytes).is_ok() => UTF_8,
+        _ => declared().filter(|it| it.output_encoding() != UTF_8).unwrap_or(WINDOWS_1252),
+    }
+    .decode(bytes);
+    if is_malformed || text.contains('\0') {
+        let name = encoding.name();
+        return Err(FileError::Whole(format!(
+            "the file is not text in {name}: save it as CSV or XML, in UTF-8"
+        )));
+    }
+    Ok(text)
+}
+
+/// A control sum adds up the amounts as they are written, whatever their currencies.
+fn check_sum(stated: &str, items: &[Item]) -> Result<(), String> {
+    let totals = Item::totals(items);
+    let finest = totals.keys().copied().max_by_key(|it| it.decimals()).unwrap_or(Currency::EUR);
+    let decimals = |currency: Currency| u32::from(currency.decimals().unwrap_or(0));
+    let sum: u128 =
+        totals.iter().map(|(it, sum)| sum * 10u128.pow(decimals(finest) - decimals(*it))).sum();
+    match finest.parse_amount(stated.strip_prefix('+').unwrap_or(stated)) {
+        Ok(Amount(minor)) if u128::from(minor) == sum => Ok(()),
+        Ok(_) => {
+            Err(format!("is {stated}, but the amounts add up to {}", finest.format_amount(sum)))
+        }
+        Err(why) => Err(format!("is `{stated}`, but {why}")),
+    }
+}
+
+/// Refuses here what the ledger would, since its refusal would use the payment's id up.
+fn transfer(
+    from: AccountId,
+    to: AccountId,
+    amount: Amount,
+    reference: Option<&str>,
+) -> Result<Transfer, String> {
+    if amount.0 == 0 {
+        Err("the amount is zero".into())
+    } else if from == to {
+        Err(format!("account {from} would pay itself"))
+    } else if reference.is_some_and(|text| text.len() > TEXT_BYTES_MAX) {
+        Err(format!("the reference is longer than {TEXT_BYTES_MAX} bytes"))
+    } else {
+        Ok(Transfer { from, to, amount, reference: reference.map(Box::from) })
+    }
+}
+
+/// Makes the ids of transactions that bring none. **They must never change**, or a file that is sent again
+/// after an upgrade would be paid again.
+///
+/// An id depends neither on a transaction's position nor on its amount. So a file that gains or loses a row pays
+/// no other twice, and a changed amount is a conflict.
+#[derive(Default)]
+struct IdMaker {
+    counts: HashMap<PaymentId, u32>,
+}
+
+impl IdMaker {
+    fn of_payment(
+        &mut self,
+        message_id: &str,
+        Transfer { from, to, reference, .. }: &Transfer,
+    ) -> PaymentId {
+        self.next(&format!(
+            "payment\0{message_id}\0{from}\0{to}\0{}",
+            reference.as_deref().unwrap_or_default()
+        ))
+    }
+
+    /// Transactions that have the same name are counted off.
+    fn next(&mut self, name: &str) -> PaymentId {
+        let first = PaymentId::from_name(name);
+        match *self.counts.entry(first).and_modify(|count| *count += 1).or_insert(1) {
+            1 => first,
+            nth => PaymentId::from_name(&format!("{name}\0{nth}")),
+        }
+    }
+}

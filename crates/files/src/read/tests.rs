@@ -1,0 +1,131 @@
+use jiff::civil::date;
+
+use super::*;
+
+const PAIN: &str = include_str!("../../../../docs/files/pain.001.xml");
+const PACS: &str = include_str!("../../../../docs/files/pacs.008.xml");
+const RETURN: &str = include_str!("../../../../docs/files/pacs.004.xml");
+const WAGES: &str = include_str!("../../../../docs/files/wages.csv");
+const DIRECTORY: &str = include_str!("../../../../docs/files/directory.csv");
+
+fn read(bytes: impl AsRef<[u8]>) -> Result<Vec<Item>, String> {
+    let message_id = (!bytes.as_ref().contains(&b'<')).then(|| "wages".into());
+    let terms = Terms { message_id, today: Some(date(2027, 1, 8)), ..Terms::default() };
+    let file =
+        PaymentFile::read(bytes.as_ref(), &Directory::read(DIRECTORY.as_bytes()).unwrap(), &terms);
+    file.map(|file| file.items).map_err(|error| error.to_string())
+}
+
+fn meaning(bytes: impl AsRef<[u8]>) -> Vec<(PaymentId, Action)> {
+    read(bytes).unwrap().into_iter().map(|item| (item.id, item.action)).collect()
+}
+
+#[test]
+fn the_ids_that_are_made_never_change() {
+    let first_id = |text: &str| meaning(text)[0].0;
+    let without_uetr =
+        PACS.replace("<UETR>7f0c1a52-3b1e-4c7d-9a55-0d2f6e8b4c11</UETR>", "<TxId>T1</TxId>");
+    for (text, name) in [
+        (WAGES, "payment|wages|101|201|Wages for Zoë"),
+        (PAIN, "payment|WAGES-2027-01|101|201|WAGE-1"),
+        (&without_uetr, "transaction|T1"),
+        (RETURN, "return|7f0c1a52-3b1e-4c7d-9a55-0d2f6e8b4c11|BETA-0002"),
+    ] {
+        assert_eq!(first_id(text), PaymentId::from_name(&name.replace('|', "\0")), "{name}");
+    }
+}
+
+#[test]
+fn a_row_keeps_its_id_when_others_come_and_equal_rows_get_their_own() {
+    let before = meaning("from,to,amount\n1,2,5\n1,2,5");
+    assert_ne!(before[0].0, before[1].0);
+    assert_eq!(meaning("from,to,amount\n1,3,7\n1,2,5\n1,2,5")[1..], before);
+}
+
+#[test]
+fn files_read_the_same_however_they_were_saved() {
+    let pain = &PAIN.replace("WAGE-1", "Zoë");
+    for text in [WAGES, pain] {
+        let marked = format!("\u{feff}{text}").replace('\n', "\r\n");
+        let saved = [
+            marked.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            WINDOWS_1252.encode(text).0.into_owned(),
+            marked.into_bytes(),
+        ];
+        saved.iter().for_each(|bytes| assert_eq!(meaning(bytes), meaning(text)));
+    }
+    let german = WAGES.replace(',', ";").replace('.', ",").replace("2150,00", "2.150,00 €");
+    assert_eq!(meaning(german.replace("NL91ABNA", "nl91 abna ")), meaning(WAGES));
+
+    let body = pain.split_once('\n').unwrap().1;
+    for text in [
+        body.replace('<', "<p:").replace("<p:/", "</p:").replace("xmlns", "xmlns:p"),
+        format!("<Envelope><AppHdr><BizMsgIdr>1</BizMsgIdr></AppHdr>{body}</Envelope>"),
+        body.replace("001.09", "001.03").replace("<Dt>2027-01-08</Dt>", "2027-01-08"),
+        body.replace(">20<", "> 2<!-- -->0.00000 <").replace("Zoë", "<![CDATA[Zo]]>&#235;"),
+    ] {
+        assert_eq!(meaning(&text), meaning(pain), "{text}");
+    }
+}
+
+#[test]
+fn an_amount_that_could_mean_two_things_is_refused() {
+    let amount = |text: &str, currency| {
+        let items = read(format!("from;to;currency;amount\n1;2;{currency};{text}"));
+        items.ok().map(|items| items[0].action.money().unwrap().0.0)
+    };
+    for text in ["1234.5", "1234,50", "1,234.50", "1.234,5", "1 234,50", "1'234.50", "EUR 1234.500"]
+    {
+        assert_eq!(amount(text, "EUR"), Some(123_450), "{text}");
+    }
+    for text in ["1,000", "1.000", "0.005", "1,2,3", "12 50", "-5", "(5)", "$5", "1E+3", "1.234.5"]
+    {
+        assert_eq!(amount(text, "EUR"), None, "{text}");
+    }
+    assert_eq!([amount("1.250", "KWD"), amount("1,250", "KWD")], [Some(1250), None]);
+    assert_eq!([amount("1,250,000", "JPY"), amount("12.5", "JPY")], [Some(1_250_000), None]);
+}
+
+#[test]
+fn an_error_names_its_line_and_its_field() {
+    let with_bic = "<BICFI>BETANL2A</BICFI>";
+    for (text, old, new, error) in [
+        (PAIN, "30.50", "30.51", "line 8: CtrlSum is 30.51, but the amounts add up to 30.50"),
+        (PAIN, "<NbOfTxs>2", "<NbOfTxs>3", "line 7: NbOfTxs is 3, but there are 2"),
+        (PAIN, "<PmtMtd>", "<CtrlSum>1</CtrlSum><PmtMtd>", "line 13: CtrlSum is 1,"),
+        (PAIN, "10.5<", "10.501<", "line 21: InstdAmt is `10.501`, but EUR has 2 decimals"),
+        (PAIN, "EUR", "EUE", "line 21: InstdAmt is in `EUE`"),
+        (PAIN, "<Amt>", "<Amt/><Amt>", "line 21: Amt occurs twice"),
+        (PAIN, "08</Dt>", "09</Dt>", "line 15: ReqdExctnDt is 2027-01-09"),
+        (PAIN, "TRF", "CHK", "line 13: PmtMtd is CHK"),
+        (PAIN, "</Document>", "", "the XML is malformed"),
+        (PAIN, "<Document", "<!DOCTYPE a [<!ENTITY b \"c\">]><Document", "the XML is malformed"),
+        (PAIN, "<PmtInf>", &"<a>".repeat(1 << 20), "the XML"),
+        (PACS, "7f0c1a52", "7f0c", "line 13: UETR is `7f0c-"),
+        (
+            &PACS.replace("201", "301"),
+            "<ClrSysMmbId><MmbId>2</MmbId></ClrSysMmbId>",
+            with_bic,
+            "line 22: in CdtrAcct, the directory has no settlement",
+        ),
+        (WAGES, "NL91", "NL92", "line 2: in `to`, the check digits"),
+        (WAGES, "300,,", "300,GAMMFRPPXXX,", "line 2: in `to`, the account is with member 2"),
+        (WAGES, "GAMMFRPP", "", "line 3: in `to`, the directory does not have FR14"),
+        (WAGES, "75.50", "0", "line 4: the amount is zero"),
+        (
+            "id,from,to,amount\na,1,2,3\nb,1,2,4",
+            "b",
+            "a",
+            "line 3: this has the same id as the transaction at line 2",
+        ),
+    ] {
+        let told = read(text.replacen(old, new, 1)).unwrap_err();
+        assert!(told.starts_with(error), "{told}");
+    }
+    let twice = Directory::read(format!("{DIRECTORY}2,202,NL91ABNA0417164300,").as_bytes());
+    assert_eq!(
+        twice.unwrap_err().to_string(),
+        "line 5: an earlier row gives NL91ABNA0417164300 the account 201"
+    );
+}

@@ -1,0 +1,271 @@
+//! Sends a file's transactions, and finds out how each stands.
+
+use std::{
+    cell::OnceCell,
+    collections::{HashMap, HashSet},
+    future::ready,
+};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kestrel_client::{Client, Decision, Error, Freshness, PaymentSearch};
+use kestrel_types::{
+    EventKind, Height, MemberId, OfferEnd, Operation, Outcome, PaymentId, Place, Reason, Refusal,
+    Seq,
+};
+
+use crate::{Action, FileError, Item, PaymentFile};
+
+/// The most transactions that await their answers. Each has the client's deadline from when it joins them.
+const IN_FLIGHT_MAX: usize = 32_768;
+/// The most reads at once, which is within a member's quota at a gateway.
+const READS_MAX: usize = 8;
+/// Only so many paying accounts are read beforehand. The ledger checks the others as it pays.
+const CHECKED_ACCOUNTS_MAX: usize = 64;
+
+/// How a transaction stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// It has taken effect. For an offer, that means that it was accepted.
+    Settled(Place),
+    /// It is an offer that awaits its payee.
+    Offered(Place),
+    /// The ledger refused it, or it is an offer that has lapsed.
+    Refused(Place, Refusal),
+    /// It is an offer that its payee rejected.
+    Rejected(Place, Reason),
+    /// Its id was used for a different payment.
+    Conflict,
+    /// It may have settled, or may yet. Send the file again.
+    Unknown(Error),
+}
+
+/// What became of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sent {
+    /// One for each of its transactions.
+    pub statuses: Vec<Status>,
+    /// How many of them the ledger had recorded before this run began.
+    pub repeats: usize,
+}
+
+/// Why none of a file was sent.
+#[derive(Debug, thiserror::Error)]
+pub enum SendError {
+    /// The file does not fit the ledger.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The ledger could not be read.
+    #[error(transparent)]
+    Client(#[from] Error),
+}
+
+impl Status {
+    /// A stable name for programs.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Settled(_) => "settled",
+            Self::Offered(_) => "offered",
+            Self::Refused(..) => "refused",
+            Self::Rejected(..) => "rejected",
+            Self::Conflict => "conflict",
+            Self::Unknown(_) => "unknown",
+        }
+    }
+
+    /// Where the ledger recorded it.
+    pub fn place(&self) -> Option<Place> {
+        match *self {
+            Self::Settled(place)
+            | Self::Offered(place)
+            | Self::Refused(place, _)
+            | Self::Rejected(place, _) => Some(place),
+            Self::Conflict | Self::Unknown(_) => None,
+        }
+    }
+
+    /// If something went wrong: its ISO 20022 reason code, and a sentence for people.
+    pub fn reason(&self) -> Option<(String, String)> {
+        Some(match self {
+            Self::Settled(_) | Self::Offered(_) => return None,
+            Self::Refused(_, why) => {
+                (why.iso20022().unwrap_or("NARR").into(), why.explanation().into())
+            }
+            Self::Rejected(_, reason) => (reason.to_string(), "The payee rejected it.".into()),
+            Self::Conflict => {
+                ("AM05".into(), "Its id was already used for a different payment.".into())
+            }
+            Self::Unknown(error) => ("NARR".into(), error.to_string()),
+        })
+    }
+}
+
+/// Checks a file against the ledger, and then sends all of it. `progress` is told how many transactions have
+/// been "checked", and then how many "answered".
+///
+/// Each transaction stands alone, so some may be refused. It is safe to call this again, from any machine, for as
+/// long as the history retains the first run.
+pub async fn send(
+    client: &Client,
+    file: &PaymentFile,
+    progress: impl Fn(&'static str, usize),
+) -> Result<Sent, SendError> {
+    let start: Height =
+        client.member(client.identity().member, Freshness::Linearizable).await?.height;
+    check_paying_accounts(client, &file.items).await?;
+    let counted = |stage| {
+        let progress = &progress;
+        stream::iter(
+            file.items
+                .iter()
+                .enumerate()
+                .inspect(move |(done, _)| progress(stage, *done))
+                .map(|(_, item)| item),
+        )
+    };
+    let operations = counted("checked").map(|item| operation(client, item)).buffered(READS_MAX);
+    let operations: Vec<_> = operations.try_collect().await?;
+
+    // Once the cluster has failed to answer, the rest would each wait for their deadline in vain.
+    let failure = OnceCell::new();
+    let answers = stream::iter(operations)
+        .take_while(|_| ready(failure.get().is_none()))
+        .map(|operation| client.submit(0, Seq(0), operation))
+        .buffered(IN_FLIGHT_MAX);
+    let status = |(answer, item): (_, &Item)| match answer {
+        Ok(Decision { outcome: Outcome::Refused(why), place }) => Status::Refused(place, why),
+        Ok(Decision { place, .. }) => match item.action {
+            Action::Pay { lifetime_ms: Some(_), .. } => Status::Offered(place),
+            _ => Status::Settled(place),
+        },
+        Err(Error::Conflict) => Status::Conflict,
+        Err(Error::TooOld) => Status::Unknown(Error::TooOld),
+        Err(error) => Status::Unknown(failure.get_or_init(|| error).clone()),
+    };
+    let mut statuses: Vec<_> = answers.zip(counted("answered")).map(status).collect().await;
+    let repeats =
+        statuses.iter().filter_map(Status::place).filter(|place| place.height <= start).count();
+    if let Some(error) = failure.into_inner() {
+        statuses.resize(file.items.len(), Status::Unknown(error));
+    }
+    if let Err(error) = follow_offers(client, &file.items, &mut statuses).await {
+        let open = statuses.iter_mut().filter(|status| matches!(status, Status::Offered(_)));
+        open.for_each(|status| *status = Status::Unknown(error.clone()));
+    }
+    Ok(Sent { statuses, repeats })
+}
+
+/// A wrong key or currency would have every payment refused, and a refusal uses the payment's id up.
+async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), SendError> {
+    let mut seen = HashSet::new();
+    let payers = items.iter().filter_map(|item| match item.action {
+        Action::Pay { ref transfer, currency, .. } => {
+            seen.insert((transfer.from, currency)).then_some((item.line, transfer.from, currency))
+        }
+        _ => None,
+    });
+    let check = async |(line, account, currency)| {
+        let why = match client.balance(account, Freshness::Session).await {
+            Ok(found) if found.currency == currency => return Ok(()),
+            Ok(found) => format!(
+                "the amount is in {currency}, but account {account} holds {}",
+                found.currency
+            ),
+            Err(Error::NotFound(_)) => {
+                format!("member {} has no account {account}", client.identity().member)
+            }
+            Err(error) => return Err(error.into()),
+        };
+        Err(FileError::at(line, why).into())
+    };
+    stream::iter(payers.take(CHECKED_ACCOUNTS_MAX))
+        .map(|it| check(it))
+        .buffered(READS_MAX)
+        .try_collect()
+        .await
+}
+
+/// What to send for a transaction, with whatever the file leaves to be looked up.
+async fn operation(
+    client: &Client,
+    &Item { line, id, ref action, .. }: &Item,
+) -> Result<Operation, SendError> {
+    let at_line = |error| match error {
+        Error::NotFound(why) | Error::Invalid(why) => FileError::at(line, why).into(),
+        Error::TooOld => {
+            FileError::at(line, "the retained history does not have that payment").into()
+        }
+        other => SendError::Client(other),
+    };
+    Ok(match *action {
+        Action::Pay { ref transfer, currency, lifetime_ms } => {
+            let payment = match lifetime_ms {
+                Some(lifetime_ms) => Operation::Offer { transfer: transfer.clone(), lifetime_ms },
+                None => Operation::Transfer(transfer.clone()),
+            };
+            payment.in_currency(currency).with_id(id)
+        }
+        Action::Answer { payer, rejection } => {
+            let payer = match payer {
+                Some(payer) => payer,
+                None => Box::pin(payer_of_offer(client, id)).await.map_err(at_line)?,
+            };
+            rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {
+                payer,
+                id,
+                reason,
+            })
+        }
+        Action::Return { payer, of, amount, currency } => {
+            let received = Box::pin(client.received(of.payment_id, payer, Freshness::Session));
+            let returned = received.await.map_err(at_line)?.returning(amount, of.reason);
+            Operation::from(returned).in_currency(currency).with_id(id)
+        }
+    })
+}
+
+async fn payer_of_offer(client: &Client, id: PaymentId) -> Result<MemberId, Error> {
+    let found = client.find_payments(&PaymentSearch::by_id(id), Freshness::Session).await?;
+    let offers = found.events.iter().filter(|it| it.event.payee == client.identity().member);
+    let mut payers = offers.map(|it| it.event.payer);
+    let first = payers.next().ok_or_else(|| {
+        Error::NotFound(format!("this member was made no offer with the id {id}").into())
+    })?;
+    match payers.find(|payer| *payer != first) {
+        Some(second) => Err(Error::Invalid(
+            format!("members {first} and {second} have both used the id {id}: give --payer").into(),
+        )),
+        None => Ok(first),
+    }
+}
+
+/// Reads the member's events from the file's first offer up to the present, and notes the offers that have ended.
+async fn follow_offers(
+    client: &Client,
+    items: &[Item],
+    statuses: &mut [Status],
+) -> Result<(), Error> {
+    let offered =
+        items.iter().zip(statuses).filter(|(_, status)| matches!(status, Status::Offered(_)));
+    let mut open = HashMap::<_, _>::from_iter(offered.map(|(item, status)| (item.id, status)));
+    let Some(first) = open.values().filter_map(|status| status.place()).min() else {
+        return Ok(());
+    };
+    let now = client.feed_from_now().await?.cursor();
+    let mut feed = client.feed(first.into()).only_events();
+    while feed.cursor() < now && !open.is_empty() {
+        for told in feed.next_page().await?.events {
+            if let EventKind::OfferEnded(id, end) = told.event.kind
+                && told.event.payer == client.identity().member
+                && let Some(status) = open.remove(&id)
+            {
+                *status = match end {
+                    OfferEnd::Accepted => Status::Settled(told.place),
+                    OfferEnd::Rejected(reason) => Status::Rejected(told.place, reason),
+                    OfferEnd::Expired => Status::Refused(told.place, Refusal::OfferExpired),
+                    OfferEnd::Cancelled => Status::Refused(told.place, Refusal::OfferCancelled),
+                };
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,112 @@
+//! How each transaction of a file stands.
+
+use std::io::{Result, Write};
+
+use jiff::Timestamp;
+use kestrel_api::inert_cell;
+use kestrel_types::Place;
+
+use super::xml::{ID_CHARS_MAX, Xml, printable, transaction_id, uetr};
+use crate::{Item, PaymentFile, Status};
+
+const EXPLANATION_CHARS_MAX: usize = 105;
+
+/// Writes a pacs.002.001.10.
+pub fn pacs_002(
+    out: impl Write,
+    file: &PaymentFile,
+    statuses: &[Status],
+    created: Timestamp,
+) -> Result<()> {
+    Xml::message(out, ["pacs.002.001.10", "FIToFIPmtStsRpt"], created, |xml| {
+        xml.within(&["OrgnlGrpInfAndSts"], |xml| {
+            let message_id =
+                file.message_id.as_deref().filter(|it| !it.is_empty()).unwrap_or("NOTPROVIDED");
+            xml.text(&["OrgnlMsgId"], &shortened(message_id, ID_CHARS_MAX))?;
+            xml.text(&["OrgnlMsgNmId"], &shortened(&file.format, ID_CHARS_MAX))?;
+            xml.text(&["OrgnlNbOfTxs"], &file.items.len().to_string())?;
+            let common = statuses
+                .iter()
+                .map(iso_status)
+                .reduce(|all, one| if all == one { all } else { "PART" });
+            xml.identifier("GrpSts", common)
+        })?;
+        let mut transactions = file.items.iter().zip(statuses);
+        transactions.try_for_each(|(item, status)| {
+            xml.within(&["TxInfAndSts"], |xml| transaction(xml, item, status))
+        })
+    })
+}
+
+fn transaction(
+    xml: &mut Xml<impl Write>,
+    Item { id, names, .. }: &Item,
+    status: &Status,
+) -> Result<()> {
+    xml.identifier("OrgnlInstrId", names.instruction.as_deref())?;
+    xml.identifier("OrgnlEndToEndId", names.end_to_end.as_deref())?;
+    let uetr = uetr(*id);
+    let made = uetr.is_none().then(|| transaction_id(*id));
+    xml.identifier("OrgnlTxId", names.transaction.as_deref().or(made.as_deref()))?;
+    xml.optional("OrgnlUETR", uetr)?;
+    xml.text(&["TxSts"], iso_status(status))?;
+    if let Some((code, explanation)) = status.reason() {
+        xml.within(&["StsRsnInf"], |xml| {
+            xml.text(&["Rsn", "Cd"], &code)?;
+            xml.text(&["AddtlInf"], &shortened(&explanation, EXPLANATION_CHARS_MAX))
+        })?;
+    }
+    xml.optional("ClrSysRef", status.place().map(place))
+}
+
+fn iso_status(status: &Status) -> &'static str {
+    match status {
+        Status::Settled(_) => "ACSC",
+        Status::Offered(_) | Status::Unknown(_) => "PDNG",
+        Status::Refused(..) | Status::Rejected(..) | Status::Conflict => "RJCT",
+    }
+}
+
+fn shortened(text: &str, chars_max: usize) -> String {
+    printable(text).chars().take(chars_max).collect()
+}
+
+fn place(Place { height, index }: Place) -> String {
+    format!("{height}:{index}")
+}
+
+/// Writes a row for each transaction.
+pub fn csv_report(out: impl Write, file: &PaymentFile, statuses: &[Status]) -> Result<()> {
+    let mut csv = csv::Writer::from_writer(out);
+    csv.write_record([
+        "line",
+        "payment_id",
+        "reference",
+        "amount",
+        "currency",
+        "status",
+        "place",
+        "reason",
+        "detail",
+    ])?;
+    for (item, status) in file.items.iter().zip(statuses) {
+        let money = item
+            .action
+            .money()
+            .map(|(amount, currency)| (currency.format_amount(amount.0), currency.to_string()));
+        let ((amount, currency), (reason, detail)) =
+            (money.unwrap_or_default(), status.reason().unwrap_or_default());
+        csv.write_record([
+            item.line.to_string(),
+            item.id.to_string(),
+            inert_cell(item.names.end_to_end.as_deref().unwrap_or_default()),
+            amount,
+            currency,
+            status.code().into(),
+            status.place().map(place).unwrap_or_default(),
+            reason,
+            inert_cell(&detail),
+        ])?;
+    }
+    csv.flush()
+}
