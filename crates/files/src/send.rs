@@ -164,15 +164,13 @@ async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), Se
         _ => None,
     });
     let check = async |(line, account, currency)| {
+        let member = client.identity().member;
         let why = match client.balance(account, Freshness::Session).await {
-            Ok(found) if found.currency == currency => return Ok(()),
-            Ok(found) => format!(
-                "the amount is in {currency}, but account {account} holds {}",
-                found.currency
-            ),
-            Err(Error::NotFound(_)) => {
-                format!("member {} has no account {account}", client.identity().member)
+            Ok(own) if own.owner == member && own.currency == currency => return Ok(()),
+            Ok(own) if own.owner == member => {
+                format!("the amount is in {currency}, but account {account} holds {}", own.currency)
             }
+            Ok(_) | Err(Error::NotFound(_)) => format!("member {member} has no account {account}"),
             Err(error) => return Err(error.into()),
         };
         Err(FileError::at(line, why).into())
@@ -251,7 +249,7 @@ async fn follow_offers(
         return Ok(());
     };
     let now = client.feed_from_now().await?.cursor();
-    let mut feed = client.feed(first.into()).only_events();
+    let mut feed = client.feed(first).only_events();
     while feed.cursor() < now && !open.is_empty() {
         for told in feed.next_page().await?.events {
             if let EventKind::OfferEnded(id, end) = told.event.kind

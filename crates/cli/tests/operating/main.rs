@@ -14,6 +14,7 @@ mod deploy;
 mod dev;
 mod disputes;
 mod draining;
+mod files;
 mod floor;
 #[cfg(target_os = "linux")]
 mod full_disk;

@@ -51,8 +51,8 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, FileError> {
         declaration.split(|byte| b"\"'".contains(byte)).find_map(Encoding::for_label)
     };
     let (text, encoding, is_malformed) = match bytes {
-        [1.., 0, ..] => UTF_16LE,
-        [0, 1.., ..] => UTF_16BE,
+        [1..=255, 0, ..] => UTF_16LE,
+        [0, 1..=255, ..] => UTF_16BE,
         _ if str::from_utf8(bytes).is_ok() => UTF_8,
         _ => declared().filter(|it| it.output_encoding() != UTF_8).unwrap_or(WINDOWS_1252),
     }
