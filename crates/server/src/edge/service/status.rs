@@ -6,7 +6,7 @@ use kestrel_admission::AdmissionControl;
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_replica::{PeerStatus, Standing, Status};
 use kestrel_types::{
-    Block, DiskState, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Support,
+    Block, DiskState, Epoch, Height, Incarnation, MemberKey, RecoveryOrder, Signature, Verifier,
 };
 use tokio::sync::watch;
 
@@ -15,6 +15,8 @@ use crate::{Versions, setup::lockout::MemberLockout};
 
 /// An answer to `kestrel recover` ends with the block that takes it past this size.
 const PAGE_BYTES: usize = 256 << 10;
+/// The most handovers in one answer.
+const HANDOVERS_MAX: usize = 16;
 
 impl Service {
     /// Whether the replica is active and in touch with a majority.
@@ -36,8 +38,20 @@ impl Service {
         pb::PingResponse {
             replica: status.id.0.into(),
             serving: status.serving && status.date.is_known && !self.lockout().is_closed(),
-            cluster: self.gateway.keys().cluster.0.0.into(),
+            cluster: self.gateway.cluster().0.0.into(),
             final_height: status.final_header.height.0,
+        }
+    }
+
+    pub(crate) fn get_handovers(
+        &self,
+        request: pb::GetHandoversRequest,
+    ) -> pb::GetHandoversResponse {
+        let keys = self.gateway.keys();
+        let page = keys.handovers_after(Epoch(request.epoch)).iter().take(HANDOVERS_MAX);
+        pb::GetHandoversResponse {
+            handovers: page.map(Into::into).collect(),
+            epoch: keys.epoch().0,
         }
     }
 
@@ -94,8 +108,7 @@ impl Service {
         request: &pb::SetClosedRequest,
     ) -> Result<pb::SetClosedResponse, Problem> {
         let commanding_key = self.commanding_key(request.warrant.as_ref())?;
-        let challenge =
-            self.lockout().obey(request, self.gateway.keys().cluster, &commanding_key)?;
+        let challenge = self.lockout().obey(request, self.gateway.cluster(), &commanding_key)?;
         Ok(pb::SetClosedResponse { challenge })
     }
 
@@ -109,6 +122,7 @@ impl Service {
         Ok(pb::ReplicaStatus {
             floor: extent.oldest.0,
             history_bytes: extent.bytes,
+            history_missing_blocks: extent.missing_blocks,
             retention_days: storage.retention_days.map(Into::into),
             retention_mib: storage.retention_mib.map(Into::into),
             ..describe(&self.gateway.current_status(), &self.gateway.admission())
@@ -156,7 +170,12 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
         window_bytes: status.window_bytes as u64,
         credit: admission.share(),
         waiting_for: status.waiting_for.iter().map(|replica| replica.0.into()).collect(),
-        peers: status.peers.iter().map(|one| peer(one, &status.support)).collect(),
+        peers: status.peers.iter().map(|one| peer(one, status)).collect(),
+        ready: Vec::from_iter(status.ready.iter().map(|(id, key)| pb::RosterEntry {
+            replica: id.0.into(),
+            public_key: key.to_bytes().into(),
+            ..Default::default()
+        })),
         release,
         rules_max: supported_rules.newest.0,
         trial_rules: supported_rules.has_trial,
@@ -169,8 +188,8 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
     }
 }
 
-fn peer(peer: &PeerStatus, support: &Support) -> pb::PeerStatus {
-    let supported_rules = support.0[peer.id.index()];
+fn peer(peer: &PeerStatus, status: &Status) -> pb::PeerStatus {
+    let supported_rules = status.voters.place(peer.id).and_then(|place| status.support.0[place]);
     pb::PeerStatus {
         replica: peer.id.0.into(),
         standing: peer.standing.map(standing).unwrap_or_default().into(),
