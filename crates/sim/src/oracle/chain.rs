@@ -76,6 +76,7 @@ pub(crate) struct Chain {
     fates: BTreeMap<(ClientId, Seq), Fate>,
     pub(crate) payment_ids: super::payment_ids::PaymentIds,
     pub(crate) offers: super::offers::Offers,
+    pub(crate) days: super::days::Days,
     pub(crate) returns: super::returns::Returns,
     retired: BTreeSet<ClientId>,
 }
@@ -93,6 +94,7 @@ impl Chain {
             fates,
             payment_ids: Default::default(),
             offers: Default::default(),
+            days: Default::default(),
             returns: Default::default(),
             retired,
         }
@@ -301,6 +303,7 @@ impl Chain {
         let link = Link { final_in: term, time, ..Link::of(&self.reference) };
         let balances = self.record_requests(executed)?;
         ensure!(balances == link.balances(), AtMostOnce, "the balances after {id:?} do not add up");
+        self.days.record(executed, &link.accounts)?;
         self.links.push(link);
 
         if let Some(roster) = executed.next_roster() {

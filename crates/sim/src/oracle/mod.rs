@@ -13,6 +13,7 @@ mod chain;
 mod coming_back;
 mod conduct;
 mod custody;
+mod days;
 mod epochs;
 mod feeds;
 mod memory;
