@@ -22,7 +22,7 @@ def test_returns_stop_at_their_payment(tmp_path: Path, flags: list[str]) -> None
         assert returned.settled and payee.pay(first, part) == returned
         assert payee.pay(second, part).refusal == "exceeds_payment"
         assert bank.receipt(returned.place).fact == Settled((Payment(part.transfer, "EUR"),))
-        statement = bank.statement(101, freshness="linearizable")
+        [statement] = bank.statement(101, freshness="linearizable")
         assert [it.returns for it in statement.entries] == [None, ReturnOf(paid, "AC04")]
         assert statement.closing_balance == FUNDS - 40
         with pytest.raises(NotFound):

@@ -147,7 +147,9 @@ pub async fn send(
     if let Some(error) = failure.into_inner() {
         statuses.resize(file.items.len(), Status::Unknown(error));
     }
-    if let Err(error) = follow_offers(client, &file.items, &mut statuses).await {
+    if repeats > 0
+        && let Err(error) = follow_offers(client, &file.items, &mut statuses).await
+    {
         let open = statuses.iter_mut().filter(|status| matches!(status, Status::Offered(_)));
         open.for_each(|status| *status = Status::Unknown(error.clone()));
     }
@@ -176,7 +178,7 @@ async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), Se
         Err(FileError::at(line, why).into())
     };
     stream::iter(payers.take(CHECKED_ACCOUNTS_MAX))
-        .map(|it| check(it))
+        .map(&check)
         .buffered(READS_MAX)
         .try_collect()
         .await

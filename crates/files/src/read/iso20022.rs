@@ -60,8 +60,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
 
     let header = message.require(&["GrpHdr"])?;
     let message_id = header.text_at(&["MsgId"])?.ok_or_else(|| header.lacks(&["MsgId"]))?;
-    let mut reader =
-        Reader { directory, terms, header, message_id: &message_id, ids: IdMaker::default() };
+    let mut reader = Reader { directory, terms, message_id: &message_id, ids: IdMaker::default() };
     let items = match kind {
         Kind::Initiation => reader.initiation(message),
         Kind::Transfer => message.all("CdtTrfTxInf").map(|it| reader.credit_transfer(it)).collect(),
@@ -106,7 +105,6 @@ fn check_totals(header: Element<'_>, items: &[Item]) -> Result<()> {
 struct Reader<'a> {
     directory: &'a Directory,
     terms: &'a Terms,
-    header: Element<'a>,
     message_id: &'a str,
     ids: IdMaker,
 }
