@@ -31,6 +31,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Events that no request caused](events.md) | Execution lists a block's events. Each ending has a leaf, and a feed shows events in a list of their own. |
 | [Execution and its roofline](execution-roofline.md) | With the trees gone, execution waits mostly for memory. It hashes openings unsorted, prefetches in bursts and decodes the commonest requests directly. |
 | [Serving 900 feeds and 20,000 reads a second](feeds.md) | Readers pull pages by cursor, on one coarse tick. |
+| [Payment files](files.md) | `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine. |
 | [Fuzzing past the checksums](fuzzing.md) | Mutated recordings of a real cluster, with checksums mended so that they get past the door. |
 | [Reading a genesis file](genesis-files.md) | `init` reads what spreadsheets save, refuses whatever is ambiguous, and prints each currency's total. |
 | [Hard bounds at the edge](hard-bounds.md) | What a library may be given is bounded outright, and a backstop acts on measured memory. What balance proofs still showed was [closed later](../bugs/security/S6-admitted-exposures.md). |
