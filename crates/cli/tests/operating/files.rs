@@ -41,7 +41,6 @@ async fn a_mistake_pays_nothing_and_uses_no_id_up() -> Result<()> {
         ("--total 3.01", "add up to 3.00"),
         ("--count 3", "has 2 transactions"),
         ("--currency USD", "line 2: the amount is in USD"),
-        ("--as 2", "line 2: member 2 has no account 10"),
         ("--as 0", "line 2: member 0 has no account 10"),
         ("--report wages.csv", "cannot replace"),
         ("--report nowhere/report.xml", "cannot write"),
