@@ -1,16 +1,37 @@
-//! Four lanes, on AVX2.
+//! Four lanes, on AVX2 and FMA.
 //!
-//! AVX2 multiplies 32 bits, so each limb is cut into a low half of 26 bits and a high one of 25. A [`Term`]'s
-//! halves exceed those widths by less than 2^18. A [`Factor`]'s are below 3 * 2^26 + 2^18, and 19 times that
-//! still fits in 32 bits.
+//! AVX2 multiplies integers of only 32 bits. But two fused multiply-adds of doubles give both halves of a product
+//! of two limbs exactly, as Emmart, Zheng and Weems showed. So a [`Factor`]'s limbs are doubles that hold integers
+//! below 2^51 + 2^18, and their products are below 2^103. A [`Term`]'s limbs are integers below 2^61.
 #![expect(unsafe_code, reason = "a trait's methods cannot enable a processor's features")]
 
 use std::{arch::x86_64::*, mem::transmute};
 
 use super::{Entry, Field, Job, LANES_MAX, Limbs};
 
-/// Of a low and of a high half.
-const MASKS: [i64; 2] = [(1 << 26) - 1, (1 << 25) - 1];
+const MASK: i64 = (1 << 51) - 1;
+const P: [i64; 5] = [MASK - 18, MASK, MASK, MASK, MASK];
+/// From here to twice this, the doubles are the integers. So their bits count up by one.
+const INTEGERS: f64 = (1u64 << 52) as f64;
+/// From here to twice this, the doubles are the multiples of 2^51.
+const HIGH: f64 = (1u128 << 103) as f64;
+/// The middle of the range of [`INTEGERS`], so that a low half of either sign can be added to it.
+const LOW: f64 = (3u64 << 51) as f64;
+
+/// What turns each limb of a product from a sum of the bits of doubles into an integer. It takes off
+/// [`HIGH`] and [`LOW`], and adds 2^8 p, since the low halves can sum to as little as -100 * 2^51.
+const OFFSETS: [i64; 5] = {
+    let (mut offsets, mut k) = ([0; 5], 0);
+    while k < 5 {
+        // Each limb gets five halves of each kind. Those that have wrapped around count 19 times.
+        let (lows, highs) = (5 + 18 * (4 - k as i64), 5 + 18 * (5 - k as i64));
+        offsets[k] = (P[k] << 8)
+            .wrapping_sub(lows.wrapping_mul(LOW.to_bits() as i64))
+            .wrapping_sub(highs.wrapping_mul(HIGH.to_bits() as i64));
+        k += 1;
+    }
+    offsets
+};
 
 /// Only [`detect`](Self::detect) makes one. Every use of an intrinsic in this file has one at hand, and is safe
 /// for that reason: none of them touches memory.
@@ -18,23 +39,24 @@ const MASKS: [i64; 2] = [(1 << 26) - 1, (1 << 25) - 1];
 pub(crate) struct Avx2(());
 
 #[derive(Clone, Copy)]
-pub(crate) struct Factor([__m256i; 10]);
+pub(crate) struct Factor([__m256d; 5]);
 
 #[derive(Clone, Copy)]
-pub(crate) struct Term([__m256i; 10]);
+pub(crate) struct Term([__m256i; 5]);
 
-/// A loop that is surely unrolled, so that all its indexes are constants.
-macro_rules! unrolled {
-    ($index:ident in [$($value:literal),*] $body:block) => { $({ let $index: usize = $value; $body })* };
+/// A loop over the limbs that is surely unrolled, so that all its indexes are constants.
+macro_rules! each_limb {
+    ($index:ident, $body:block) => { each_limb!($index, $body, 0 1 2 3 4) };
+    ($index:ident, $body:block, $($value:literal)*) => { $({ let $index: usize = $value; $body })* };
 }
 
 impl Avx2 {
     pub(crate) fn detect() -> Option<Self> {
-        is_x86_feature_detected!("avx2").then_some(Self(()))
+        (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(Self(()))
     }
 
     pub(crate) fn run<J: Job>(self, job: J) -> J::Output {
-        #[target_feature(enable = "avx2")]
+        #[target_feature(enable = "avx2,fma")]
         fn with_features<J: Job>(avx2: Avx2, job: J) -> J::Output {
             job.run(avx2)
         }
@@ -42,26 +64,31 @@ impl Avx2 {
         unsafe { with_features(self, job) }
     }
 
-    /// Takes halves below 2^64 - 2^44. Two chains run side by side. They end in halves 1 and 5, with carries
-    /// below 2^18 and 2^13.
+    /// Takes integers below 2^52.
     #[inline(always)]
-    fn carry(self, mut halves: [__m256i; 10]) -> Term {
+    fn to_doubles(self, integers: __m256i) -> __m256d {
         // SAFETY: see `Avx2`.
         unsafe {
-            unrolled!(i in [0, 4, 1, 5, 2, 6, 3, 7, 4, 8, 9, 0] {
-                let mut carry = match i % 2 {
-                    0 => _mm256_srli_epi64::<26>(halves[i]),
-                    _ => _mm256_srli_epi64::<25>(halves[i]),
-                };
-                if i == 9 {
-                    let thrice = _mm256_add_epi64(carry, _mm256_slli_epi64::<1>(carry));
-                    carry = _mm256_add_epi64(thrice, _mm256_slli_epi64::<4>(carry));
-                }
-                halves[i] = _mm256_and_si256(halves[i], _mm256_set1_epi64x(MASKS[i % 2]));
-                halves[(i + 1) % 10] = _mm256_add_epi64(halves[(i + 1) % 10], carry);
-            });
+            let base = _mm256_set1_pd(INTEGERS);
+            _mm256_sub_pd(_mm256_or_pd(_mm256_castsi256_pd(integers), base), base)
         }
-        Term(halves)
+    }
+
+    /// Takes any limbs. A carry is below 2^13, so the results are below 2^51 + 19 * 2^13.
+    #[inline(always)]
+    fn carry(self, limbs: [__m256i; 5]) -> Factor {
+        // SAFETY: see `Avx2`.
+        unsafe {
+            let mut out = [_mm256_setzero_pd(); 5];
+            each_limb!(i, {
+                let low = _mm256_and_si256(limbs[i], _mm256_set1_epi64x(MASK));
+                let carry = _mm256_srli_epi64::<51>(limbs[(i + 4) % 5]);
+                let carry =
+                    if i == 0 { _mm256_mul_epu32(carry, _mm256_set1_epi64x(19)) } else { carry };
+                out[i] = self.to_doubles(_mm256_add_epi64(low, carry));
+            });
+            Factor(out)
+        }
     }
 }
 
@@ -71,25 +98,35 @@ impl Field for Avx2 {
     type Term = Term;
 
     #[inline(always)]
-    fn mul(self, a: Factor, b: Factor) -> Term {
-        /// A column counts at most 267 products, and so is below 2^63.3.
-        #[target_feature(enable = "avx2")]
-        fn with_features(avx2: Avx2, Factor(a): &Factor, Factor(b): &Factor) -> Term {
+    fn mul(self, Factor(a): Factor, Factor(b): Factor) -> Term {
+        // SAFETY: see `Avx2`.
+        unsafe {
             let mut columns = [_mm256_setzero_si256(); 10];
-            unrolled!(j in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
-                // 2^255 is 19.
-                let wrapped = _mm256_mul_epu32(b[j], _mm256_set1_epi64x(19));
-                unrolled!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
-                    // Two high halves begin at bit 52 and a limb has 51, so their product counts twice.
-                    let left = if i & j & 1 == 1 { _mm256_add_epi32(a[i], a[i]) } else { a[i] };
-                    let product = _mm256_mul_epu32(left, if i + j < 10 { b[j] } else { wrapped });
-                    columns[(i + j) % 10] = _mm256_add_epi64(columns[(i + j) % 10], product);
+            each_limb!(i, {
+                each_limb!(j, {
+                    // Only the first of these rounds, to HIGH + 2^51 h. The second is LOW + (a b - 2^51 h).
+                    let high = _mm256_fmadd_pd(a[i], b[j], _mm256_set1_pd(HIGH));
+                    let low = _mm256_fmadd_pd(
+                        a[i],
+                        b[j],
+                        _mm256_sub_pd(_mm256_set1_pd(HIGH + LOW), high),
+                    );
+                    columns[i + j] = _mm256_add_epi64(columns[i + j], _mm256_castpd_si256(low));
+                    columns[i + j + 1] =
+                        _mm256_add_epi64(columns[i + j + 1], _mm256_castpd_si256(high));
                 });
             });
-            avx2.carry(columns)
+            // 2^255 is 19. The result is below 2^59 + 100 * (2^52 + 2^51).
+            let mut out = [columns[0]; 5];
+            each_limb!(k, {
+                let (own, wrapped) = (columns[k], columns[k + 5]);
+                let thrice = _mm256_add_epi64(wrapped, _mm256_slli_epi64::<1>(wrapped));
+                let folded = _mm256_add_epi64(thrice, _mm256_slli_epi64::<4>(wrapped));
+                out[k] =
+                    _mm256_add_epi64(_mm256_add_epi64(own, _mm256_set1_epi64x(OFFSETS[k])), folded);
+            });
+            Term(out)
         }
-        // SAFETY: see `Avx2`.
-        unsafe { with_features(self, &a, &b) }
     }
 
     #[inline(always)]
@@ -99,63 +136,64 @@ impl Field for Avx2 {
 
     #[inline(always)]
     fn add(self, Term(mut a): Term, Term(b): Term) -> Factor {
-        for i in 0..10 {
-            // SAFETY: see `Avx2`.
-            a[i] = unsafe { _mm256_add_epi64(a[i], b[i]) };
-        }
-        Factor(a)
+        // SAFETY: see `Avx2`.
+        each_limb!(i, { a[i] = unsafe { _mm256_add_epi64(a[i], b[i]) } });
+        self.carry(a)
     }
 
+    /// Each limb of 2^11 p lies between 2^61 and 2^62.
     #[inline(always)]
-    fn sub(self, Term(mut a): Term, Term(b): Term) -> Factor {
-        for i in 0..10 {
-            let twice_p = 2 * (MASKS[i % 2] - if i == 0 { 18 } else { 0 });
-            // SAFETY: see `Avx2`.
-            a[i] = unsafe {
-                _mm256_sub_epi64(_mm256_add_epi64(a[i], _mm256_set1_epi64x(twice_p)), b[i])
-            };
-        }
-        Factor(a)
+    fn sub(self, a: Term, Term(mut b): Term) -> Factor {
+        // SAFETY: see `Avx2`.
+        each_limb!(i, { b[i] = unsafe { _mm256_sub_epi64(_mm256_set1_epi64x(P[i] << 11), b[i]) } });
+        self.add(a, Term(b))
     }
 
     #[inline(always)]
     fn factor(self, a: Term) -> Factor {
-        Factor(a.0)
-    }
-
-    #[inline(always)]
-    fn term(self, a: Factor) -> Term {
         self.carry(a.0)
     }
 
     #[inline(always)]
+    fn term(self, Factor(a): Factor) -> Term {
+        // SAFETY: see `Avx2`.
+        unsafe {
+            let (mut out, base) = ([_mm256_setzero_si256(); 5], _mm256_set1_pd(INTEGERS));
+            each_limb!(i, {
+                out[i] = _mm256_castpd_si256(_mm256_xor_pd(_mm256_add_pd(a[i], base), base))
+            });
+            Term(out)
+        }
+    }
+
+    #[inline(always)]
     fn splat(self, limbs: Limbs) -> Factor {
-        self.gather(&[&Entry::new([limbs; 3]); LANES_MAX])[0]
+        // SAFETY: any bits are a valid vector.
+        Factor(unsafe {
+            transmute::<[[f64; 4]; 5], [__m256d; 5]>(limbs.map(|limb| [limb as f64; 4]))
+        })
     }
 
     #[inline(always)]
     fn unpack(self, a: Term) -> [Limbs; LANES_MAX] {
         // SAFETY: any bits are valid integers.
-        let halves = unsafe { transmute::<[__m256i; 10], [[[u64; 4]; 2]; 5]>(a.0) };
-        std::array::from_fn(|lane| halves.map(|[low, high]| low[lane % 4] + (high[lane % 4] << 26)))
+        let limbs =
+            unsafe { transmute::<[__m256i; 5], [[u64; 4]; 5]>(self.term(self.factor(a)).0) };
+        std::array::from_fn(|lane| std::array::from_fn(|i| limbs[i][lane % 4]))
     }
 
     #[inline(always)]
     fn gather(self, entries: &[&Entry; LANES_MAX]) -> [Factor; 3] {
-        // SAFETY: see `Avx2`. Any bits are a valid vector.
-        unsafe {
-            let mut out = [Factor([_mm256_setzero_si256(); 10]); 3];
-            for (nth, Factor(halves)) in out.iter_mut().enumerate() {
-                for i in 0..5 {
-                    let [a, b, c, d, ..] = entries;
-                    let limb = [a.0[nth][i], b.0[nth][i], c.0[nth][i], d.0[nth][i]];
-                    let limb = transmute::<[u64; 4], __m256i>(limb);
-                    halves[2 * i] = _mm256_and_si256(limb, _mm256_set1_epi64x(MASKS[0]));
-                    halves[2 * i + 1] = _mm256_srli_epi64::<26>(limb);
-                }
-            }
-            out
+        let mut out = [self.small(0); 3];
+        for (nth, Factor(limbs)) in out.iter_mut().enumerate() {
+            each_limb!(i, {
+                let [a, b, c, d, ..] = entries;
+                let limb = [a.0[nth][i], b.0[nth][i], c.0[nth][i], d.0[nth][i]];
+                // SAFETY: any bits are a valid vector.
+                limbs[i] = self.to_doubles(unsafe { transmute::<[u64; 4], __m256i>(limb) });
+            });
         }
+        out
     }
 
     #[inline(always)]
@@ -163,13 +201,14 @@ impl Field for Avx2 {
         let (mut first, mut second) = (a, b);
         // SAFETY: see `Avx2`.
         unsafe {
-            let bits = _mm256_setr_epi64x(1, 2, 4, 8);
-            let mask =
-                _mm256_cmpeq_epi64(_mm256_and_si256(_mm256_set1_epi64x(lanes.into()), bits), bits);
-            for i in 0..10 {
-                first.0[i] = _mm256_blendv_epi8(a.0[i], b.0[i], mask);
-                second.0[i] = _mm256_blendv_epi8(b.0[i], a.0[i], mask);
-            }
+            let signs = _mm256_sllv_epi64(
+                _mm256_set1_epi64x(lanes.into()),
+                _mm256_setr_epi64x(63, 62, 61, 60),
+            );
+            each_limb!(i, {
+                first.0[i] = _mm256_blendv_pd(a.0[i], b.0[i], _mm256_castsi256_pd(signs));
+                second.0[i] = _mm256_blendv_pd(b.0[i], a.0[i], _mm256_castsi256_pd(signs));
+            });
         }
         (first, second)
     }

@@ -15,7 +15,7 @@ pub(crate) mod portable;
 /// The most lanes of any field.
 pub(crate) const LANES_MAX: usize = 8;
 
-/// One element outside its lane. Each limb is below 2^52.
+/// One element outside its lane. Each limb is below 2^51 + 2^18.
 pub(crate) type Limbs = [u64; 5];
 
 /// Three elements end to end, padded to two cache lines.

@@ -9,7 +9,9 @@ use crate::{
     },
 };
 
-const EDGES: [u64; 5] = [0, 1, (1 << 51) - 19, (1 << 51) - 1, (1 << 52) - 1];
+const LIMB_MAX: u64 = (1 << 51) + (1 << 18) - 1;
+/// An odd multiple of 2^50 lies halfway between two of the numbers to which AVX2 rounds.
+const EDGES: [u64; 5] = [0, 1, 1 << 50, (1 << 51) - 1, LIMB_MAX];
 
 /// Every operation, on the largest and the smallest terms that the lanes' three elements can make.
 #[inline(always)]
@@ -40,7 +42,7 @@ impl Job for Compare {
             for (lane, entry) in entries.into_iter().enumerate().take(F::LANES) {
                 let expected = results(Portable, &[entry; LANES_MAX], self.1 >> lane);
                 for (got, expected) in all.iter().zip(expected) {
-                    assert!(got[lane].iter().all(|limb| *limb < 1 << 52));
+                    assert!(got[lane].iter().all(|limb| *limb <= LIMB_MAX));
                     assert_eq!(to_bytes(got[lane]), to_bytes(expected[0]), "{:?}", entry.0);
                 }
             }
@@ -62,7 +64,7 @@ fn every_pair_of_elements_with_extreme_limbs_gives_fiat_cryptos_results() {
 fn random_elements_give_fiat_cryptos_results() {
     for round in 0..50_000 {
         let bytes = random::<960>(round);
-        let mut limbs = bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it) >> 12);
+        let mut limbs = bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it) >> 13);
         let mut element = |_| std::array::from_fn(|_| limbs.next().unwrap());
         let entries = std::array::from_fn(|_| Entry::new(std::array::from_fn(&mut element)));
         Engine::available().skip(1).for_each(|it| it.run(Compare(entries, round as u8)));

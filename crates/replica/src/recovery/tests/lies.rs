@@ -108,6 +108,8 @@ fn a_followers_reports_move_an_honest_leaders_times_by_seconds_at_most() {
     let mut cluster = Cluster::new();
     let leader = leader_of(&cluster.machines, cluster.now);
     let liar = (leader + 1) % 3;
+    let term = |it: &Cluster| it.machines[leader].history.last().unwrap().executed.header.term;
+    let first_term = term(&cluster);
     for _ in 0..30 {
         cluster.machines[liar].replica.handle(Clock::at(cluster.now), empty_batch());
         cluster.run(1, liar, |message| match message {
@@ -121,6 +123,7 @@ fn a_followers_reports_move_an_honest_leaders_times_by_seconds_at_most() {
     }
     let leads = cluster.leads(liar);
     assert!(leads.iter().all(|it| (0..=11).contains(it)), "{leads:?}");
+    assert_eq!(term(&cluster), first_term, "no voter has had to refuse the leader");
 }
 
 /// Each of these appends is plausible alone. They come last first, so that Raft keeps them until the first fits.
