@@ -24,7 +24,7 @@ const KEY_TEETH: usize = 6;
 /// Those three blocks each add one entry for each column.
 const BLOCKS: usize = 3;
 /// A key's table is seldom in the processor's caches, so its entries are fetched this many columns early.
-const COLUMNS_AHEAD: usize = 2;
+const COLUMNS_AHEAD: usize = 4;
 /// The order of the base point, least significant half first.
 const ORDER: [u128; 2] = [0x14de_f9de_a2f7_9cd6_5812_631a_5cf5_d3ed, 1 << 124];
 /// The encoding of the neutral point.

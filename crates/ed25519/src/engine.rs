@@ -51,25 +51,12 @@ impl Engine {
 
     /// See [`comb::key_table`].
     pub(crate) fn table(self, key: &[u8; 32]) -> Option<Arc<Table>> {
-        self.for_one_lane().run(KeyTable(base(), key))
+        self.run(KeyTable(base(), key))
     }
 
     /// See [`comb::solve`].
     pub(crate) fn solve(self, equations: &[Equation<'_>]) -> Vec<[u8; 32]> {
-        match equations.len() {
-            0 => Vec::new(),
-            1 | 2 => self.for_one_lane().run(Solve(base(), equations)),
-            _ => self.run(Solve(base(), equations)),
-        }
-    }
-
-    /// AVX2 pays only while most of its lanes have work.
-    fn for_one_lane(self) -> Self {
-        match self.0 {
-            #[cfg(target_arch = "x86_64")]
-            Kind::Avx2(_) => Self::PORTABLE,
-            _ => self,
-        }
+        if equations.is_empty() { Vec::new() } else { self.run(Solve(base(), equations)) }
     }
 }
 

@@ -102,8 +102,10 @@ impl Field for Avx2 {
         // SAFETY: see `Avx2`.
         unsafe {
             let mut columns = [_mm256_setzero_si256(); 10];
-            each_limb!(i, {
-                each_limb!(j, {
+            // A column at a time, so that few sums need registers.
+            each_limb!(k, {
+                each_limb!(i, {
+                    let j = (k + 5 - i) % 5;
                     // Only the first of these rounds, to HIGH + 2^51 h. The second is LOW + (a b - 2^51 h).
                     let high = _mm256_fmadd_pd(a[i], b[j], _mm256_set1_pd(HIGH));
                     let low = _mm256_fmadd_pd(
