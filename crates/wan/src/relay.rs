@@ -27,6 +27,8 @@ const FIRST_TUNNEL: usize = usize::MAX / 4;
 const FIRST_ENTRANCE: usize = usize::MAX / 2;
 const MAILBOX: Token = Token(usize::MAX);
 const READ_BYTES_MAX: usize = 128 << 10;
+/// With an alarm due this soon, input does not wake the thread. The kernel has noted when it arrived.
+const NAP_MAX: Duration = Duration::from_micros(300);
 
 /// The listening end of a link.
 pub(crate) struct Entrance {
@@ -74,6 +76,8 @@ pub(crate) struct Relay {
     connections: Slab<Connection>,
     alarms: BinaryHeap<Reverse<(Instant, usize, usize)>>,
     scratch: Vec<u8>,
+    /// The least delay of its links. No input may go unread for longer.
+    delay_min: Duration,
 }
 
 impl Relay {
@@ -88,6 +92,7 @@ impl Relay {
             connections: Slab::new(),
             alarms: BinaryHeap::new(),
             scratch: vec![0; READ_BYTES_MAX],
+            delay_min: Duration::MAX,
         };
         Ok((relay, waker))
     }
@@ -119,12 +124,13 @@ impl Relay {
     fn wait(&mut self, events: &mut Events, next_datagram: Option<Instant>) {
         events.clear();
         let next_alarm = self.alarms.peek().map(|Reverse((due, ..))| *due);
-        let timeout = next_alarm.into_iter().chain(next_datagram).min().map(|due| {
-            let left = due.saturating_duration_since(Instant::now());
-            Timespec::try_from(left).expect("no delay is that long")
-        });
+        let due = next_alarm.into_iter().chain(next_datagram).min();
+        let left = due.map(|due| due.saturating_duration_since(Instant::now()));
+        let nap = left.filter(|left| *left < NAP_MAX.min(self.delay_min));
+        nap.into_iter().for_each(std::thread::sleep);
+        let timeout = left.map(|left| Timespec::try_from(left).expect("no delay is that long"));
         let mut descriptors = [PollFd::new(self.poll.registry(), PollFlags::IN)];
-        if rustix::event::poll(&mut descriptors, timeout.as_ref()) == Ok(1) {
+        if nap.is_some() || rustix::event::poll(&mut descriptors, timeout.as_ref()) == Ok(1) {
             let _ = self.poll.poll(events, Some(Duration::ZERO));
         }
     }
@@ -139,6 +145,8 @@ impl Relay {
                     registry
                         .register(&mut entrance.listener, token, Interest::READABLE)
                         .expect("a fresh listener can be watched");
+                    let delays = entrance.paths.iter().map(|path| path.delay);
+                    self.delay_min = delays.fold(self.delay_min, Duration::min);
                     self.entrances.push(entrance);
                 }
                 Order::Tunnel(mut tunnel) => {
