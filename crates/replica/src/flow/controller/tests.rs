@@ -154,11 +154,11 @@ fn a_window_that_late_blocks_have_set_does_not_grow_with_the_reported_capacity()
 #[test]
 fn a_straggler_is_waited_for_if_it_keeps_up_or_is_where_the_load_enters() {
     for (rate, is_source, delay_ms, admitted) in [
-        (950_000, false, 14, RATE),
-        (950_000, false, 35, 855_000),
+        (950_000, false, 39, RATE),
+        (950_000, false, 60, 855_000),
         (950_000, false, 5000, 760_000),
         (750_000, false, 5000, RATE),
-        (500_000, true, 35, 450_000),
+        (500_000, true, 60, 450_000),
     ] {
         let fall_behind = |all: &mut [Report]| {
             all[6].capacity = Capacity { rate: RATE, mean_rate: rate, queue_delay: delay_ms * MS };
@@ -180,7 +180,7 @@ fn the_interval_follows_the_last_blocks_arrivals_up_to_a_quantum() {
 #[test]
 fn blocks_are_paced_to_a_link_whose_speed_is_known() {
     let mut controller = controller(Limits { link_rate: Some(2_000_000), ..LIMITS }, |_| {});
-    assert_eq!(controller.budget(&idle()).unwrap().bytes, 20_000);
+    assert_eq!(controller.budget(&idle()).unwrap().bytes, 60_000);
     cut(&mut controller, Duration::ZERO, 1, 2000);
     assert_eq!(controller.paced_until(), 20 * MS);
 }
