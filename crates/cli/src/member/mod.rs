@@ -10,6 +10,7 @@ mod administer;
 mod date;
 pub(crate) mod day;
 mod describe;
+mod file;
 mod find;
 mod floor;
 mod history;
@@ -27,6 +28,7 @@ mod policy;
 mod proof;
 mod read;
 mod returns;
+mod roster;
 mod roster_order;
 mod rules;
 pub(crate) mod session;
@@ -55,6 +57,8 @@ pub(crate) enum Command {
     Offer(offer::Args),
     /// Give back all or part of a payment that you received.
     Return(returns::Args),
+    /// Pay or check a CSV or ISO 20022 file, or write a statement as one.
+    File(file::Args),
     /// Take money out of the ledger, for the operator to pay out.
     Withdraw(withdraw::Args),
     /// Show an account's balance.
@@ -87,6 +91,8 @@ pub(crate) enum Command {
     Floor(floor::Args),
     /// Add, list or remove the replicas that only serve reads, as the operator.
     Observer(observer::Args),
+    /// Replace voters, rotate their keys, or grow or shrink the cluster, as the operator.
+    Roster(roster::Args),
     /// Show the ledger's date, or confirm a jump of over a day, as the operator.
     Date(date::Args),
 }
@@ -97,6 +103,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Hold(args) => pay::hold(args, json).await,
         Command::Offer(args) => offer::run(args, json).await,
         Command::Return(args) => returns::run(args, json).await,
+        Command::File(args) => file::run(args, json).await,
         Command::Withdraw(args) => withdraw::run(args, json).await,
         Command::Balance(args) => read::balance(args, json).await,
         Command::Request(args) => read::request(args, json).await,
@@ -107,6 +114,7 @@ pub(crate) async fn run(command: Command, json: bool) -> Result<ExitCode> {
         Command::Verify(args) => proof::verify(&args, json).await,
         Command::Account(args) => administer::account(args, json).await,
         Command::Member(args) => administer::member(args, json).await,
+        Command::Roster(args) => roster::run(args, json).await,
         Command::Observer(args) => observer::run(args, json).await,
         Command::Policy(args) => policy::run(args, json).await,
         Command::Order(args) => order::run(args, json).await,
