@@ -1,6 +1,6 @@
 # A million offers and acceptances a second
 
-**Status:** current.
+**Status:** current. The target is missed.
 
 **Summary:** Feeds are read from blocks that are grouped by member, in turns and in columns. A spent budget drops the oldest filter of ids, and `since` bounds the search.
 
@@ -14,6 +14,17 @@
 - A search of the filters took its misses of the cache one after another, and so did the writer, with the gateways locked out.
 
 Unless it says otherwise, each figure is one run on a shared machine with a load of 40 to 120 on 32 cores. Plain execution took 630 to 1,450 ns there. Read only large differences.
+
+## Where it stands
+
+**The target is missed.** One run on a 32-core machine, with references and with much time withheld by its host, carried 374,000 a second with a p99 of 16 s. Plain transfers met a million there.
+The thread that applies the rules was busy for 81% of the time, a quarter of that waiting for a core, and the history's writer for 68%. No other thread was half full.
+
+The rules cost that thread about 1 µs an operation, and more once a backlog has formed: open offers then leave the cache, and their table takes fresh pages. So the rate falls once it is exceeded.
+After that run, two causes were removed. A batch of 1,024 was prefetched whole, and did not stay in the cache. And the row that moves into an answered offer's slot was not prefetched at all.
+In an overloaded replica, that took the thread's own code from 1,000 ns in two runs to 810 and 880. Clearing fresh pages took it 150 to 430 more. The whole cluster has not been timed since.
+
+The next steps are to find each answer's slot in the stage that decodes, as is done for accounts, and to free a slot without moving a row.
 
 ## Bytes
 
@@ -34,7 +45,7 @@ The rooflines count 11 ns for a compression of BLAKE3 and 10 for a miss of the c
 
 | Stage, in ns | Roofline | Before | After | What gave it |
 |---|--:|--:|--:|---|
-| Executing an operation | 220 | EXEC_BEFORE | EXEC_AFTER | See below |
+| Executing an operation | 220 | 2,240 to 2,350 | 1,285 to 1,307 | See below. Three alternating runs, but the older binary inlined less, so this overstates the gain |
 | The live window, for an operation | 40 | 1,260 with its pages | 220, and the pages on their own tasks | Events are encoded and grouped by member |
 | Ruling out an id | 100 with 14 filters | 2,200 with 12 | 260 with 7, at 45 million ids | The misses of 64 ids overlap |
 | Appending an operation | 150 | about 790 | about 700 | A batch with no number gets no checksum of its own, which took 91 |

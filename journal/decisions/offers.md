@@ -27,8 +27,7 @@ Each run saturated those cores, so they show that the answers are right, and not
 
 Most of the cost is for each message, since a page or a batch then holds one or two operations.
 
-**Still to do.** Decoding an offer allocates twice, for its id and its reference. An id crosses the public API as text, and an event allocates
-three strings there. [Feeds](feeds.md#live-feeds) has the limits of a reader that falls behind.
+**Still to do.** Decoding an offer allocates twice, for its id and its reference. [A million offers](a-million-offers.md) has the later work, and the limits of a reader that falls behind.
 
 **Funding.** A withdrawal, and an overdraft that is cut while drawn, leave balances and positions that the supply no longer bounds.
 So each currency counts what was retired, and all that was ever issued stays below 2^63.

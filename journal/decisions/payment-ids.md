@@ -1,6 +1,6 @@
 # Payment ids
 
-**Status:** current.
+**Status:** partly replaced by [a million offers](a-million-offers.md), which changed what a spent budget does.
 
 **Summary:** The ledger remembers a minute of ids in a queue, and a gateway searches Bloom filters and an index for the older ones. Execution checks that the two cover every height.
 
