@@ -29,7 +29,9 @@ async fn a_day_is_the_same_after_a_restart_a_rebuild_and_from_the_archive() -> R
         run(&cluster, &format!("day close {date}")).await?.assert_says(3, "day_already_closed");
         days.push(operator.trial_balance(None, Freshness::Linearizable).await?);
         shown.push(kestrel(&cluster, "day trial-balance").await?);
-        let sent = days[nth as usize].statement(BANK).positions[0].sent;
+        let [DayPosition { sent, .. }] = days[nth as usize].statement(BANK).positions[..] else {
+            panic!("a statement has only its member's position")
+        };
         assert_eq!(sent, Turnover { count: 20, sum: (400 * nth + 210).into() });
         // Three closes lie below one snapshot, and the last above all.
         if nth >= 2 {

@@ -32,7 +32,10 @@ impl Rules<'_> {
             Admin::RevokeKey { member, key } => {
                 state.revoke_key(Identity { member, key }, self.globals.policy)
             }
-            Admin::OpenAccount { account, owner, currency } => state.open(account, owner, currency),
+            Admin::OpenAccount { account, owner, currency } => {
+                self.require_closable(owner, currency)?;
+                self.state.open(account, owner, currency)
+            }
             Admin::SetFrozen { account, frozen } => state.set_blocked(account, frozen, frozen),
             Admin::SetBlocked { account, debits, credits } => {
                 state.set_blocked(account, debits, credits)
@@ -41,7 +44,10 @@ impl Rules<'_> {
             Admin::Issue { account, amount }
             | Admin::IssueWithReference { account, amount, .. } => self.issue(account, amount),
             Admin::SetOverdraft { account, limit } => state.set_overdraft(account, limit),
-            Admin::SetDebitCap { member, currency, cap } => state.set_cap(member, currency, cap),
+            Admin::SetDebitCap { member, currency, cap } => {
+                self.require_closable(member, currency)?;
+                self.state.set_cap(member, currency, cap)
+            }
             Admin::ActivateRules { rules, ref without } => self.activate(rules, without),
             Admin::SetRoster { ref roster } => self.set_roster(roster),
             Admin::SetFloor { height, .. } => self.raise_floor(height),

@@ -3,10 +3,16 @@
 //! A day is whole blocks, so that statements by height agree with it. The close reads no account. What it
 //! finds goes into the history with its block, and the state keeps only how the next day opens.
 
-use kestrel_types::{Amount, BusinessDate, ClosedDay, Day, LastClose, Refusal, Settlement};
+use kestrel_types::{
+    Amount, BusinessDate, ClosedDay, Currency, Day, LastClose, MemberId, Refusal, Settlement,
+};
 
 use super::{Rules, Verdict, require};
 use crate::{position_tables::BookRow, state::State};
+
+/// The most positions that a close records. They then take at most 11 MB, so their block still fits the
+/// 16 MiB in which it is sent to a backup or an archive.
+const CLOSE_POSITIONS_MAX: usize = 100_000;
 
 impl Rules<'_> {
     /// Dates only rise, so one far ahead would bar every close until then.
@@ -15,9 +21,18 @@ impl Rules<'_> {
         require(Some(date) > last.date, Refusal::DayAlreadyClosed)?;
         require(date.has_begun(self.now), Refusal::DayNotBegun)?;
         require(!self.is_closing(), Refusal::CloseInProgress)?;
+        require(self.state.positions.rows().len() <= CLOSE_POSITIONS_MAX, Refusal::LedgerFull)?;
         self.globals.last_close =
             LastClose { number: last.number + 1, date: Some(date), height: self.height };
         Ok(())
+    }
+
+    /// A ledger that closes its days must not grow until it no longer can.
+    pub(super) fn require_closable(&self, member: MemberId, currency: Currency) -> Verdict {
+        let positions = &self.state.positions;
+        let fits = positions.rows().len() < CLOSE_POSITIONS_MAX
+            || positions.slots().contains_key(&(member, currency));
+        require(fits || self.globals.last_close.number == 0, Refusal::LedgerFull)
     }
 
     fn is_closing(&self) -> bool {

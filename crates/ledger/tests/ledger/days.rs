@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_ledger::{FinalState, Genesis, Ledger, OfferScan, Options};
-use kestrel_model::{Model, Traffic};
-use kestrel_types::{ClosedDay, Height, MemberId, PaymentId, Timestamp};
+use kestrel_ledger::{
+    FinalState, Genesis, GenesisAccount, GenesisMember, Ledger, OfferScan, Options,
+};
+use kestrel_model::{Model, Traffic, block};
+use kestrel_types::*;
 
 use crate::{SMALL, against_model::assert_reads_agree, extend, restore};
 
@@ -44,6 +46,43 @@ fn days_follow_each_other_through_rollbacks_and_restores() {
         }
     }
     assert!(days > 100 && settlements > 100, "{days} days, {settlements} settlements");
+}
+
+#[test]
+fn a_ledger_that_closes_its_days_keeps_to_as_many_positions_as_a_block_can_hold() {
+    let (currency, keys) = (Currency::EUR, vec![(KeyId(0), Digest::default())]);
+    let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
+    let account = |id| GenesisAccount {
+        id: AccountId(id),
+        owner: MemberId(id),
+        currency,
+        balance: Amount(1),
+    };
+    let genesis = Genesis {
+        members: (0..=100_000).map(member).collect(),
+        accounts: (1..=100_000).map(account).collect(),
+        ..Genesis::default()
+    };
+    let mut ledger = Ledger::genesis(genesis, Options::default()).unwrap();
+    let open =
+        |id| Admin::OpenAccount { account: AccountId(1 << 20 | id), owner: MemberId(id), currency };
+    let close = || Admin::CloseDay { date: BusinessDate(0) };
+    for commands in [[close(), open(1), open(0)], [open(1), open(0), close()]] {
+        let requests = (1..)
+            .zip(commands)
+            .map(|(seq, it)| Request { seq: Seq(seq), operation: Operation::Admin(it.into()) });
+        let batch = Batch {
+            client: ClientId { member: MemberId::OPERATOR, number: 0 },
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            requests: requests.collect(),
+            annex: Default::default(),
+        };
+        let expected = [Outcome::Settled, Outcome::Settled, Outcome::Refused(Refusal::LedgerFull)];
+        let executed = ledger.execute(&[block(Height(1), Timestamp(0), &[batch])]);
+        assert_eq!(executed[0].effects, expected.map(Effect::Recorded));
+        ledger.rollback(Height(0));
+    }
 }
 
 /// In pages of two.
