@@ -14,6 +14,7 @@ mod deploy;
 mod dev;
 mod disputes;
 mod draining;
+mod files;
 mod floor;
 #[cfg(target_os = "linux")]
 mod full_disk;
@@ -33,6 +34,7 @@ mod restart_in_recovery;
 mod restore;
 mod restore_mishaps;
 mod revoked_keys;
+mod roster;
 mod rotate;
 mod runbooks;
 mod signing;
