@@ -15,6 +15,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Blind spots of the simulator and of chaos](blind-spots.md) | Oracles for time, feeds, receipts and retention; power cuts that lose names. |
 | [A cluster comes into being once](bootstrap.md) | A majority of empty disks refuses to serve. The key that bootstraps it is bound to those disks, and used up. |
 | [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates. |
+| [Closing a business day](business-days.md) | A payment changes one cache line for each member, and a close copies those totals into its block. The history keeps the days, and the state only how the next one opens. |
 | [Chaos, and its checker](chaos.md) | Faults on real processes, checked by replaying the final log and not by searching for an order. |
 | [The schedule of CI](ci.md) | The steps of `.ci/run` run side by side. Those with limits in real time get cores of their own, and the simulator runs beneath them on every core, under `SCHED_IDLE`. |
 | [What a request costs the client](client-batching.md) | A request goes straight into the batch that it travels in, with no task or timer of its own. |
@@ -78,6 +79,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [TCP between replicas](tcp.md) | A new leader's links are cold, and CUBIC cannot bear loss. So windows are opened in advance, and BBR is renewed before it pauses. |
 | [Ten thousand members on one replica](ten-thousand-members.md) | Members evicted each other because files were reserved for strangers, and a crowd behind one address evicted its own handshakes. Both are fixed, and members get a pool of threads only while they need it. |
 | [Telling timelines apart](timelines.md) | Each timeline has its own range of terms and lists its branch points, so every block and certificate shows whether it belongs. |
+| [One judgement of the leader](unfit-leaders.md) | Gateways report where their work waits, and a leader makes way when most wait too long and another could do better. That replaces six timers. A replica that has lost the lead waits three times as long each time. |
 | [What a replica may conclude when digests differ](verdicts.md) | The build may be what is wrong: a verdict is a certificate in the log, which each start checks again, and a disputed header withholds votes. |
 | [What a proof says, and what it gives away](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
 | [Who may choose a number](who-numbers.md) | Only somebody who remembers every number given out. The ledger may veto, and never offers. A restore signs the history again. |

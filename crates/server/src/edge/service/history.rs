@@ -6,7 +6,8 @@ use kestrel_replica::Retry;
 use kestrel_store::history::{StatementEntry, StatementQuery, Unavailable};
 use kestrel_types::{
     AccountId, Answer, ClientId, Effect, Executed, Header, Height, LedgerEvent, MemberId,
-    MemberKey, Operation, Outcome, Place, Receipt, Request, Seq, Timestamp, Transfer,
+    MemberKey, Operation, Outcome, Place, Receipt, Request, Seq, TEXT_BYTES_MAX, Timestamp,
+    Transfer,
 };
 
 use super::{
@@ -186,6 +187,9 @@ impl Service {
             seen = self.view(key, None, look).await;
         }
         let (account, header @ Header { height, .. }) = seen?;
+        if reference.len() > TEXT_BYTES_MAX {
+            return Err(Invalid("a `reference` holds at most 64 bytes").into());
+        }
         let timeline = self.check_cursor(key, request.cursor).await?;
         let limit = match request.limit {
             0 => STATEMENT_ENTRIES,
