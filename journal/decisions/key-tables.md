@@ -40,6 +40,20 @@ So the limit of this shape is about 1.2 µs. The best that we saw was 1.5 with 1
 - **A restart** presumes that the members' signatures in its own certified log are valid. The replica computed those headers itself, and they commit to every verdict and every signature. If a header does not come out, the run is undone and verified.
   So a forgery in the log costs one run twice, and the log needs no new record. That was not timed either.
 
+## The cores that it adds
+
+These are computed from the table above, with a seventh of the batches at each gateway. They leave out waking threads and carrying the 72 bytes.
+
+| Load | Batches a second | IFMA | AVX2 | Neither | Target |
+|---|--:|--:|--:|--:|--:|
+| 60,000/s | 46,000 | 0.2 | 0.5 | 0.8 | 0.7 |
+| 1,000,000/s, 30 ms between a member's batches | 204,000 | 1.2 | 2.3 | 3.6 | 3 |
+| The same with under 10 ms | 335,000 | 1.8 | 3.6 | 5.7 | 3 |
+
+The only runs of whole clusters on a quiet machine are of `1a75edc2`, without AVX-512 and with the integer halves. They missed the targets.
+At 60,000/s, three runs took 2.16 to 2.20 cores on a follower, with a p99 of 149, 150 and 338 ms. One unsigned run took 0.81 cores and 126 ms. So signatures added 1.4 cores where this way of computing gives 0.8.
+Offered 500,000/s, the cluster carried 442,000 on under 3 cores. That commit had neither the doubles nor the later changes to flow control and to the ledger's threads, which we suspect of the rest.
+
 ## What was not built
 
 | Option | Why not |
@@ -58,6 +72,7 @@ The group law is written once, and two types for each field make the compiler ch
 
 Every engine is held to Wycheproof's vectors, the 196 of ZIP 215, every flipped bit, and scalars at each power of two. The vector fields are held to fiat-crypto on 9.8 million pairs of extreme limbs.
 The fuzz target makes signatures as a member with a private key could, and demands that the tables by themselves give the library's strict verdict.
+libFuzzer ran it 89,000 times before the change to doubles and 27,000 times after, with up to 20 signatures each, and found nothing.
 
 ## Wrong guesses
 
