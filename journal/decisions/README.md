@@ -16,6 +16,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Blind spots of the simulator and of chaos](blind-spots.md) | Oracles for time, feeds, receipts and retention; power cuts that lose names. |
 | [A cluster comes into being once](bootstrap.md) | A majority of empty disks refuses to serve. The key that bootstraps it is bound to those disks, and used up. |
 | [Who pays for a connection](budgets.md) | CPU time and memory are measured and charged to the strangers or to a member; members' certificates. |
+| [Closing a business day](business-days.md) | A payment changes one cache line for each member, and a close copies those totals into its block. The history keeps the days, and the state only how the next one opens. |
 | [Chaos, and its checker](chaos.md) | Faults on real processes, checked by replaying the final log and not by searching for an order. |
 | [The schedule of CI](ci.md) | The steps of `.ci/run` run side by side. Those with limits in real time get cores of their own, and the simulator runs beneath them on every core, under `SCHED_IDLE`. |
 | [What a request costs the client](client-batching.md) | A request goes straight into the batch that it travels in, with no task or timer of its own. |
