@@ -48,7 +48,7 @@ impl Service {
         request: pb::GetHandoversRequest,
     ) -> pb::GetHandoversResponse {
         let keys = self.gateway.keys();
-        let page = keys.handovers_after(Epoch(request.epoch)).iter().take(HANDOVERS_MAX);
+        let page = keys.handovers_after(Epoch(request.epoch())).iter().take(HANDOVERS_MAX);
         pb::GetHandoversResponse {
             handovers: page.map(Into::into).collect(),
             epoch: keys.epoch().0,
