@@ -160,7 +160,7 @@ impl Client {
 
     /// The observers to whose peer port the replica that answers cannot connect.
     pub async fn unreachable_observers(&self) -> Result<Vec<ReplicaId>, Error> {
-        let request = pb::GetStatusRequest { dial_observers: true };
+        let request = pb::GetStatusRequest { dial_observers: Some(true) };
         let status =
             self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
         Ok(status.unreachable_observers.iter().map(|id| ReplicaId(*id as u8)).collect())

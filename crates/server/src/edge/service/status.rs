@@ -118,7 +118,7 @@ impl Service {
         request: pb::GetStatusRequest,
     ) -> Result<pb::ReplicaStatus, Problem> {
         self.authenticate_locally(key).await?.must_be_operator()?;
-        let unreachable = match request.dial_observers {
+        let unreachable = match request.dial_observers() {
             true => self.gateway.peers().unreachable_observers().await,
             false => Vec::new(),
         };
