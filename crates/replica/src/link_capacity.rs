@@ -16,8 +16,8 @@ const DOUBLED_AFTER: Duration = Duration::from_secs(8);
 const DOUBTED_AFTER: Duration = Duration::from_secs(5);
 const DOUBTED_DOUBLED_AFTER: Duration = Duration::from_secs(1);
 /// Each sample is reported for this much longer, up to a bound. So one that a late thread caused is soon forgotten.
-const REPORTED_FOR: Duration = Duration::from_secs(20);
-const REPORTED_FOR_MAX: Duration = Duration::from_secs(60);
+const REPORTED_FOR: Duration = Duration::from_secs(60);
+const REPORTED_FOR_MAX: Duration = Duration::from_secs(300);
 /// A configured rate is believed to at least this part.
 const CONFIGURED_PART_MIN: f64 = 0.6;
 

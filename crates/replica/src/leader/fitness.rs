@@ -21,7 +21,7 @@ use crate::{
     context::Context,
     health::Health,
     log::Chain,
-    message::{Heartbeat, Wait},
+    message::{Forward, Heartbeat, Wait},
 };
 
 /// How long the gateways must have waited. The backlog of an election or a pause is gone sooner.
@@ -35,8 +35,8 @@ const LAG_MAX: Duration = Duration::from_millis(60);
 const ADVANTAGE: u64 = 2;
 /// Or this many times the link's rate, of which headers, parity and votes may take a third.
 const LINK_ADVANTAGE: u64 = 3;
-/// Full links explain no longer wait of a block than this.
-const LINK_QUEUE_MAX: Duration = Duration::from_secs(5);
+/// Full links explain no longer wait for a block or a batch than this.
+const LINK_QUEUE_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Fitness {
@@ -46,11 +46,19 @@ pub(crate) struct Fitness {
     at_fault_for: Duration,
     /// For how long it has served most gateways on time. It stays once it has reached [`PROVEN_AFTER`].
     sound_for: Duration,
+    /// When more than a packet of batches last came from another gateway.
+    received_at: Duration,
 }
 
 impl Fitness {
     pub(super) fn on_cut(&mut self, transfers: u64, now: Duration) {
         self.ordered.add(transfers, now);
+    }
+
+    pub(crate) fn on_forward(&mut self, message: &Forward, cx: &Context<'_>) {
+        if message.first.replica != cx.id() && message.size() > Forward::PACKET_BYTES as u64 {
+            self.received_at = cx.now;
+        }
     }
 
     /// Runs at every heartbeat, `elapsed` after the last. `is_full` says whether the leader refuses
@@ -68,11 +76,7 @@ impl Fitness {
             false => self.at_fault_for.saturating_sub(elapsed),
         };
         let is_proven = self.sound_for >= PROVEN_AFTER;
-        let late = cx
-            .peers
-            .live(cx.now)
-            .filter(|(_, it)| matches!(it.wait, Wait::InQueue | Wait::InPipeline));
-        self.sound_for = match is_proven || late.count() + 1 < cx.quorum() {
+        self.sound_for = match is_proven || !are_most_late(cx) {
             true => self.sound_for + elapsed,
             false => Duration::ZERO,
         };
@@ -86,7 +90,8 @@ impl Fitness {
         let is_bottleneck = self.is_bottleneck(&followers, chain, cx);
         // A full queue that moves refuses probes too.
         let is_overloaded = (is_full && !is_bottleneck && self.ordered.get(cx.now) > 0)
-            || are_all_links_full(&followers, chain, cx);
+            || (cx.now - self.received_at < LINK_QUEUE_MAX
+                && are_all_links_full(&followers, chain, cx));
         if followers.is_empty() || is_overloaded || prompt_voters(health, cx).len() < cx.quorum() {
             return false;
         }
@@ -114,6 +119,13 @@ impl Fitness {
                     it.link.rate / LINK_ADVANTAGE
                 }))
     }
+}
+
+/// Whether the work of half of the other gateways is late, whoever is at fault.
+pub(super) fn are_most_late(cx: &Context<'_>) -> bool {
+    let waits = cx.peers.live(cx.now).map(|(_, it)| it.wait);
+    let late = waits.filter(|it| matches!(it, Wait::InQueue | Wait::InPipeline)).count();
+    late > 0 && late + 1 >= cx.quorum()
 }
 
 /// Whether blocks still become final, and half of the followers' links have filled without beating the leader's.

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{Height, ReplicaId};
 
-use super::fitness::Fitness;
+use super::fitness::{Fitness, are_most_late};
 use crate::{
     context::Context,
     health::Health,
@@ -35,7 +35,7 @@ pub(crate) enum Verdict {
 
 #[derive(Default)]
 pub(crate) struct Handover {
-    pub(super) fitness: Fitness,
+    pub(crate) fitness: Fitness,
     /// For how long a better leader has been known, less the time since in which none was. Noise that
     /// hides the gain for a moment so delays the move only by as much.
     misplaced_for: Duration,
@@ -143,8 +143,9 @@ fn better_leader(map: &Map, health: &Health, cx: &Context<'_>) -> Option<Replica
         return Some(best).filter(|best| !cx.peers.is_slow(*best));
     }
     let gains = map.worst_floor(best).saturating_add(GAIN_MIN) < map.worst_floor(me);
-    let may_lead = health.exits.strikes(best, cx.now) == 0;
-    (cx.tuning.place_leader && map.is_complete() && gains && may_lead).then_some(best)
+    // Under overload a move would gain a few milliseconds, and have every gateway send its backlog again.
+    let may_move = health.exits.strikes(best, cx.now) == 0 && !are_most_late(cx);
+    (cx.tuning.place_leader && map.is_complete() && gains && may_move).then_some(best)
 }
 
 /// Whether some peer was last heard to be stopping, or is catching up, or is slow, as it is for a

@@ -73,6 +73,11 @@ fn a_leader_with_a_slow_downlink_gives_way() {
 #[test]
 fn a_leader_with_a_slow_executor_gives_way() {
     gives_way(setup(), |it| it.sites[LEADER].request_time = MS / 15);
+    // It then lags too little more than the others to count as slow, and only its queue shows the fault.
+    gives_way(setup(), |it| {
+        it.sites.iter_mut().for_each(|site| site.sync_time = 20 * MS);
+        it.sites[LEADER].request_time = MS / 15;
+    });
 }
 
 #[test]
