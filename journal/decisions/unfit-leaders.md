@@ -43,18 +43,33 @@ The price is that the lead may stay at a worse site for that long after a fault 
 
 In the timed simulation at 20,000 a second, on seed 0: `cargo test --workspace --test scenarios fitness -- --nocapture`.
 
-RESULTS
+| The leader's fault | It led for | What ended that |
+|---|---|---|
+| An uplink of 6 Mbit/s, whether or not it was told 1,000 | 3.0 s | the judgement |
+| The same, with heartbeats behind the blocks | 0.2 s | an election |
+| A downlink of 5 Mbit/s | 3.4 s | the judgement |
+| A slow disk, or a slow executor | 1.3 s | the rule for slow workers |
+| A thousandth of its protocol's thread | 0.1 s | an election |
+
+In none did the lead move again in the next 20 s. It does not move under an overload of all executors, all disks or all configured links, for one slow gateway, or for a member that floods every gateway.
+
+On real processes at 60,000 a second, one run each on a busy machine: a leader with 15 Mbit/s made way 2 to 3 s after its gateways became late. One with 30 Mbit/s stayed, because gateways now spread their batches, and it carried the load.
 
 ## What failed, and our wrong guesses
 
 - **Doubling the wait with each unfit leader was too little.** With every site's blocks 7 s late, the lead moved more than the three times in a minute that the test allows. The wait now triples.
-  But a lasting fault of one replica would then slow the judgement of every later leader. So a leader that has served for 10 s without fault gets the short wait again.
+  But a lasting fault of one replica would then slow the judgement of every later leader. So a leader that has served most gateways on time for 10 s gets the short wait again.
 - **We took it that flow control keeps barriers prompt under any overload.** On thin links that nobody has configured it does not, and the lead moved four times in a minute.
-  The links' estimated capacity could not excuse that, since it grows back to the default within seconds. Heartbeats now carry the last measurement itself, for up to a minute.
+  The links' estimated capacity could not excuse that, since it grows back to the default within seconds. Heartbeats now carry the last measurement itself, for up to five minutes.
+  With one minute, the lead still moved two or three times on half of the seeds. With five, and with no move for placement while most gateways are late, it moves once at most.
+- **The simulator passed, and the first run on real processes failed.** A leader with 15 Mbit/s stayed for all 35 s. The limit for late work grew with the measured round trip, which a standing queue at the leader's link lengthens.
+  With a bound on that part of the limit, the next run passed.
+- **A sound link can look full.** Followers that were short of processor time read the leader's marks late, and it took its link for 4 MB/s. A peer's lag is now taken off its marks' delay.
 
 ## What is left
 
 - If all links are overloaded and `tuning.link_mbit` is not set, the lead may move once, because only a trial shows that another link is no better.
-  In the simulated network whose heartbeats pass a full link, so that no sender ever paces itself, one seed of two moved it three times in a minute.
+  That holds for this judgement alone. Where heartbeats queue behind blocks on such links, leaders are also lost to timeouts: 14 terms began in a minute in the simulated network of packets, at 10 Mbit/s and five times the load that one link carries.
+- A leader that carries the load stays, even if its link is full now and then.
 - A leader is not judged while a majority's workers lag by over 60 ms.
 - A replica that restarts forgets that another was lost, unless that one stepped down and says so. That can cost one early trial.

@@ -2,6 +2,8 @@
 
 **Status:** stated limit. The bug is fixed for paths that pass packets of 576 bytes. Without those, no majority is connected.
 
+The timers below have since been replaced by [one judgement](../../decisions/unfit-leaders.md). Their tests remain.
+
 ## How it showed
 
 The leader's site dropped packets of over 1,400 bytes, in one direction or both. Nothing settled, and the six sound replicas never elected another.
