@@ -170,7 +170,7 @@ fn no_block_above_the_newest_certified_seal_is_deleted_and_a_higher_floor_asks_f
 #[test]
 fn a_seal_whose_snapshot_does_not_fit_stops_no_replica_and_is_asked_for_again_later() {
     const BALLAST_BYTES: u64 = 32 << 10;
-    let genesis = || genesis_of(4900);
+    let genesis = || genesis_of(10_750);
     let blocks = blocks(genesis(), &[10, 46, 56]);
     let wanted_within = |rig: &mut Rig, seconds| {
         rig.events.clear();
