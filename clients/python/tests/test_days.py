@@ -64,13 +64,13 @@ def test_a_day_is_closed_and_settled_once(tmp_path: Path, flags: list[str]) -> N
 
 
 def test_listings_come_in_pages_and_show_only_what_is_the_members(cluster: Dev) -> None:
-    transfer, ids = Transfer(101, 201, 5, "invoice"), sorted(map(payment_id_of, "abc"))
+    transfer, ids = Transfer(101, 201, 5, "invoice"), sorted(map(payment_id_of, "abcde"))
     with cluster.client(1) as bank, cluster.client(2) as payee, cluster.client(3) as stranger:
         for number, id in enumerate(ids, 1):
             assert bank.offer(id, transfer, 600_000).settled
             assert bank.submit(1, number, Hold(number, transfer, 600_000)).settled
         assert [it.id for it in bank.accounts()] == [101, 102, 103, 104, 105]
-        assert [(it.id, it.transfer) for it in bank.holds()] == [(n, transfer) for n in (1, 2, 3)]
+        assert [(it.id, it.transfer) for it in bank.holds()] == [(n, transfer) for n in range(1, 6)]
         for party in bank, payee:
             assert [(it.payment_id, it.transfer) for it in party.offers()] == [
                 (id, transfer) for id in ids
@@ -94,7 +94,7 @@ def test_listings_come_in_pages_and_show_only_what_is_the_members(cluster: Dev) 
                 getattr(listing_pb2, f"List{name}{it}") for it in ("Request", "Response")
             )
             method = f"Ledger/List{name}"
-            for limit, sizes in (2, [2, 1]), (3, [3]):
+            for limit, sizes in (2, [2, 2, 1]), (5, [5]):
                 pages = bank._pages("session", method, request(limit=limit), reply)
                 assert [len(getattr(page, name.lower())) for page in pages] == sizes
             # Another member's account must look like none at all.
