@@ -43,3 +43,16 @@ The amount is left out, so that a changed amount is a conflict and not a second 
 ## The independent check
 
 Prowide's `pw-iso20022` reads each message that Kestrel writes and writes it back, and the two must be equal. That catches an unknown or misplaced element. It does not check lengths, patterns or missing elements.
+
+## Figures
+
+`docs/figures/files --wan` ran with seven signed replicas, the network's proxy and the command all on four cores of an overloaded machine, in the test profile. These are upper bounds, and no quiet machine was measured.
+The large files ran five times, and the small ones once.
+
+| | 10 transactions | 100,000 |
+|---|---|---|
+| CSV | 0.20 s | 2.5 to 4.4 s |
+| The same again | 0.18 s | 2.0 to 5.1 s |
+| pain.001, with its pacs.002 | 0.25 s | 2.7 to 3.3 s |
+| pacs.008, four runs | 0.20 s | 2.5 to 3.0 s |
+| pacs.002 with `--payer` | 0.29 s | 1.8 to 2.4 s |

@@ -51,3 +51,8 @@ No rule consults the list of ISO 4217, which changes with the library's version.
 
 A signed payment id must be dated within 45 seconds, and an order takes days to approve. An order has a number, which already rules out a replay, so it may be undated.
 The command makes the id from the account and the reference, because an option that the second proposer must remember would not be given.
+
+## What it costs a plain transfer
+
+`kestrel-lab exec --workload uniform --block 5000` ran three times each on four cores of a busy machine. One thread took 532 to 571 ns a transfer at `76ea4474`, and 485 to 530 ns with all of this, at `a8ddb3ad`.
+So no cost shows above the noise.
