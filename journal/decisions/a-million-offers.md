@@ -17,12 +17,12 @@ Unless it says otherwise, each figure is one run on a shared machine with a load
 
 ## Where it stands
 
-**The target is missed.** One run on a 32-core machine, with references and with much time withheld by its host, carried 374,000 a second with a p99 of 16 s. Plain transfers met a million there.
-The thread that applies the rules was busy for 81% of the time, a quarter of that waiting for a core, and the history's writer for 68%. No other thread was half full.
+**The target is missed.** Two runs on a 32-core machine, with references, carried 374,000 and 361,000 a second, with a p99 of 16 and 17 s. The 599,000 above had no references, and was not run again. Plain transfers met a million there.
+The thread that applies the rules was busy for 81% of the time, a quarter of that waiting for a core, and the history's writer for 68%. No other thread was near its limit.
 
-The rules cost that thread about 1 µs an operation, and more once a backlog has formed: open offers then leave the cache, and their table takes fresh pages. So the rate falls once it is exceeded.
+The rules cost that thread 1 to 1.5 µs an operation, where the target leaves it about 0.6. They cost most once a backlog has formed: open offers then leave the cache, and their table takes fresh pages. So the rate probably falls once it is exceeded.
 After that run, two causes were removed. A batch of 1,024 was prefetched whole, and did not stay in the cache. And the row that moves into an answered offer's slot was not prefetched at all.
-In an overloaded replica, that took the thread's own code from 1,000 ns in two runs to 810 and 880. Clearing fresh pages took it 150 to 430 more. The whole cluster has not been timed since.
+In one overloaded replica, that took the thread's own code from 1,000 ns in two runs to 810 and 880. Clearing fresh pages took it 150 to 430 more. The whole cluster has not been timed since.
 
 The next steps are to find each answer's slot in the stage that decodes, as is done for accounts, and to free a slot without moving a row.
 
@@ -57,13 +57,15 @@ A busy table takes its address space at once: before, every replica copied up to
 **Plain execution still misses its 300 ns.** Of 630 ns, hashing and the rules took 118 each, decoding and freeing 125, and finding accounts 80. Decoding stalls on stores that cannot be forwarded, as serde moves each
 request four times. Nothing was tried against that, since [a direct decoder](execution-roofline.md) had shown no gain. The next step is one allocation for a block's requests, which changes `Operation` for every crate.
 
+With 90 million operations the table of ids was full for the last quarter, and execution took no longer: 1,255 ns against 1,252. The slowest block took 124 ms, which was not traced.
+
 ## Feeds
 
 A block is grouped once, by a counting sort of its encoded events, at about 100 bytes an operation. That is cheap enough to keep for *every* member, so the window is now only a cache by height,
 with no list for each member and no seam. Entries are kept only for those who follow them, since building one allocates. Feeds that fall behind together share grouped blocks too.
 
 A page costs both ends tens of microseconds, and brings a batch of answers. Rounds woke up to 20,000 feeds a second, all at once. Now members take turns, 6,250 a second, and one with 128 events or a wait of 100 ms goes at once.
-With the columns, one gateway's share had a p99 of 69 ms in place of 836.
+With the columns, one gateway's share had a p99 of 69 ms in place of 836, though with a tenth of the accounts.
 
 | Not built | Why |
 |---|---|
