@@ -45,6 +45,9 @@ pub(crate) fn batches() -> Vec<Batch> {
         Operation::Transfer(Transfer { amount: Amount(u64::MAX), ..transfer() }),
     ];
     let [signer, approver] = [5, 6].map(|id| kestrel_model::signing_key(MemberId::OPERATOR, id));
+    let (date, reference) = (BusinessDate(0), "RTGS 1".into());
+    let settlement =
+        Settlement { member: MemberId(1), currency, date, amount: Balance(5), reference };
     let administration = [
         Admin::adding(signer.identity, signer.credential(Role::Full)),
         Admin::adding(approver.identity, approver.credential(Role::Approver)),
@@ -62,6 +65,8 @@ pub(crate) fn batches() -> Vec<Batch> {
         Admin::ReleaseHolds { member: MemberId(1), lasting_until: Timestamp(u64::MAX) },
         Admin::SetRoster { roster: Default::default() },
         Admin::ConfirmDate { date: Timestamp(u64::MAX) },
+        Admin::CloseDay { date },
+        Admin::RecordSettlement { settlement },
     ];
     let administration = administration.map(|it| (MemberId::OPERATOR, Operation::Admin(it.into())));
     let all = payments.map(|it| (MemberId(1), it)).into_iter().chain(administration);

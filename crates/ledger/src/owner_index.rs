@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Each piece of the table leaves every member a list that is not full, so pieces are large.
-const FILL_ROWS_MIN: usize = 1 << 22;
+const FILL_ROWS_MIN: usize = if cfg!(test) { 1 << 10 } else { 1 << 22 };
 
 /// Both ways to find accounts.
 #[derive(Default)]
@@ -127,11 +127,24 @@ mod tests {
 
     #[test]
     fn a_members_accounts_are_found_from_any_slot_after_a_fill_growth_and_removal() {
+        assert_accounts_are_found(Parallelism::ONE);
+    }
+
+    /// Removal then crosses the ends of the pieces, where lists are not full.
+    #[test]
+    fn a_members_accounts_are_found_after_a_fill_in_many_pieces() {
+        crate::parallelism::Pool::new(4).run(4, |parallelism| {
+            assert!(parallelism.piece(20_000, FILL_ROWS_MIN) < 5000);
+            assert_accounts_are_found(parallelism);
+        });
+    }
+
+    fn assert_accounts_are_found(parallelism: Parallelism) {
         let key = |slot: &Slot| {
             (AccountId(u64::from(*slot) + 1), MemberId((slot + 1).trailing_zeros().min(8).into()))
         };
         let (mut index, mut len) = (AccountIndexes::default(), 20_000);
-        index.fill(&Vec::from_iter(0..len), key, Parallelism::ONE);
+        index.fill(&Vec::from_iter(0..len), key, parallelism);
         for goal in [20_000, 40_000, 15_000, 0, 300] {
             (len..goal).for_each(|slot| index.insert(key(&slot), slot));
             (goal..len).rev().for_each(|slot| index.remove(key(&slot), slot));

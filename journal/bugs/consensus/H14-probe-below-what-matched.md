@@ -26,6 +26,8 @@ That lowers what the leader counts as stored, and the acknowledgement is then co
 `a_leader_goes_on_after_rejections_that_arrive_behind_a_later_acknowledgement` in `crates/sim/tests/known_seeds.rs` runs that seed, which fails without the fix.
 With the fix, the seed meets the same order of messages earlier, resumes at once, and then takes another course. So it does not reach the very stall that it showed.
 
+The simulator's workload has changed since, and the seed's course with it. `a_leader_streams_again_after_two_rejections_that_come_behind_a_later_acknowledgement` in `crates/replica/src/order/tests.rs` gives a leader the three messages directly.
+
 ## Cost
 
 In that state, all blocks after the acknowledged one may be sent again. The fix changed the course of 11 of 500 simulator seeds, and of none of 8 overloads, going by their counts.

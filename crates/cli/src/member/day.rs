@@ -1,6 +1,6 @@
 //! `kestrel day`: closing a business day, its statements and trial balance, and settlements.
 
-use std::process::ExitCode;
+use std::{process::ExitCode, time::UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
@@ -38,6 +38,9 @@ enum Command {
     Close {
         /// The date of the day that ends, such as 2027-01-31.
         date: BusinessDate,
+        /// Close it although that date has yet to begin in UTC, as on a morning in the far east.
+        #[arg(long)]
+        ahead_of_utc: bool,
     },
     /// Show a member's opening and closing positions.
     Statement {
@@ -79,7 +82,16 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let session =
         args.connection.open(if is_members { FIRST_MEMBER } else { MemberId::OPERATOR }, json)?;
     let admin = match args.command {
-        Command::Close { date } => Admin::CloseDay { date },
+        Command::Close { date, ahead_of_utc } => {
+            // The ledger knows no time zone, so it takes tomorrow's date from 10:00 UTC on.
+            let today = BusinessDate((UNIX_EPOCH.elapsed()?.as_secs() / 86_400).try_into()?);
+            ensure!(
+                date <= today || ahead_of_utc,
+                "nothing was sent: it is {today} in UTC, and once {date} is closed no earlier day can be. \
+                 If it is already {date} where you are, add --ahead-of-utc"
+            );
+            Admin::CloseDay { date }
+        }
         Command::Settle { date, member, paid, received, currency, reference } => {
             let amount = Balance(paid.unwrap_or(0) - received.unwrap_or(0));
             Admin::RecordSettlement {

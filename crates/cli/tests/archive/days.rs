@@ -94,3 +94,30 @@ async fn listings_and_a_trial_balance_of_many_pages_are_whole() -> Result<()> {
     }
     Ok(())
 }
+
+/// The ledger would take it for most of the day, and today could then never be closed.
+#[tokio::test(flavor = "multi_thread")]
+async fn tomorrow_is_not_closed_by_a_slip() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    // It is still ahead if midnight passes meanwhile.
+    let ahead =
+        BusinessDate(((std::time::UNIX_EPOCH.elapsed()?.as_secs() + 600) / 86_400 + 1) as u32);
+    run(&cluster, &format!("day close {ahead}")).await?.assert_says(1, "nothing was sent");
+    run(&cluster, "day close 2999-01-01 --ahead-of-utc").await?.assert_says(3, "day_not_begun");
+    kestrel(&cluster, "day close 2020-01-02").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_return_is_repeated_by_the_options_that_it_prints_and_counts_once() -> Result<()> {
+    const UETR: &str = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
+    let cluster = Cluster::launch(Spec::with_accounts(1, &[(10, 1, 100), (20, 2, 0)])).await?;
+    kestrel(&cluster, &format!("transfer --from 10 --to 20 --amount 100 --id {UETR} --as 1"))
+        .await?;
+    let command = format!("return {UETR} --amount 10 --reason FOCR --as 2");
+    let first = run(&cluster, &command).await?.out;
+    let options = first.lines().last().unwrap_or_default().trim();
+    assert_eq!(run(&cluster, &format!("{command} {options}")).await?.out, first);
+    let day = bank(&cluster)?.day_statement(BANK, None, Freshness::Linearizable).await?;
+    assert_eq!(day.positions[0].received, Turnover { count: 1, sum: 10 });
+    Ok(())
+}

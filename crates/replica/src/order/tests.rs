@@ -81,3 +81,32 @@ fn an_append_that_begins_below_the_commit_index_does_what_raft_says() {
         }
     }
 }
+
+/// H14: they move the probe below what has matched, where raft-rs sees no progress in any answer.
+#[test]
+fn a_leader_streams_again_after_two_rejections_that_come_behind_a_later_acknowledgement() {
+    let (log, held, peer, term) = ([0, 1, 1, 1, 1, 1], 3, ReplicaId(1), Term(TERM.0 + 1));
+    let mut order = follower(&log, 0, 0);
+    order.stand(term);
+    [ReplicaId(0), peer].into_iter().for_each(|voter| order.count(voter));
+    let progress = |order: &Order| order.node.raft.prs().get(raft_id(peer)).unwrap().clone();
+    // What a follower that holds so many blocks says to an empty append.
+    let answer = |parent: usize, held: usize| {
+        let (height, hint) = (Height(parent as u64), id(&log, held));
+        let kind = match parent <= held {
+            true => RaftKind::Appended { height },
+            false => RaftKind::Mismatch { height, hint },
+        };
+        RaftMessage { term, kind }
+    };
+    for message in [answer(held, held), answer(held + 1, held - 1), answer(held, held - 1)] {
+        order.receive(peer, message);
+    }
+    let stuck = progress(&order);
+    assert_eq!((stuck.state, stuck.matched, stuck.next_idx), (ProgressState::Probe, 3, 3));
+
+    order.receive(peer, answer(held - 1, held));
+    let resumed = progress(&order);
+    assert_eq!(resumed.state, ProgressState::Replicate);
+    assert!(resumed.next_idx > order.end().height.0, "all blocks are sent");
+}
