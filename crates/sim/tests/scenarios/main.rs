@@ -4,6 +4,7 @@
 mod batching;
 mod epochs;
 mod failover;
+mod fitness;
 mod flow;
 mod isolation;
 mod known_bugs;
