@@ -23,6 +23,18 @@
 | How does a client learn? | Each response names the epoch. A client also asks a replica that proves another key, or that takes no stream. It keeps the handovers beside its profile. | Polling costs 10,000 clients something all the time. Rewriting the profile would change a file that the member owns. |
 | How is an observer's disk used in a recovery? | `salvage --from` copies its snapshots and history, but not its log, to a voter. That disk still counts as lost. | Letting observers answer a roll call would change the protocol that the model has checked. |
 
+## The stall
+
+These are three runs each of `kestrel-lab bench --rate 60000 --seconds 10 --measure-from 4` at `bae28eab`, on 32 shared cores and without link-time optimisation. No answer was wrong or missing.
+By arithmetic the network allows 115 to 163 ms.
+
+| Faults | Target | Stall | Longest wait of any payment |
+|---|--:|--:|--:|
+| The leader is replaced: `--fault 5:replace:3` | 250 ms | 124, 173, 184 ms | 1.2 to 1.5 s |
+| Replicas 0 to 2 are killed at 1 s, and then `--fault 5:replace:0,1,2` | 350 ms | 134, 143, 193 ms | 1.1 to 1.2 s |
+
+The stall is the longest time in which a site got no answer. It hides a tail: fewer than one payment in a thousand waited about a second. The cause is not known. The client's probation lasts that long, and is the first thing to look at.
+
 ## What went wrong at first
 
 - **A released voter refused a payment for good.** For up to 5 ms the gateway still took the replica for a voter, and the replica answered as an observer does, with `forbidden`. Two of seven tests on real processes met that. It now answers as retryable.
