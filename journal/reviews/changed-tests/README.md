@@ -30,7 +30,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
-- [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. No scenario or fault test changed.
+- [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. One new scenario was narrowed after it failed on other seeds.
 - [Tests that changed with signed batches](signed-batches.md). One expected failure became two passing tests, and the tests that use bearer keys now say so.
 - [Changed tests: the simulator](simulator.md).
 - [Changed tests: since 05ba69b](since-05ba69b.md).
