@@ -18,6 +18,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A review of restored memory, elapsed time and the date](review-of-memory-and-time.md).
 - [A review of the first repairs](review-of-repairs.md).
 - [A review of retention by age](review-of-retention-by-age.md).
+- [Review of returns, funding and the close](review-of-returns-and-the-close.md). Nothing lost or doubled money. One mistyped date could bar a day's close, a gap hid the days above it, and two named seeds no longer guard their bugs.
 - [A review of seals, balance proofs and coming back](review-of-seals.md).
 - [A review of signatures, roles and orders](review-of-signing.md). A refused order could still give a newcomer another member's money, and one stolen key could bar the order that revokes it. Both are fixed. No way to forge or repeat a signed request was found.
 - [A review of the fixes to retention, backups and starts](review-of-store-fixes.md).
