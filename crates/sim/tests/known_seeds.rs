@@ -42,3 +42,10 @@ fn a_client_returns_to_a_replica_that_lost_power_just_after_a_long_pause() {
 fn a_leader_goes_on_after_rejections_that_arrive_behind_a_later_acknowledgement() {
     assert_eq!(run_hard_seed(None, 43_044_913, false).failures, []);
 }
+
+/// A voter with a blank disk is between epochs during `kestrel recover`, and hears a former voter that is
+/// still in the old timeline.
+#[test]
+fn a_former_voter_does_not_draw_a_blank_disk_out_of_a_recovery() {
+    assert_eq!(run_hard_seed(Some(Hardship::Epochs), 500_091, false).failures, []);
+}

@@ -62,7 +62,7 @@ impl Replica {
             Screened::Foreign(Envelope { message: Message::Heartbeat(heartbeat), .. })
                 if is_synced =>
             {
-                self.follow_timeline(*heartbeat);
+                self.follow_timeline(route.from.replica, *heartbeat);
             }
             Screened::NewIncarnation(peer) => self.on_new_incarnation(peer),
             _ => {}
@@ -117,9 +117,13 @@ impl Replica {
     }
 
     /// An observer goes where the members are served, if that timeline has kept all that it holds.
-    fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat) {
-        // A voter's blank disk is needed before that timeline can serve.
-        let is_serving = is_serving || self.is_blank();
+    fn follow_timeline(&mut self, from: ReplicaId, heartbeat: Heartbeat) {
+        let (Heartbeat { timeline, is_serving, .. }, peers) = (heartbeat, &self.shell.peers);
+        // A voter's blank disk is needed before a new timeline can serve. Observers stay in the old one until
+        // then, and must not draw it back.
+        let is_left_behind =
+            !peers.voters().contains(from) && timeline.first_term < peers.timeline().first_term;
+        let is_serving = is_serving || self.is_blank() && !is_left_behind;
         let cx = &mut self.shell.context();
         let is_later = timeline.first_term > self.log.term() || self.log.is_at_genesis();
         let is_own_served = observer::choose_source(cx).is_some();
