@@ -299,9 +299,11 @@ impl Pending {
 
     fn reply(self, out: &mut dyn FnMut(Work)) {
         if self.has_new_evidence {
-            let Unresolved { call, first, interest, .. } = self.unresolved;
-            let mut again =
-                Submission::new(call, &self.batch).after(first.height).while_wanted(interest);
+            let Unresolved { call, first, weight, interest, .. } = self.unresolved;
+            let mut again = Submission::new(call, &self.batch)
+                .weighted(weight)
+                .after(first.height)
+                .while_wanted(interest);
             // The next search may find what this one could not read.
             again.lacks_evidence = self.answers.contains(&Answer::HistoryMissing);
             out(Work::Replica(Event::Resolved(call)));

@@ -53,6 +53,7 @@ fn repeat(call: u64, batch: &Batch) -> Unresolved {
         batch: codec::encode(batch).into(),
         first: Place { height: Height(BLOCKS), index: 0 },
         effects: vec![Effect::Duplicate; batch.requests.len()],
+        weight: 1,
         interest: Default::default(),
     }
 }
@@ -177,4 +178,23 @@ fn a_gateway_that_is_loading_its_filters_sends_a_backlog_of_ids_elsewhere() {
     assert!((1..5).contains(&count_taken(&history)));
     while history.load_ids() {}
     assert_eq!(count_taken(&history), 20);
+}
+
+#[test]
+fn a_return_that_is_ordered_again_keeps_its_members_weight() {
+    let history = History::open(SimDisk::new(), HistoryOptions::default()).unwrap();
+    let of = ReturnOf { payment_id: PaymentId([1; 16]), reason: "AC04".parse().unwrap() };
+    let transfer = Transfer::new(AccountId(1), AccountId(2), Amount(1));
+    let mut sent = batch(0, [0]);
+    sent.requests[0].operation =
+        Operation::from(Return { transfer, payer: MemberId(2), of }).with_id(PaymentId([2; 16]));
+    let job = Unresolved { effects: vec![Effect::OverBound], weight: 7, ..repeat(1, &sent) };
+    let mut again = Vec::new();
+    let out = &mut |work| {
+        if let Work::Replica(Event::Submit(submission)) = work {
+            again.push(format!("{submission:?}"));
+        }
+    };
+    Resolver::new(history.reader()).run(Duration::ZERO, vec![job.into()], out).unwrap();
+    assert!(matches!(&again[..], [one] if one.contains("weight: 7")), "{again:?}");
 }

@@ -94,8 +94,9 @@ impl Gateway {
         if let Some(answers) = answers.collect() {
             cx.reply(Reply::Answered(call, answers));
         } else {
-            let Submission { bytes, interest, .. } = batch;
-            let job = Unresolved { call, batch: bytes, first, effects: effects.into(), interest };
+            let Submission { bytes, weight, interest, .. } = batch;
+            let job =
+                Unresolved { call, batch: bytes, first, effects: effects.into(), weight, interest };
             if self.resolving.is_empty() {
                 self.on_resolving(cx.now);
             }
