@@ -33,6 +33,14 @@ pub(crate) struct Party<'a> {
     pub(crate) member: Option<MemberId>,
 }
 
+impl Party<'_> {
+    /// What tells it from others, whatever the directory says. Many customers may share a settlement account.
+    pub(crate) fn name(&self) -> String {
+        let text = self.iban.or(self.number).or(self.bic).unwrap_or_default();
+        whole_number(text).map_or_else(|| compact(text), |number| number.to_string())
+    }
+}
+
 impl Directory {
     /// Reads CSV with the columns `member`, `account`, and `iban` or `bic` or both. A row with a BIC and no IBAN
     /// gives that bank's settlement account.

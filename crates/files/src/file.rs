@@ -1,8 +1,11 @@
 //! What a file asks for, whatever its format.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{
+    collections::{BTreeMap, HashMap},
+    fmt::Display,
+};
 
-use jiff::civil::Date;
+use jiff::{Timestamp, civil::Date};
 use kestrel_sheet::SheetError;
 use kestrel_types::{Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
 
@@ -13,8 +16,13 @@ pub struct PaymentFile {
     pub format: String,
     /// Its sender's name for it. A CSV file may have none.
     pub message_id: Option<String>,
+    /// When it was made. It is not sent if any history since then is past retention.
+    pub created: Option<Timestamp>,
     /// In the order of the file.
     pub items: Vec<Item>,
+    /// For each id that only its position tells from an earlier one: the first id of that series, and its own
+    /// rank in it, from 2.
+    pub ranks: HashMap<PaymentId, (PaymentId, u32)>,
 }
 
 /// One transaction of a file.

@@ -6,7 +6,8 @@ use std::{
     future::ready,
 };
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, future::try_join, stream};
+use jiff::Timestamp;
 use kestrel_client::{Client, Decision, Error, Freshness, PaymentSearch};
 use kestrel_types::{
     EventKind, Height, MemberId, OfferEnd, Operation, Outcome, PaymentId, Place, Reason, Refusal,
@@ -19,6 +20,8 @@ use crate::{Action, FileError, Item, PaymentFile};
 const IN_FLIGHT_MAX: usize = 32_768;
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
+/// So many ranks of a series are sent one by one, at a round trip each. The rest go together.
+const ROUNDS_MAX: u32 = 16;
 /// Only so many paying accounts are read beforehand. The ledger checks the others as it pays.
 const CHECKED_ACCOUNTS_MAX: usize = 64;
 
@@ -33,7 +36,7 @@ pub enum Status {
     Refused(Place, Refusal),
     /// It is an offer that its payee rejected.
     Rejected(Place, Reason),
-    /// Its id was used for a different payment.
+    /// Its id, or an earlier one of its series, was used for a different payment.
     Conflict,
     /// It may have settled, or may yet. Send the file again.
     Unknown(Error),
@@ -60,6 +63,15 @@ pub enum SendError {
 }
 
 impl Status {
+    fn of(action: &Action, Decision { outcome, place }: Decision) -> Self {
+        match (outcome, action) {
+            (Outcome::Refused(why), _) => Self::Refused(place, why),
+            (_, Action::Pay { lifetime_ms: Some(_), .. }) => Self::Offered(place),
+            (_, Action::Answer { rejection: Some(reason), .. }) => Self::Rejected(place, *reason),
+            _ => Self::Settled(place),
+        }
+    }
+
     /// A stable name for programs.
     pub fn code(&self) -> &'static str {
         match self {
@@ -92,7 +104,7 @@ impl Status {
             }
             Self::Rejected(_, reason) => (reason.to_string(), "The payee rejected it.".into()),
             Self::Conflict => {
-                ("AM05".into(), "Its id was already used for a different payment.".into())
+                ("AM05".into(), "Its id, or that of a like row above, was used for a different payment. This run did not pay it.".into())
             }
             Self::Unknown(error) => ("NARR".into(), error.to_string()),
         })
@@ -111,42 +123,14 @@ pub async fn send(
 ) -> Result<Sent, SendError> {
     let start: Height =
         client.member(client.identity().member, Freshness::Linearizable).await?.height;
-    check_paying_accounts(client, &file.items).await?;
-    let counted = |stage| {
-        let progress = &progress;
-        stream::iter(
-            file.items
-                .iter()
-                .enumerate()
-                .inspect(move |(done, _)| progress(stage, *done))
-                .map(|(_, item)| item),
-        )
-    };
-    let operations = counted("checked").map(|item| operation(client, item)).buffered(READS_MAX);
-    let operations: Vec<_> = operations.try_collect().await?;
-
-    // Once the cluster has failed to answer, the rest would each wait for their deadline in vain.
-    let failure = OnceCell::new();
-    let answers = stream::iter(operations)
-        .take_while(|_| ready(failure.get().is_none()))
-        .map(|operation| client.submit(0, Seq(0), operation))
-        .buffered(IN_FLIGHT_MAX);
-    let status = |(answer, item): (_, &Item)| match answer {
-        Ok(Decision { outcome: Outcome::Refused(why), place }) => Status::Refused(place, why),
-        Ok(Decision { place, .. }) => match item.action {
-            Action::Pay { lifetime_ms: Some(_), .. } => Status::Offered(place),
-            _ => Status::Settled(place),
-        },
-        Err(Error::Conflict) => Status::Conflict,
-        Err(Error::TooOld) => Status::Unknown(Error::TooOld),
-        Err(error) => Status::Unknown(failure.get_or_init(|| error).clone()),
-    };
-    let mut statuses: Vec<_> = answers.zip(counted("answered")).map(status).collect().await;
+    try_join(check_paying_accounts(client, &file.items), check_age(client, file, start)).await?;
+    let items = file.items.iter().enumerate().inspect(|(done, _)| progress("checked", *done));
+    let operations = stream::iter(items).map(|(_, item)| operation(client, item));
+    let operations = operations.buffered(READS_MAX).try_collect().await?;
+    let mut statuses =
+        submit_in_rounds(client, file, operations, start, |done| progress("answered", done)).await;
     let repeats =
         statuses.iter().filter_map(Status::place).filter(|place| place.height <= start).count();
-    if let Some(error) = failure.into_inner() {
-        statuses.resize(file.items.len(), Status::Unknown(error));
-    }
     if repeats > 0
         && let Err(error) = follow_offers(client, &file.items, &mut statuses).await
     {
@@ -154,6 +138,78 @@ pub async fn send(
         open.for_each(|status| *status = Status::Unknown(error.clone()));
     }
     Ok(Sent { statuses, repeats })
+}
+
+/// A row that is inserted into a [series](PaymentFile::ranks) shifts the last onto an unused id, where it would be
+/// paid again. So a file that has been sent before goes one rank at a time, and a conflict ends its series.
+async fn submit_in_rounds(
+    client: &Client,
+    file: &PaymentFile,
+    operations: Vec<Operation>,
+    start: Height,
+    progress: impl Fn(usize),
+) -> Vec<Status> {
+    let rank = |at: usize| {
+        let id = file.items[at].id;
+        file.ranks.get(&id).copied().unwrap_or((id, 1))
+    };
+    let mut statuses = vec![None; operations.len()];
+    let mut waiting = Vec::from_iter(operations.into_iter().enumerate());
+    let (mut ended, mut was_sent, mut round, mut done) = (HashSet::new(), false, 0, 0);
+    // Once the cluster has failed to answer, the rest would each wait for their deadline in vain.
+    let failure = OnceCell::new();
+    while !waiting.is_empty() {
+        round += 1;
+        let is_last = round > ROUNDS_MAX || round > 1 && !was_sent;
+        let due = Vec::from_iter(waiting.extract_if(.., |(at, _)| is_last || rank(*at).1 == round));
+        let mut answers = stream::iter(due)
+            .take_while(|_| ready(failure.get().is_none()))
+            .map(|(at, operation)| client.submit(0, Seq(0), operation).map(move |it| (at, it)))
+            .buffered(IN_FLIGHT_MAX);
+        while let Some((at, answer)) = answers.next().await {
+            let status = match answer {
+                Ok(decision) => {
+                    was_sent |= decision.place.height <= start;
+                    Status::of(&file.items[at].action, decision)
+                }
+                Err(Error::Conflict) => {
+                    was_sent = true;
+                    ended.insert(rank(at).0);
+                    Status::Conflict
+                }
+                Err(Error::TooOld) => Status::Unknown(Error::TooOld),
+                Err(error) => Status::Unknown(failure.get_or_init(|| error).clone()),
+            };
+            statuses[at] = Some(status);
+            progress(done);
+            done += 1;
+        }
+        for (at, _) in waiting.extract_if(.., |(at, _)| ended.contains(&rank(*at).0)) {
+            statuses[at] = Some(Status::Conflict);
+        }
+    }
+    let unsent = || Status::Unknown(failure.get().expect("only a failure leaves any").clone());
+    statuses.into_iter().map(|status| status.unwrap_or_else(unsent)).collect()
+}
+
+/// An id counts as new once its first use is past retention, so a file from before then might be paid twice.
+async fn check_age(client: &Client, file: &PaymentFile, newest: Height) -> Result<(), SendError> {
+    let pays = file.items.iter().any(|item| matches!(item.action, Action::Pay { .. }));
+    let Some(created) = file.created.filter(|_| pays) else { return Ok(()) };
+    let floor = client.feed_from_earliest().await?.cursor().height;
+    if floor <= Height(1) {
+        return Ok(());
+    }
+    let (first, _) = client.header(Some(floor.min(newest))).await?;
+    let since = Timestamp::from_microsecond(first.time.0.cast_signed()).unwrap_or(Timestamp::MAX);
+    if created > since {
+        return Ok(());
+    }
+    Err(FileError::Whole(format!(
+        "the file may date from {created:.0}, but the ledger recognises only payments since {since:.0}, so it \
+         could be paid twice. If your records show that it was not sent before then, give --late"
+    ))
+    .into())
 }
 
 /// A wrong key or currency would have every payment refused, and a refusal uses the payment's id up.

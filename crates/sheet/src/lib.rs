@@ -30,6 +30,8 @@ pub enum SheetError {
     UnnamedColumn { line: u64, column: usize, text: String },
     #[error("line {0} looks like a row of the table, but stands above the header: move it below")]
     AboveHeader(u64),
+    #[error("line {0} opens a quotation mark that takes in the rows below it: close or remove it")]
+    OpenQuote(u64),
     #[error("line {line} has no {column}")]
     Blank { line: u64, column: &'static str },
     #[error("line {line}: `{text}` is not a valid {column}: {advice}")]
@@ -79,8 +81,19 @@ pub fn read<E: From<SheetError>>(
     }
     reader.read_byte_record(&mut record).map_err(SheetError::from)?;
     let names = columns.names_in(&record)?;
+    let last_required =
+        names.iter().rposition(|it| it.is_some_and(|it| columns.required.contains(&it)));
+    let is_like_a_row = |line: &[u8]| {
+        line.iter().any(u8::is_ascii_digit)
+            && line.split(|it| *it == delimiter).nth(last_required.unwrap_or(0)).is_some()
+    };
     while reader.read_byte_record(&mut record).map_err(SheetError::from)? {
         let line = reader.position().line() - 1;
+        if record.iter().flat_map(|cell| cell.split(|it| *it == b'\n').skip(1)).any(is_like_a_row) {
+            return Err(
+                SheetError::OpenQuote(record.position().map_or(line, csv::Position::line)).into()
+            );
+        }
         let mut is_empty = true;
         for (at, cell) in record.iter().map(trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {
             if names.get(at).is_none_or(Option::is_none) {
@@ -101,6 +114,11 @@ impl Row<'_> {
     /// The text in a column, unless the column is absent, or its cell is blank or not UTF-8.
     pub fn text(&self, column: &str) -> Option<&str> {
         str::from_utf8(self.cell(column)).ok().filter(|text| !text.is_empty())
+    }
+
+    /// The first of the header's columns that the row ends before, if any.
+    pub fn first_absent(&self) -> Option<&'static str> {
+        self.names.iter().skip(self.record.len()).find_map(|name| *name)
     }
 
     fn cell(&self, column: &str) -> &[u8] {

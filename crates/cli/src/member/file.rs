@@ -13,7 +13,7 @@ use clap::Subcommand;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::{Timestamp, tz::TimeZone};
 use kestrel_files::{
-    Directory, Item, PaymentFile, Sent, Status, Terms,
+    Action, Directory, Item, PaymentFile, Sent, Status, Terms,
     write::{self, AccountDay},
 };
 use kestrel_types::{AccountId, BusinessDate, Currency, MemberId, OFFER_LIFETIME_MS_MAX};
@@ -49,6 +49,9 @@ enum Command {
         /// Write how each transaction stands: as CSV if the name ends in .csv, and else as a pacs.002.
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
+        /// Pay a file that is older than the retained history. What it paid before then is paid again.
+        #[arg(long)]
+        late: bool,
     },
     /// Check a file and add it up. This needs no connection.
     Check(Input),
@@ -126,7 +129,9 @@ pub(super) async fn run(
     let directory =
         directory.or(usual).map(|path| read_directory(&path)).transpose()?.unwrap_or_default();
     match command {
-        Command::Send { input, report } => send(input, report, &directory, &connection, json).await,
+        Command::Send { input, report, late } => {
+            send(input, report, late, &directory, &connection, json).await
+        }
         Command::Check(input) => {
             let (summary, text) = describe_file(&input.read(&directory)?);
             show(json, &summary, text)
@@ -150,13 +155,16 @@ fn read_directory(path: &Path) -> Result<Directory> {
 async fn send(
     input: Input,
     report: Option<PathBuf>,
+    late: bool,
     directory: &Directory,
     connection: &Connection,
     json: bool,
 ) -> Result<ExitCode> {
     const UNSENT: &str = "this run sent nothing";
     let path = input.file.clone();
-    let file = input.read(directory).context(UNSENT)?;
+    let mut file = input.read(directory).context(UNSENT)?;
+    let saved = || Timestamp::try_from(path.metadata().ok()?.modified().ok()?).ok();
+    file.created = file.created.or_else(saved).filter(|_| !late);
     let report = report.map(|to| Report::begin(to, &path)).transpose().context(UNSENT)?;
     let session = connection.open(FIRST_MEMBER, json)?;
     let style =
@@ -181,11 +189,13 @@ async fn send(
     if let Err(error) = session.show(&summary, &text).and(reported) {
         note(format_args!("cannot write the result ({error:#}), so run the command again: {text}"));
     }
-    Ok(ExitCode::from(sent.statuses.iter().map(exit_code).max().unwrap_or(0)))
+    Ok(ExitCode::from(file.items.iter().zip(&sent.statuses).map(exit_code).max().unwrap_or(0)))
 }
 
-fn exit_code(status: &Status) -> u8 {
+fn exit_code((item, status): (&Item, &Status)) -> u8 {
     match status {
+        // The file asked for this.
+        Status::Rejected(..) if matches!(item.action, Action::Answer { .. }) => 0,
         Status::Settled(_) | Status::Offered(_) => 0,
         Status::Refused(..) | Status::Rejected(..) => 3,
         Status::Conflict => 4,
@@ -242,7 +252,7 @@ fn describe_sent(file: &PaymentFile, Sent { statuses, repeats }: &Sent) -> (Valu
     let ((mut json, heading), mut by_status) = (describe_file(file), BTreeMap::<_, Vec<_>>::new());
     let (mut lines, all) = (vec![heading], file.items.iter().zip(statuses));
     for (item, status) in all.clone() {
-        by_status.entry((exit_code(status), status.code())).or_default().push(item);
+        by_status.entry((exit_code((item, status)), status.code())).or_default().push(item);
     }
     for ((_, code), items) in &by_status {
         let text;
@@ -251,7 +261,7 @@ fn describe_sent(file: &PaymentFile, Sent { statuses, repeats }: &Sent) -> (Valu
     }
     json["repeats"] = json!(repeats);
     lines.extend((*repeats > 0).then(|| format!("sent before, and not applied again: {repeats}")));
-    let problems = all.filter_map(|(item, status)| {
+    let problems = all.filter(|it| exit_code(*it) != 0).filter_map(|(item, status)| {
         status.reason().map(|(code, detail)| format!("line {}: {code} {detail}", item.line))
     });
     lines.extend(problems.take(PROBLEMS_SHOWN_MAX));

@@ -3,8 +3,9 @@
 use std::{fs, process::Command};
 
 use anyhow::Result;
+use kestrel_client::{Client, Options, Profile};
 use kestrel_lab::cluster::{Cluster, Spec};
-use kestrel_types::{Policy, ReplicaId};
+use kestrel_types::{MemberId, Policy, ReplicaId};
 
 use crate::{kestrel, kestrel_json, received, spec, text};
 
@@ -58,5 +59,38 @@ async fn a_mistake_pays_nothing_and_uses_no_id_up() -> Result<()> {
     fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n20,5\n")?;
     assert_eq!(kestrel(&cluster.dir(), SEND)?.status.code(), Some(4));
     assert_eq!(received(&cluster, ReplicaId(0)).await?, 300);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_whose_first_run_is_past_retention_is_not_paid_again() -> Result<()> {
+    let cluster = Cluster::launch(spec(3)).await?;
+    fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n")?;
+    kestrel_json(&cluster.dir(), SEND)?;
+    kestrel_json(&cluster.dir(), &SEND.replace("id wages", "id bonus"))?;
+    let profile = Profile::load(cluster.dir().join("cluster.toml"))?;
+    let operator = Client::new(&profile, cluster.key(MemberId::OPERATOR)?, Options::default())?;
+    let (newest, _) = operator.header(None).await?;
+    _ = operator.set_floor(newest.height, newest.parent).await?;
+    for id in cluster.ids() {
+        while operator.pinned(id).retention().await?.floor < newest.height {}
+    }
+    let again = kestrel(&cluster.dir(), SEND)?;
+    assert!(again.status.code() == Some(1) && text(&again).contains("--late"), "{}", text(&again));
+    kestrel_json(&cluster.dir(), &SEND.replace("id wages", "id arrears --late"))?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 300);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_is_inserted_among_its_like_has_no_other_paid_again() -> Result<()> {
+    let cluster = launch("20,1\n20,2\n").await?;
+    kestrel_json(&cluster.dir(), SEND)?;
+    for (rows, code, paid) in [([7, 1, 2], 4, 300), ([1, 7, 2], 4, 300), ([1, 2, 7], 0, 1000)] {
+        let rows = rows.map(|amount| format!("20,{amount}\n")).concat();
+        fs::write(cluster.dir().join("wages.csv"), format!("to,amount\n{rows}"))?;
+        assert_eq!(kestrel(&cluster.dir(), SEND)?.status.code(), Some(code));
+        assert_eq!(received(&cluster, ReplicaId(0)).await?, paid);
+    }
     Ok(())
 }

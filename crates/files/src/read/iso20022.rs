@@ -1,6 +1,10 @@
 //! The four messages that a member sends. Only what bears on the ledger is read, and no schema is applied.
 
-use jiff::civil::Date;
+use jiff::{
+    Timestamp,
+    civil::{Date, DateTime},
+    tz,
+};
 use kestrel_types::{
     AccountId, Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX,
 };
@@ -74,7 +78,15 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
     }
     let versioned = message.node.tag_name().namespace().and_then(|it| it.rsplit(':').next());
     let format = versioned.filter(|it| it.starts_with(name)).unwrap_or(name).into();
-    Ok(PaymentFile { format, message_id: Some(message_id.into()), items })
+    let created = header.find(&["CreDtTm"])?.map(|it| it.parse(earliest_time)).transpose()?;
+    let ranks = reader.ids.ranks;
+    Ok(PaymentFile { format, message_id: Some(message_id.into()), created, items, ranks })
+}
+
+/// A time without an offset may be that of the easternmost zone.
+fn earliest_time(text: &str) -> std::result::Result<Timestamp, &'static str> {
+    let local = |_| tz::offset(14).to_timestamp(text.parse::<DateTime>()?);
+    text.parse().or_else(local).map_err(|_| "a time is YYYY-MM-DDThh:mm:ss")
 }
 
 /// Checks each count and sum that the header of a message or of a group states.
@@ -120,7 +132,7 @@ impl Reader<'_> {
                     .error(format_args!("is {}, but only transfers can be paid", method.text())));
             }
             self.check_date(group.find(&["ReqdExctnDt"])?)?;
-            let (from, first) = (self.account(group, "DbtrAcct", "DbtrAgt")?, items.len());
+            let (from, first) = (self.account(group, "DbtrAcct", "DbtrAgt")?.0, items.len());
             for transaction in group.all("CdtTrfTxInf") {
                 items.push(self.payment(transaction, from, &["Amt", "InstdAmt"], None)?);
             }
@@ -131,7 +143,7 @@ impl Reader<'_> {
 
     fn credit_transfer(&mut self, transaction: Element<'_>) -> Result<Item> {
         self.check_date(transaction.find(&["IntrBkSttlmDt"])?)?;
-        let from = self.account(transaction, "DbtrAcct", "DbtrAgt")?;
+        let (from, _) = self.account(transaction, "DbtrAcct", "DbtrAgt")?;
         self.payment(transaction, from, &["IntrBkSttlmAmt"], self.terms.offer_lifetime_ms)
     }
 
@@ -143,7 +155,7 @@ impl Reader<'_> {
         lifetime_ms: Option<u32>,
     ) -> Result<Item> {
         let (amount, currency) = money(transaction.require(amount_at)?)?;
-        let to = self.account(transaction, "CdtrAcct", "CdtrAgt")?;
+        let (to, payee) = self.account(transaction, "CdtrAcct", "CdtrAgt")?;
         let (names, id) =
             identify(transaction.require(&["PmtId"])?, ["InstrId", "EndToEndId", "TxId", "UETR"])?;
         let remittance =
@@ -155,7 +167,7 @@ impl Reader<'_> {
         let line = transaction.line();
         let transfer = transfer(from, to, amount, reference.filter(|it| !it.is_empty()))
             .map_err(|why| FileError::at(line, why))?;
-        let id = id.unwrap_or_else(|| self.ids.of_payment(self.message_id, &transfer));
+        let id = id.unwrap_or_else(|| self.ids.of_payment(self.message_id, &payee, &transfer));
         Ok(Item { line, id, names, action: Action::Pay { transfer, currency, lifetime_ms } })
     }
 
@@ -195,7 +207,8 @@ impl Reader<'_> {
         if amount.0 == 0 {
             return Err(stated.error("is zero"));
         }
-        let own = transaction.text_at(&["RtrId"])?.map(String::from);
+        let own =
+            transaction.text_at(&["RtrId"])?.filter(|it| it != "NOTPROVIDED").map(String::from);
         let id = match &own {
             Some(own) => PaymentId::from_name(&format!("return\0{payment_id}\0{own}")),
             None => self.ids.next(&format!("returns\0{}\0{payment_id}", self.message_id)),
@@ -213,16 +226,30 @@ impl Reader<'_> {
         })
     }
 
-    fn account(&self, parent: Element<'_>, account: &str, agent: &str) -> Result<AccountId> {
+    /// A party's account in the ledger, and the file's name for it.
+    fn account(
+        &self,
+        parent: Element<'_>,
+        account: &str,
+        agent: &str,
+    ) -> Result<(AccountId, String)> {
         let (iban, number) = (
             parent.text_at(&[account, "Id", "IBAN"])?,
             parent.text_at(&[account, "Id", "Othr", "Id"])?,
         );
         let (bic, member) = parent.find(&[agent])?.map(bank).transpose()?.unwrap_or_default();
+        let scheme = parent.find(&[agent, "FinInstnId", "ClrSysMmbId", "ClrSysId", "Cd"])?;
+        let scheme = scheme.or(parent.find(&[account, "Id", "Othr", "SchmeNm", "Cd"])?);
+        if let Some(scheme) = scheme.filter(|_| iban.is_none() && bic.is_none()) {
+            return Err(scheme.error(format_args!(
+                "is {}, whose numbers are not the ledger's: give an IBAN or a BIC",
+                scheme.text()
+            )));
+        }
         let bic = bic.map(Element::text);
         let party =
             Party { iban: iban.as_deref(), number: number.as_deref(), bic: bic.as_deref(), member };
-        self.directory.account(&party).map_err(|why| {
+        self.directory.account(&party).map(|found| (found, party.name())).map_err(|why| {
             let line = parent.all(account).next().unwrap_or(parent).line();
             FileError::at(line, format_args!("in {account}, {why}"))
         })
@@ -292,7 +319,8 @@ fn identify(
     let named = |name: &String| {
         name.parse().unwrap_or_else(|_| PaymentId::from_name(&format!("transaction\0{name}")))
     };
-    let id = uetr.or_else(|| names.transaction.as_ref().map(named));
+    let id =
+        uetr.or_else(|| names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED").map(named));
     Ok((names, id))
 }
 

@@ -103,18 +103,21 @@ fn transfer(
 /// Makes the ids of transactions that bring none. **They must never change**, or a file that is sent again
 /// after an upgrade would be paid again.
 ///
-/// An id depends neither on a transaction's position nor on its amount. So a file that gains or loses a row pays
-/// no other twice, and a changed amount is a conflict.
+/// An id does not depend on the amount, so a changed amount is a conflict. It depends on the position only among
+/// transactions with the same payer, payee and reference.
 #[derive(Default)]
 struct IdMaker {
     counts: HashMap<PaymentId, u32>,
+    ranks: HashMap<PaymentId, (PaymentId, u32)>,
 }
 
 impl IdMaker {
+    /// `to` is the file's own name for the payee.
     fn of_payment(
         &mut self,
         message_id: &str,
-        Transfer { from, to, reference, .. }: &Transfer,
+        to: &str,
+        Transfer { from, reference, .. }: &Transfer,
     ) -> PaymentId {
         self.next(&format!(
             "payment\0{message_id}\0{from}\0{to}\0{}",
@@ -127,7 +130,11 @@ impl IdMaker {
         let first = PaymentId::from_name(name);
         match *self.counts.entry(first).and_modify(|count| *count += 1).or_insert(1) {
             1 => first,
-            nth => PaymentId::from_name(&format!("{name}\0{nth}")),
+            nth => {
+                let id = PaymentId::from_name(&format!("{name}\0{nth}"));
+                self.ranks.insert(id, (first, nth));
+                id
+            }
         }
     }
 }

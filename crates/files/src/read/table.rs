@@ -18,11 +18,34 @@ pub(super) fn read(
     terms: &Terms,
 ) -> Result<PaymentFile, FileError> {
     let (mut items, mut ids) = (Vec::new(), IdMaker::default());
+    let (mut is_cut, mut decimals_min) = (false, None);
     kestrel_sheet::read(text.as_bytes(), &COLUMNS, |row| {
+        let amount = row.text("amount").unwrap_or_default();
+        let decimals = amount.rsplit_once(['.', ',']).map_or(0, |(_, it)| it.len());
+        is_cut =
+            row.first_absent().is_some() || text.ends_with(amount) && Some(decimals) < decimals_min;
+        decimals_min = Some(decimals.min(decimals_min.unwrap_or(decimals)));
         let item = payment(&row, directory, terms, &mut ids);
         item.map(|item| items.push(item)).map_err(|why| FileError::at(row.line, why))
     })?;
-    Ok(PaymentFile { format: "csv".into(), message_id: terms.message_id.clone(), items })
+    // Many programs end a whole file without a line break, so that alone proves nothing.
+    if let Some(last) = items.last().filter(|_| is_cut && !text.ends_with(['\n', '\r'])) {
+        let why =
+            "the file seems to be cut short in this row: if it is whole, end it with a line break";
+        return Err(FileError::at(last.line, why));
+    }
+    Ok(PaymentFile {
+        format: "csv".into(),
+        message_id: terms.message_id.clone(),
+        created: None,
+        items,
+        ranks: ids.ranks,
+    })
+}
+
+fn party<'a>(text: &'a str, bic: Option<&'a str>) -> Party<'a> {
+    let is_iban = text.starts_with(|it: char| it.is_ascii_alphabetic());
+    Party { iban: is_iban.then_some(text), number: (!is_iban).then_some(text), bic, member: None }
 }
 
 fn payment(
@@ -32,20 +55,14 @@ fn payment(
     ids: &mut IdMaker,
 ) -> Result<Item, String> {
     let account = |column, text: &str, bic| {
-        let is_iban = text.starts_with(|it: char| it.is_ascii_alphabetic());
-        let party = Party {
-            iban: is_iban.then_some(text),
-            number: (!is_iban).then_some(text),
-            bic,
-            member: None,
-        };
-        directory.account(&party).map_err(|why| format!("in `{column}`, {why}"))
+        directory.account(&party(text, bic)).map_err(|why| format!("in `{column}`, {why}"))
     };
     let from = row
         .text("from")
         .or(terms.from.as_deref())
         .ok_or("there is no `from`: add it, or give --from")?;
     let to = row.text("to").ok_or("there is no `to`")?;
+    let payee = party(to, None);
     let (from, to) = (account("from", from, None)?, account("to", to, row.text("bic"))?);
     let currency = match row.text("currency") {
         Some(code) => Currency::from_iso_4217(code)
@@ -58,7 +75,7 @@ fn payment(
     let transfer = transfer(from, to, amount, row.text("reference"))?;
     let id = match (row.text("id"), &terms.message_id) {
         (Some(id), _) => id.parse().unwrap_or_else(|_| PaymentId::from_name(id)),
-        (None, Some(name)) if !name.is_empty() => ids.of_payment(name, &transfer),
+        (None, Some(name)) if !name.is_empty() => ids.of_payment(name, &payee.name(), &transfer),
         (None, _) => {
             return Err("there is no `id`, so a second run could not be told from a new file. \
                         Give each row an id, or name the file with --message-id, such as wages-2027-01"

@@ -26,7 +26,7 @@ fn the_ids_that_are_made_never_change() {
     let without_uetr =
         PACS.replace("<UETR>7f0c1a52-3b1e-4c7d-9a55-0d2f6e8b4c11</UETR>", "<TxId>T1</TxId>");
     for (text, name) in [
-        (WAGES, "payment|wages|101|201|Wages for Zoë"),
+        (WAGES, "payment|wages|101|NL91ABNA0417164300|Wages for Zoë"),
         (PAIN, "payment|WAGES-2027-01|101|201|WAGE-1"),
         (&without_uetr, "transaction|T1"),
         (RETURN, "return|7f0c1a52-3b1e-4c7d-9a55-0d2f6e8b4c11|BETA-0002"),
@@ -109,6 +109,16 @@ fn an_error_names_its_line_and_its_field() {
             with_bic,
             "line 22: in CdtrAcct, the directory has no settlement",
         ),
+        (PACS, "<MmbId>2", "<ClrSysId><Cd>GBDSC</Cd></ClrSysId><MmbId>2", "line 20: Cd is GBDSC"),
+        (PACS, "201</Id>", "201</Id><SchmeNm><Cd>BBAN</Cd></SchmeNm>", "line 22: Cd is BBAN"),
+        (WAGES, "5.50,Expenses\n", "", "line 4: the file seems to be cut short"),
+        ("from,to,amount\n1,2,3.00\n1,3,45.00\n", "5.00\n", "", "line 3: the file seems to be cut"),
+        (
+            "from,to,amount,name\n1,2,3,Al\n1,3,4,Bo\n",
+            "Al",
+            "\"Al",
+            "line 2 opens a quotation mark",
+        ),
         (WAGES, "NL91", "NL92", "line 2: in `to`, the check digits"),
         (WAGES, "300,,", "300,GAMMFRPPXXX,", "line 2: in `to`, the account is with member 2"),
         (WAGES, "GAMMFRPP", "", "line 3: in `to`, the directory does not have FR14"),
@@ -128,4 +138,23 @@ fn an_error_names_its_line_and_its_field() {
         twice.unwrap_err().to_string(),
         "line 5: an earlier row gives NL91ABNA0417164300 the account 201"
     );
+}
+
+#[test]
+fn customers_behind_one_settlement_account_keep_their_own_ids() {
+    let row = |customer| format!("101,{customer},GAMMFRPP,5,Wages\n");
+    let file = |rows: &[&str]| meaning(format!("from,to,bic,amount,reference\n{}", rows.concat()));
+    let (first, second) = (row("FR1420041010050500013M02606"), row("778899"));
+    assert_eq!(file(&[&first, &second]), [file(&[&first]), file(&[&second])].concat());
+}
+
+#[test]
+fn an_id_that_is_not_provided_is_not_shared_with_the_next_message() {
+    let uetr = "<UETR>7f0c1a52-3b1e-4c7d-9a55-0d2f6e8b4c11</UETR>";
+    for text in [
+        PACS.replace(uetr, "<TxId>NOTPROVIDED</TxId>"),
+        RETURN.replace("<RtrId>BETA-0002", "<RtrId>NOTPROVIDED"),
+    ] {
+        assert_ne!(meaning(&text)[0].0, meaning(text.replace("<MsgId>", "<MsgId>2"))[0].0);
+    }
 }
