@@ -16,8 +16,8 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kestrel_types::{
-    Epoch, EpochEntry, Handover, Incarnation, Readiness, Ready, ReplicaId, ReplicaKey, ReplicaMap,
-    ReplicaSet, Tenure, Timeline, Transition, Verifier,
+    BlockId, Epoch, EpochEntry, Handover, Height, Incarnation, Readiness, Ready, ReplicaId,
+    ReplicaKey, ReplicaMap, ReplicaSet, Tenure, Timeline, Transition, Verifier,
 };
 
 use crate::{
@@ -136,6 +136,21 @@ impl Epochs {
             known.clone_from(readiness);
         }
         is_new
+    }
+
+    /// Whether a timeline keeps every handover up to this height.
+    pub(crate) fn are_kept_through(&self, height: Height, timeline: &Timeline) -> bool {
+        let mut passed =
+            self.known.iter().map(|it| &it.handover).filter(|it| it.header.height <= height);
+        passed.all(|it| timeline.admits_final(&it.finality()))
+    }
+
+    /// Where a recovery must branch to keep a log that ends here. A timeline that has closed the epoch at an
+    /// inherited block has no block of its own, and must still become an ancestor.
+    pub(crate) fn branch_point(&self, end: BlockId) -> BlockId {
+        let closed = self.known.iter().map(|it| &it.handover).find(|it| it.header.id() == end);
+        let certified = closed.map(|it| it.certificate.claim.block);
+        certified.filter(|it| it.term.timeline() > end.term.timeline()).unwrap_or(end)
     }
 
     /// Forgets the handovers that a timeline has given up. Returns whether there were any.

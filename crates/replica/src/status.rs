@@ -56,7 +56,7 @@ pub struct Status {
     pub leader_placed: bool,
     /// The end of its log.
     pub ordered: Height,
-    /// The term of the block there.
+    /// The term of the block there, or of its closing votes if a later timeline gave them.
     pub ordered_term: Term,
     /// How far it has executed.
     pub executed: Height,

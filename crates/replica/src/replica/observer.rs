@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{BlockId, DateStatus, DiskState, ReplicaId, ReplicaRole};
+use kestrel_types::{BlockId, DateStatus, DiskState, Epoch, ReplicaId, ReplicaRole};
 
 use super::Replica;
 use crate::{
@@ -62,7 +62,7 @@ impl Replica {
             Screened::Foreign(Envelope { message: Message::Heartbeat(heartbeat), .. })
                 if is_synced =>
             {
-                self.follow_timeline(*heartbeat);
+                self.follow_timeline(*heartbeat, route.epoch);
             }
             Screened::NewIncarnation(peer) => self.on_new_incarnation(peer),
             _ => {}
@@ -117,9 +117,9 @@ impl Replica {
     }
 
     /// An observer goes where the members are served, if that timeline has kept all that it holds.
-    fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat) {
-        // A voter's blank disk is needed before that timeline can serve.
-        let is_serving = is_serving || self.is_blank();
+    fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat, epoch: Epoch) {
+        // A voter's blank disk is needed before that timeline can serve, and so may a later epoch's newcomer be.
+        let is_serving = is_serving || self.is_blank() || epoch > self.epochs.newest();
         let cx = &mut self.shell.context();
         let is_later = timeline.first_term > self.log.term() || self.log.is_at_genesis();
         let is_own_served = observer::choose_source(cx).is_some();
@@ -133,7 +133,9 @@ impl Replica {
             self.epochs.known().iter().all(|known| known.handover.header.height != it.height)
         };
         let certified = Some(self.certifier.certified()).filter(is_held).unwrap_or_default();
-        if !is_blank && !timeline.admits(last.max(certified)) {
+        let is_kept = timeline.admits(last.max(certified))
+            && self.epochs.are_kept_through(self.log.chain().final_height(), &timeline);
+        if !is_blank && !is_kept {
             return self.halt(Halt::LeftOut);
         }
         cx.notice(Notice::EnteredTimeline(timeline.first_term));

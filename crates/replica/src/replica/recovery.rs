@@ -155,6 +155,7 @@ impl Replica {
         let last = self.disks.stranded(&self.log).unwrap_or(chain.end());
         let may_be_cut = Some(last) <= *cut_through && timeline.admits(chain.final_header().id());
         (timeline.admits(last) || may_be_cut)
+            && self.epochs.are_kept_through(chain.final_height(), timeline)
             && timeline.first_term > self.log.term()
             && !self.mode.is_fetching()
     }

@@ -67,7 +67,7 @@ impl Replica {
                 .and_then(Voter::as_leader)
                 .is_some_and(|it| it.handover.is_placed()),
             ordered: chain.end().height,
-            ordered_term: chain.end().term,
+            ordered_term: self.epochs.branch_point(chain.end()).term,
             executed: chain.executed(),
             durable: chain.durable(),
             certified: certified.height,
