@@ -1,15 +1,16 @@
-# The roster, and the plan for changing the voters
+# The roster, and changing the voters
 
 **Status:** current.
 
-**Summary:** One `Roster` names the replicas, the ledger commits to it, and every certificate names its epoch. The voters cannot be changed yet. They will be changed by closing an epoch, which a model has checked, and this page lists what remains to build.
+**Summary:** The voters and their keys change in one step, by closing an epoch, with no restart. In the timed simulator a change stalls 60,000 payments a second for 117 to 212 ms, also with three of seven dead.
 
 ## The problem
 
-The voters and their keys are fixed when a cluster is founded. Replacing one, or rotating a key, takes a backup and a restore. About 200 lines in 61 files took the replicas to be `0..n`.
-A header's form cannot change in a live upgrade, so whatever a later change of voters needs from it had to go in with this change of format.
+The voters and their keys were fixed when a cluster was founded. Replacing one, or rotating a key, took a backup and a restore.
+The targets for a change were a stall of 250 ms at 60,000 payments a second, and 350 ms with three of seven dead.
+This page is about the protocol. [The guide](../../docs/roster.md) says how to use it.
 
-## What is built
+## The roster
 
 | Part | Decision | Why |
 |---|---|---|
@@ -20,39 +21,71 @@ A header's form cannot change in a live upgrade, so whatever a later change of v
 | `Claim.epoch` | In the first epoch the bytes and the signed message are those of 0.1.0. A later epoch is encoded behind a term that cannot occur, and ends the signed message. | Old receipts verify, and old histories are read. |
 | `ReplicaKey` | It is decompressed only when used. | The first version did so while decoding, so any member could have made every replica decompress about 12,000 keys a batch. |
 
-The ledger refuses a roster of another epoch or with a voter, and every verifier refuses a proof with a header of another epoch.
-
-## How the voters will change
+## How the voters change
 
 | Option | Verdict |
 |---|---|
 | One server at a time | No. Replacing three takes six changes through even sizes, and the argument for generations assumes 2f + 1 fixed replicas. |
 | Joint consensus | No. Certificates, ballots, roll calls, reads and clocks would each count two sets, which can be rolled back. |
 | MongoDB's protocol without a log | No. Receipts need a certified link from keys to heights. |
-| **Close the epoch**, as Stoppable Paxos, Aptos and Sui do | **Yes.** Any change is one step, and every quorum is of one fixed set. By arithmetic on `wan7.csv` it stalls for 115 to 163 ms. That is not measured. |
+| **Close the epoch**, as Stoppable Paxos, Aptos and Sui do | **Yes.** Any change is one step, and every quorum is of one fixed set. By arithmetic on `wan7.csv` it stalls for 115 to 163 ms. |
 
 1. **Prepare.** Newcomers join as observers. To rotate a key, a voter loads both.
-2. **Name.** Into any block with an operator's batch, the leader writes the replicas that are ready, each with its keys, incarnation and *tenure*. A tenure is a random number, stamped into the log, which only a valid boot marker carries across a restart.
-3. **Close.** `SetRoster` settles only if every next voter is named. A minority may be excused, but no new key. Blocks above this *closing block* are ordered, but never executed.
+2. **Name.** Into a block that may close the epoch, the leader writes the replicas that are ready, each with its keys, incarnation and *tenure*. A tenure is a random number, stamped into the log, which only a valid boot marker carries across a restart.
+3. **Close.** `SetRoster` settles only if every new voter and key is named (else `VoterNotReady`), and a majority of the next voters (else `NoReadyMajority`). Blocks above this *closing block* are ordered, but never executed.
 4. **Certify.** The old voters certify through the closing block. One that has inherited it, and has synced a block of its present term above it, gives a *closing vote*: it signs that term with the closing header. Roster, header and certificate form the *handover*.
-5. **Enter.** Once final through the closing block, a replica writes one record. That drops the later blocks, and sets its term and all generations to the epoch's first term, which is 2^16 above the closing block's or its timeline's first.
+5. **Enter.** A replica syncs the handover. Once final through the closing block, it writes one record. That drops the later blocks, and sets its term and all generations to the epoch's first term, which is 2^16 above the closing block's.
 6. **Elect.** Each trusted voter sends its ballot to the first live successor, and resends its batches.
 7. **Release.** Removed voters sign nothing more, and go on as observers.
 
 Trust never crosses an epoch. Only the named incarnation enters as trusted. One with the named tenure must be confirmed, and any other counts as rebooted or lost.
-[The model](../../experiments/epochs/README.md) checks these rules within small bounds, and CI checks that it finds each planted error. Both take 45 core-seconds in all. It leaves out keys, receipts and `recover`.
+A replica that has slept learns the handovers from any peer, catches up as an observer, and enters each epoch in turn.
 
-## What remains
+### Where the code departs from the design
 
-In this order. Each step can land by itself, since nothing closes an epoch before the last. The sizes are guesses.
+| The design | The code | Why |
+|---|---|---|
+| The order lists the voters that are excused. | A voter that stays with its key may be absent. | The ledger still demands a ready majority, and the order keeps its form. |
+| A newcomer's disk stops counting as lost when it enters. | It does once the observer has been current, which comes before it is ready. | An observer has promised nothing, and entry needs no special case. |
+| A replica halts if an old epoch's term reaches the next one's first. | It keeps the higher term. | After `recover`, terms are higher by design. |
 
-| Step | Work | Done when | Lines |
-|--:|---|---|--:|
-| 1 | Index by place in the roster, not by id: `Generations`, `Clocks`, `Support`, `RecoveryOrder.incarnations`, the round trips in `placement`, `Status.gateways` and `serving_set`, the reports of `diagnosis`, and the API's `without`. Give ids to `Config::{peers, public_keys}`, `Profile.replicas` and the clients' routes. | The simulator and the lab run voters 2, 9 and 31, and dense ids keep their trace hash. | 600 |
-| 2 | Add `Handover`. `ClusterKeys`, `proof.py` and the outside check's `proofs.py` pick keys by epoch, and bound each epoch's heights. Handovers are kept for ever, and travel in snapshots, backups and profiles. | An old key at a new height, and a new header under an old descendant, are refused. | 900 |
-| 3 | Put tenures in the boot marker and the log, and the ready replicas in a block's body. New rules let `SetRoster` close an epoch; the first roster with voters lists them all. Execution stops there, as for `missing_rules`. | The ledger agrees with its model, also when a closing block is rolled back. | 700 |
-| 4 | Add closing votes to `Certifier`, the epoch to `Route`, the record of entry, and the change between `Mode::Observing` and voting. Rebuild `Peers`, `MemoryCheck`, `Recency`, `Spreader` and `Assembler` on entry. `Mark::judge` and `is_bootstrapped` must survive the new generations. | The simulator's oracles count by epoch, and it finds each of the model's planted errors. | 2,200 |
-| 5 | The server opens and closes transport links as the roster changes, and hands out handovers before authentication. The clients fetch and store them. | Under load, a cluster goes 3, 5, 7, 5, 3, replaces three dead voters, and rotates every key. | 1,200 |
-| 6 | `recover` works in the newest epoch that any disk proves, and reads observers' disks too. `audit` and `restore` cross epochs. Add `kestrel roster`. | They pass before, at and after a closing block. | 900 |
+No signature covers who is named, outside the closing block itself. A replica believes it only from a voter, and otherwise enters as not named.
 
-Headers and certificates need no new form for this. Step 3 adds a record to the log and a field to the body, which a new version of the rules must gate.
+## The stall
+
+The timed simulator, seven regions of `wan7.csv`, measured costs and 60,000 payments a second. Every key is rotated each time.
+The figure is the longest gap between answers at any gateway that stays. `crates/sim/tests/scenarios/epochs.rs` holds these runs.
+
+| Change | Stall, ms |
+|---|--:|
+| Seven to the same seven | 126 |
+| Five to seven | 117 |
+| Seven to five, without the leader | 123 |
+| Two of five replaced | 155 |
+| Three of seven dead, in four patterns. The dead stay on the roster. | 128, 129, 179, 187 |
+| Three to seven | 212 |
+| Two of three replaced | 157 |
+
+With a majority of newcomers the stall was first 1.3 s. The guess was that pulls were dropped while the handover was being synced, but to hold them gained nothing by itself.
+The voters also dropped the pulls of newcomers that they had not yet challenged.
+
+## What the simulator found
+
+`kestrel-lab sim --hardship epochs` has an operator who sends rival rosters and rotates keys, and aims faults at each closing block and each handover.
+Three seeds in ten add long pauses, a lost majority or restored memory. The oracles count votes by epoch.
+
+| Found | Now |
+|---|---|
+| A voter's first ballot was recorded wrongly, and a closing certificate did not make its block final. 45 of the first 100 seeds failed. | Both are fixed. |
+| Missing rules below a closing block stalled the cluster, and a released voter took itself for left out. | Both are fixed. |
+| A machine that was restored with its memory entered an epoch twice. | Handovers carry the [evidence](restored-memory.md) that heartbeats do. |
+| The new voters knew nothing of each other's clocks. | An observer's surveys carry its clock. |
+| A second `recover` voided a handover that was final, in one seed of 2,000. | The handover is kept. That seed has since shifted, and no test holds the case. |
+
+[The model](../../experiments/epochs/README.md) checks the rules within small bounds, without keys, receipts and `recover`. Its 15 errors are also [planted in the real code](../../check/planted/README.md#epochs).
+
+## Not covered
+
+- The simulator's voters are subsets of the ids 0 to 6, and the founders' ids are dense. Only the ledger's tests use ids up to 31.
+- The real client does not run in these seeds.
+- A timeline has room for about 4,000 epochs. After that the leader names nobody, so a change is refused.

@@ -159,7 +159,11 @@ impl World {
             return;
         }
         let (old, new) = (self.chain.voters_of(Epoch(begun.0 - 1)), self.chain.voters_of(begun));
-        let informed = if self.rng.chance(0.25) { ReplicaSet::default() } else { new }.with(first);
+        // With a bare majority of the new voters, one of the old may be left that takes itself for current.
+        let mut newest_first = Vec::from_iter(new.iter());
+        newest_first.sort_by_key(|id| (*id != first, old.contains(*id)));
+        let bare = ReplicaSet::from_iter(newest_first.into_iter().take(new.quorum()));
+        let informed = self.rng.pick(&[ReplicaSet::default(), new, bare, bare]).with(first);
         let mut ignorant = Vec::from_iter(self.replicas().filter(|id| !informed.contains(*id)));
         let turn = self.now() + self.rng.spread(ms(100), ms(1500)) + 4 * self.scenario.delay_max;
         self.nemesis.wait_until(turn + ms(2000));

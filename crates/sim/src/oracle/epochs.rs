@@ -42,7 +42,9 @@ impl World {
         let machine = &self.machines[replica.index()];
         let has_marker = status.disk_state == DiskState::Current;
         let (is_right, mark) = match named {
-            Some(named) if named == status.incarnation => (true, Mark::EnteredAsNamed),
+            Some(named) if named == status.incarnation => {
+                (status.disk_state != DiskState::Stale, Mark::EnteredAsNamed)
+            }
             Some(named) if machine.tenure_of(named) == machine.tenure_of(status.incarnation) => {
                 (has_marker || !machine.is_intact(), Mark::EnteredByTenure)
             }
