@@ -119,8 +119,6 @@ pub(crate) struct Process {
     pub(crate) trusted: bool,
     /// The last epoch that it has entered, to which that refers.
     pub(crate) epoch: Epoch,
-    /// The epoch that it has last learnt of, and how current it was then, until a majority is trusted there.
-    pub(crate) awaits_majority: Option<(Epoch, Option<Duration>)>,
     /// Whether it has been trusted in any epoch, or has been current as an observer.
     pub(crate) may_answer: bool,
     /// If it came out of a snapshot of its machine: its monotonic clock then, and the time that it lost.
@@ -160,7 +158,6 @@ impl Process {
             calls: BTreeMap::new(),
             trusted: false,
             epoch: status.epoch,
-            awaits_majority: None,
             may_answer: false,
             resumed: None,
             miscomputes: false,

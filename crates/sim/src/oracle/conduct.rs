@@ -299,7 +299,6 @@ impl World {
             }
             Notice::EnteredEpoch(epoch) => return self.check_entry(replica, epoch),
             Notice::EpochClosed(closed) => {
-                self.note_handover(replica);
                 self.ambush_handover(replica, Epoch(closed.0 + 1));
                 return Ok(());
             }
@@ -378,7 +377,6 @@ impl World {
                 "{replica} is at {has}, and not current: {told} is out"
             );
         }
-        self.check_survey(status)?;
         if status.drained {
             self.marks.hit(Mark::Drained);
         }

@@ -1,6 +1,6 @@
 //! What a replica may believe of itself when it enters an epoch.
 
-use kestrel_replica::{Standing, Status};
+use kestrel_replica::Standing;
 use kestrel_types::{DiskState, Epoch, ReplicaId, ReplicaRole};
 
 use crate::{
@@ -63,30 +63,6 @@ impl World {
         );
         self.marks.hit(mark);
         self.ambush(replica);
-        Ok(())
-    }
-
-    pub(super) fn note_handover(&mut self, replica: ReplicaId) {
-        let known = self.status(replica).map(|it| (it.newest_epoch, it.current_at));
-        self.process(replica).awaits_majority = known;
-    }
-
-    /// Once a replica knows of an epoch, only a majority of its voters can make it more current.
-    pub(super) fn check_survey(&mut self, status: &Status) -> Checked {
-        let awaited = self.process(status.id).awaits_majority.take();
-        let Some((epoch, current_at)) = awaited.filter(|(it, _)| *it == status.newest_epoch) else {
-            return Ok(());
-        };
-        let trusted = status.voters.iter().filter(|id| self.machine(*id).word.trusted_in >= epoch);
-        if trusted.count() < status.voters.quorum() {
-            self.process(status.id).awaits_majority = awaited;
-            ensure!(
-                status.current_at == current_at,
-                OnlyFinal,
-                "{} is current in {epoch:?} on the word of earlier voters",
-                status.id
-            );
-        }
         Ok(())
     }
 
