@@ -69,7 +69,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [How a replica notices that its memory has gone back](restored-memory.md) | A gateway recognises a batch by its bytes. Peers greet a replica with what they remember of its heartbeats and its clock, and a process that has forgotten either restarts by itself as untrusted. |
 | [Returns, stated currencies and identified funding](returns.md) | A return is a signed transfer that names its payment. The gateway attaches that payment's amount and date from its history, and the ledger keeps a row only for payments that were returned, for 90 days. |
 | [A revocation that a replica missed](revocation.md) | A replica answers alone for 10 s after a majority's pulses last showed it current. |
-| [The roster, and the plan for changing the voters](roster.md) | One `Roster` names the replicas, the ledger commits to it, and every certificate names its epoch. The voters cannot be changed yet. They will be changed by closing an epoch, which a model has checked, and this page lists what remains to build. |
+| [The roster, and changing the voters](roster.md) | The voters and their keys change in one step, by closing an epoch, with no restart. In the timed simulator a change stalls 60,000 payments a second for 113 to 203 ms, also with three of seven dead. |
 | [What the operator sees of an attack](seeing-abuse.md) | Latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest. |
 | [Short blocks under any load](short-blocks.md) | A block holds 4 ms of execution, and the leader's executor holds three blocks. |
 | [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution. |

@@ -2,13 +2,13 @@
 
 **Status:** current.
 
-**Summary:** The voters and their keys change in one step, by closing an epoch, with no restart. In the timed simulator a change stalls 60,000 payments a second for 117 to 212 ms, also with three of seven dead.
+**Summary:** The voters and their keys change in one step, by closing an epoch, with no restart. In the timed simulator a change stalls 60,000 payments a second for 113 to 203 ms, also with three of seven dead.
 
 ## The problem
 
 The voters and their keys were fixed when a cluster was founded. Replacing one, or rotating a key, took a backup and a restore.
 The targets for a change were a stall of 250 ms at 60,000 payments a second, and 350 ms with three of seven dead.
-This page is about the protocol. [The guide](../../docs/roster.md) says how to use it.
+This page is about the protocol. [The guide](../../docs/roster.md) says how to use it, and [another page](following-handovers.md) how the clients and tools follow.
 
 ## The roster
 
@@ -58,13 +58,13 @@ The figure is the longest gap between answers at any gateway that stays. `crates
 
 | Change | Stall, ms |
 |---|--:|
-| Seven to the same seven | 126 |
-| Five to seven | 117 |
+| Seven to the same seven | 123 |
+| Five to seven | 113 |
 | Seven to five, without the leader | 123 |
-| Two of five replaced | 155 |
-| Three of seven dead, in four patterns. The dead stay on the roster. | 128, 129, 179, 187 |
-| Three to seven | 212 |
-| Two of three replaced | 157 |
+| Two of five replaced | 149 |
+| Three of seven dead, in four patterns. The dead stay on the roster. | 121, 121, 172, 180 |
+| Three to seven | 203 |
+| Two of three replaced | 148 |
 
 With a majority of newcomers the stall was first 1.3 s. The guess was that pulls were dropped while the handover was being synced, but to hold them gained nothing by itself.
 The voters also dropped the pulls of newcomers that they had not yet challenged.
@@ -86,6 +86,8 @@ Three seeds in ten add long pauses, a lost majority or restored memory. The orac
 
 ## Not covered
 
+- No test catches the planted `keep-survey`. A trial oracle demanded that no replica becomes more current after a handover until a majority is trusted in the new epoch.
+  It failed 25 of 60 seeds with the bug, but also 49 of 1,200 without, and was left out. The one seed that was traced concerns an observer, which may rightly take a voter's older word. The other 48 are unexamined.
 - The simulator's voters are subsets of the ids 0 to 6, and the founders' ids are dense. Only the ledger's tests use ids up to 31.
 - The real client does not run in these seeds.
 - A timeline has room for about 4,000 epochs. After that the leader names nobody, so a change is refused.
