@@ -20,7 +20,7 @@ use crate::{
     edge::service::{Service, bearer},
     net::{
         budget::{Lease, Meter},
-        listener::{Proof, Revocation},
+        listener::{KnownAddresses, Proof, Revocation},
         tls,
         tls::Tls,
         usage::Resource,
@@ -52,8 +52,9 @@ pub(super) struct Connection {
     pub(super) read_quota: Arc<ReadQuota>,
     /// Rung once, when a member becomes the payer.
     pub(super) identified: Notify,
-    /// The key that made it so.
-    pub(super) proof: OnceLock<Proof>,
+    /// Its address joins these before the member is first answered, so that its next connection finds it there.
+    known: KnownAddresses,
+    has_joined: OnceLock<()>,
     /// The caller's, if the port requires one.
     certificate: OnceLock<CertificateDer<'static>>,
     /// Each good key that it has shown, with the task that awaits that key's revocation.
@@ -70,9 +71,10 @@ impl Connection {
         tls: Arc<Tls>,
         cluster: ClusterId,
         meter: Arc<Meter>,
+        known: KnownAddresses,
     ) -> Self {
         let read_quota = Arc::new(ReadQuota::new(service.lag().clone()));
-        let (identified, proof, certificate, keys, unwritten, chunks) = Default::default();
+        let (identified, has_joined, certificate, keys, unwritten, chunks) = Default::default();
         Self {
             service,
             tls,
@@ -80,7 +82,8 @@ impl Connection {
             meter,
             read_quota,
             identified,
-            proof,
+            known,
+            has_joined,
             certificate,
             keys,
             unwritten,
@@ -206,7 +209,8 @@ impl Connection {
                 self.service.usage().charge(self.meter.party(), Resource::Connections, 1);
                 self.close_after(key.identity, revocation.clone());
                 let (party, revocation) = (self.meter.party(), Some(revocation));
-                self.proof.get_or_init(|| Proof { party, revocation });
+                let proof = Proof { party, revocation };
+                self.has_joined.get_or_init(|| self.known.add(self.meter.handle.address, proof));
                 self.identified.notify_one();
                 Ok(())
             }

@@ -102,8 +102,13 @@ impl ClientPort {
     ) {
         let stream = MeasuredStream::new(stream, &handle);
         let meter = Meter::open(self.service.budgets(), self.service.usage().clone(), handle);
-        let connection =
-            Arc::new(Connection::new(self.service.clone(), self.tls.clone(), self.cluster, meter));
+        let connection = Arc::new(Connection::new(
+            self.service.clone(),
+            self.tls.clone(),
+            self.cluster,
+            meter,
+            self.known.clone(),
+        ));
         self.connections.inc();
         let life = async {
             let ended = self.clone().live(api, stream.clone(), connection.clone()).await;
@@ -137,8 +142,6 @@ impl ClientPort {
             () = connection.identified.notified() => connection.read_quota.has_moved.store(true, Relaxed),
             () = sleep(STRANGER_LIFE_MAX) => return Err("no_key_in_time"),
         }
-        let proof = connection.proof.get().expect("it is set before the bell rings");
-        self.known.add(connection.meter.handle.address, proof.clone());
         tokio::select! {
             biased;
             reason = connection.until_uncertified() => Err(reason),
