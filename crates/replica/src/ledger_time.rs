@@ -177,9 +177,10 @@ impl LedgerClock {
     }
 
     /// Whether the log's times are fit to sign. Blocks can get there without passing
-    /// [`hear_leader`](Self::hear_leader), as those of a catch-up do.
+    /// [`hear_leader`](Self::hear_leader), as those of a catch-up do. Like that method, it objects only
+    /// while a majority of the clocks agree.
     pub(crate) fn may_vote(&self, clock: Clock) -> bool {
-        self.bounds.may_vote(clock.raw)
+        self.bounds.may_vote(clock.raw) || self.walls.agreed(clock.raw).is_none()
     }
 
     /// Judges a message from the leader of `term`, with the blocks that it holds and their parent.

@@ -2,6 +2,7 @@
 
 mod elapsed;
 mod flapping;
+mod honest_clocks;
 mod lies;
 mod replicas;
 mod restored;
