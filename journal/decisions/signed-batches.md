@@ -30,7 +30,7 @@ Verification as a rule of execution changes nothing in ordering or voting. An au
 | `verify_strict` with a cached key | 56 | 34 | the gateway's check |
 | dalek's `verify_batch` of 96 | 24 | 12 | It accepted 121 of 1,000 crafted signatures that fail alone, so replicas could disagree. |
 | **ZIP-215 batches of 96, with cached keys** | 17 | 13 | execution's check |
-| Our own tables, in eight IFMA lanes | | 5.0 | Curve arithmetic of our own. It has had neither Wycheproof's vectors nor a review, so it stays an experiment. |
+| Our own tables, in eight IFMA lanes | | 5.0 | Curve arithmetic of our own. It stayed an experiment until it had Wycheproof's vectors and [a review](../reviews/review-of-the-verifier-and-times.md). |
 
 ZIP 215 accepts signatures that Go, Java, Node and Python reject, and a payee must be able to check a receipt with those. So the gateway admits only strict ones.
 That check cannot be batched cheaply: a random sum misses an `R` with torsion half of the time, so a bound of 2^-64 takes 64 sums.

@@ -27,6 +27,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A review of the logbook's fence, and of the clients' repairs](review-of-the-fence.md).
 - [A review of the last repairs](review-of-the-last-repairs.md).
 - [A review of the logbook's marks](review-of-the-marks.md).
+- [A review of the verifier, the client's signer and the bounds on block times](review-of-the-verifier-and-times.md). The verifier, the signer and restarts held. Four wrong clocks can stall the ledger after they are corrected. That is now a stated limit with a way out, and one promise in SECURITY.md is corrected.
 - [The second check of the promises of release 0.2.0](second-check-of-release-0-2.md). No promise was broken in four runs under faults, with ids, offers, observers, spreading and signatures. The judge could crash on a false record, and lacked tests of its new rules.
 - [Second review of payment ids and offers](second-review-of-ids-and-offers.md). The [first review's](review-of-ids-and-offers.md) fixes held. Three wrong answers remained, at the edge of retention and in `since`.
 - [A second review of the fixes to retention, backups and starts](second-review-of-store-fixes.md).

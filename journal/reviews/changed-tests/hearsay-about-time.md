@@ -1,6 +1,6 @@
 # Two tests that told a leader of an hour which no clock showed
 
-**Status:** not yet checked by a second reader.
+**Status:** checked, in [the review of the verifier and block times](../review-of-the-verifier-and-times.md).
 
 **Summary:** Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
 

@@ -1,6 +1,6 @@
 # A test whose snapshot had become small enough to fit
 
-**Status:** not yet checked by a second reader.
+**Status:** checked, in [the review of the verifier and block times](../review-of-the-verifier-and-times.md).
 
 **Summary:** An account of this fixture now takes 5 bytes in a snapshot and not 11, so the fixture has 2.2 times as many accounts, and its snapshot is as large as before.
 

@@ -167,3 +167,20 @@ fn time_in_which_every_process_was_stopped_is_counted() {
     run(&mut machines, &mut now, 5, |_| ());
     assert!(last_times(&machines[0]).elapsed_us >= HOUR.as_micros() as u64);
 }
+
+/// To a leader that has just woken from a pause, its old readings of the clocks still agree.
+#[test]
+fn a_leader_whose_readings_contradict_a_gateway_dates_nothing_until_they_have_expired() {
+    let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+    run(&mut machines, &mut now, 10, |_| ());
+    let (gateway, before) = ((leader_of(&machines, now) + 1) % 3, machines[0].history.len());
+    machines[gateway].replica.handle(Clock::at(now), empty_batch());
+    run(&mut machines, &mut now, 1, |message| {
+        if let Message::Forward(forward) = message {
+            forward.date_min = Clock::at(HOUR).wall;
+        }
+    });
+    assert_eq!(machines[0].history.len(), before);
+    run(&mut machines, &mut now, 1, |_| ());
+    assert!(machines[0].history.len() > before);
+}
