@@ -27,7 +27,7 @@ one has small order, and that is left to the library. Points on the curve never 
 **A separate differential test** put 6,057,323 signatures through each of the three engines, with no disagreement. 3,265,877 were strictly valid, and 167,997 passed only by ZIP 215. It used torsion in keys and in `R`,
 wrapped encodings, sparse and edge scalars, multiples of the order, batches of 1 to 40, a cache that was too small, and every rounding and flushing mode. Shorter runs agreed on an emulated Arm, Haswell and plain x86-64.
 
-**The signer.** Its check of features covers Graviola's. The command line settled signed transfers on an emulated plain x86-64, Haswell and Broadwell. `.ci/audit` passes, without advisories.
+**The signer.** Its check of features covers Graviola's. The command line settled signed transfers on an emulated plain x86-64, Haswell and Broadwell. `.ci/audit` passes, without advisories. The verifier, the client and the command line pass `cargo check` for Arm.
 
 **Restarts.** A header commits to each request's effect, denials included. A presumed run is kept only if it gives the logged header, which a certificate must confirm. This was read, not run.
 
