@@ -31,7 +31,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
-- [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. No scenario or fault test changed.
+- [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. One new scenario was narrowed after it failed on other seeds.
 - [Tests that changed with signed batches](signed-batches.md). One expected failure became two passing tests, and the tests that use bearer keys now say so.
 - [Changed tests: the simulator](simulator.md).
 - [Changed tests: since 05ba69b](since-05ba69b.md).
@@ -39,6 +39,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: since 34ee6a8](since-34ee6a8.md).
 - [Changed tests: since 47b0503](since-47b0503.md).
 - [Changed tests: since 66949ec](since-66949ec.md). No limit was loosened without a record, but one recorded change had left a scenario unable to fail.
+- [A test whose snapshot had become small enough to fit](smaller-snapshots.md). An account of this fixture now takes 5 bytes in a snapshot and not 11, so the fixture has 2.2 times as many accounts, and its snapshot is as large as before.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
