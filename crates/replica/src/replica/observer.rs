@@ -62,7 +62,7 @@ impl Replica {
             Screened::Foreign(Envelope { message: Message::Heartbeat(heartbeat), .. })
                 if is_synced =>
             {
-                self.follow_timeline(route.from.replica, *heartbeat);
+                self.follow_timeline(*heartbeat, route);
             }
             Screened::NewIncarnation(peer) => self.on_new_incarnation(peer),
             _ => {}
@@ -117,13 +117,13 @@ impl Replica {
     }
 
     /// An observer goes where the members are served, if that timeline has kept all that it holds.
-    fn follow_timeline(&mut self, from: ReplicaId, heartbeat: Heartbeat) {
-        let (Heartbeat { timeline, is_serving, .. }, peers) = (heartbeat, &self.shell.peers);
-        // A voter's blank disk is needed before a new timeline can serve. Observers stay in the old one until
-        // then, and must not draw it back.
-        let is_left_behind =
-            !peers.voters().contains(from) && timeline.first_term < peers.timeline().first_term;
-        let is_serving = is_serving || self.is_blank() && !is_left_behind;
+    fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat, route: Route) {
+        // Observers stay in the old timeline until the new one serves, and must not draw a blank disk back.
+        let is_left_behind = !self.shell.peers.voters().contains(route.from.replica)
+            && timeline.first_term < self.shell.peers.timeline().first_term;
+        // A voter's blank disk is needed before that timeline can serve, and so may a later epoch's newcomer be.
+        let is_serving =
+            is_serving || self.is_blank() && !is_left_behind || route.epoch > self.epochs.newest();
         let cx = &mut self.shell.context();
         let is_later = timeline.first_term > self.log.term() || self.log.is_at_genesis();
         let is_own_served = observer::choose_source(cx).is_some();
@@ -137,7 +137,9 @@ impl Replica {
             self.epochs.known().iter().all(|known| known.handover.header.height != it.height)
         };
         let certified = Some(self.certifier.certified()).filter(is_held).unwrap_or_default();
-        if !is_blank && !timeline.admits(last.max(certified)) {
+        let is_kept = timeline.admits(last.max(certified))
+            && self.epochs.are_kept_through(self.log.chain().final_height(), &timeline);
+        if !is_blank && !is_kept {
             return self.halt(Halt::LeftOut);
         }
         cx.notice(Notice::EnteredTimeline(timeline.first_term));
