@@ -2,9 +2,11 @@
 
 import tempfile
 import tomllib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from grpc_tools import protoc
@@ -68,3 +70,11 @@ def transfer(payer, payee, amount, reference=""):
 
 def payer(message):
     return getattr(message, "from")
+
+
+def requests_in(submission: Any) -> Sequence[Any]:
+    if not isinstance(submission, pb.SubmitTransferRequest):
+        return submission.requests
+    payment = transfer(payer(submission), submission.to, submission.amount, submission.reference)
+    named = {name: optional(submission, name) for name in ("payment_id", "created_s")}
+    return [pb.Request(seq=submission.seq, transfer=payment, **named)]

@@ -5,6 +5,7 @@ import json
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from datetime import date, timedelta
 from itertools import count
 from random import Random
 from threading import Event
@@ -18,7 +19,7 @@ from .cluster import REPLICAS, Cluster
 from .contract import Profile, pb
 from .load import PATIENCE_S
 from .record import Note, Recorder
-from .session import Unanswered
+from .session import Unanswered, operator_of
 from .wire import Key, Wire
 
 CLIENT = 42
@@ -30,6 +31,7 @@ class Rotations:
         """Gives each replica its next key, so the cluster must not have started yet."""
         self.cluster, self.random, self.over = cluster, random, Event()
         self.recorder, self.next_keys = Recorder(cluster.out, "rotations"), []
+        self.readers = Random(0)  # its own dice, so that a seed's rotations keep their times
         for replica in REPLICAS:
             key, path = Ed25519PrivateKey.generate(), cluster.home(replica) / "next-signing.key"
             path.touch(0o600)
@@ -53,8 +55,8 @@ class Rotations:
     async def rotate_all(self) -> None:
         path = self.cluster.out / "cluster.toml"
         wire = Wire(Profile.load(path), self.recorder)
-        operator = Key.parse((self.cluster.directory / "keys/operator.key").read_text())
-        keys, previous, numbers = list(wire.profile.public_keys), bytes(32), count(1)
+        operator = await operator_of(self.cluster.directory, wire)
+        keys, previous, numbers = list(wire.profile.public_keys), bytes(32), count(1, 2)
         for epoch, replica in enumerate(self.random.sample(REPLICAS, len(REPLICAS)), 1):
             await asyncio.to_thread(self.over.wait, self.random.uniform(4, 16))
             keys[replica] = self.next_keys[replica]
@@ -75,11 +77,23 @@ class Rotations:
         self.note("held" if is_proven else "broken", "a handover proves each rotation")
 
     async def decide(self, wire: Wire, operator: Key, seq: int, roster: Any) -> int:
-        request = pb.Request(seq=seq, admin=pb.Admin(set_roster=roster))
-        batch, deadline = pb.SubmitBatchRequest(client=CLIENT, requests=[request]), monotonic() + PATIENCE_S
+        """Most changes share their batch, and so their block, with the close of a day, before or after them."""
+        commands = [change := pb.Admin(set_roster=roster)]
+        if roster.epoch % 3 and (close := await self.next_close(wire, operator)):
+            commands.insert(roster.epoch % 3 - 1, close)
+        requests = [pb.Request(seq=seq + n, admin=command) for n, command in enumerate(commands)]
+        batch, deadline = pb.SubmitBatchRequest(client=CLIENT, requests=requests), monotonic() + PATIENCE_S
         while monotonic() < deadline:
             told = (await wire.call("SubmitBatch", self.random.choice(REPLICAS), operator, batch, 2)).response
-            if told and told.answers[0].verdict in DECIDED:
-                return int(told.answers[0].verdict)
+            if told and (verdict := told.answers[commands.index(change)].verdict) in DECIDED:
+                return int(verdict)
             await asyncio.sleep(0.1)
         raise Unanswered("no replica decides a change of the roster")
+
+    async def next_close(self, wire: Wire, operator: Key) -> pb.Admin | None:
+        call = await wire.call(
+            "GetDayStatement", self.readers.choice(REPLICAS), operator, pb.GetDayStatementRequest(), 2
+        )
+        if not call.response or not (last := call.response.day.previous_date):
+            return None
+        return pb.Admin(close_day=pb.CloseDay(date=str(date.fromisoformat(last) + timedelta(days=2))))
