@@ -32,7 +32,7 @@ signal.signal(signal.SIGTERM, lambda *_: exit(143))
 
 
 class Cluster:
-    def __init__(self, replicas=7, port=PORT, sets=(), accounts=5, init=()):
+    def __init__(self, replicas=7, port=PORT, sets=(), accounts=5, init=(), signed: bool = False):
         self.home = Path(tempfile.mkdtemp())
         self.dir, self.port, self.replicas, self.running = self.home / "cluster", port, replicas, {}
         self.sets = list(sets)
@@ -41,7 +41,8 @@ class Cluster:
         atexit.register(self.end)
         rows = "".join(f"{m}0{a},{m},100000000\n" for m in range(1, 10) for a in range(1, accounts + 1))
         (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
-        init = ["init", "--bearer-only", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
+        init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
+        init += [] if signed else ["--bearer-only"]
         subprocess.run(
             [KESTREL, *init, "--base-port", str(port), "--replicas", str(replicas)], check=True, capture_output=True
         )
