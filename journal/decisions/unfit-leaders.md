@@ -73,3 +73,15 @@ On real processes at 60,000 a second, one run each on a busy machine: a leader w
 - A leader that carries the load stays, even if its link is full now and then.
 - A leader is not judged while a majority's workers lag by over 60 ms.
 - A replica that restarts forgets that another was lost, unless that one stepped down and says so. That can cost one early trial.
+
+## What more seeds showed
+
+`a_leader_with_a_slow_uplink_gives_way` failed on 12 of 20 seeds when heartbeats queue behind the blocks. There were three causes.
+
+| Cause | Change | Effect |
+|---|---|---|
+| The leader's heartbeats came in bursts. Each gateway lost touch for about 60 ms in every 300, and began its watch again, so none complained for 4.5 s | The watch outlasts 200 ms without touch, and the leader counts its reports | The leader gives way about 3.5 s after the fault, instead of 7.5 s. Most of those seeds still failed |
+| Later moves for placement chased the round trips of the unfit replica | The map leaves it out while it waits, and a move must then gain 17 ms | 11 of the 12 pass. The cost is a leader that may be up to 17 ms worse during that wait |
+| A leader that heard only some followers named a far one | It then steps down without naming any | The last one passes |
+
+Followers still hear the old leader's queued heartbeats for up to 2.7 s after it has stepped down, and elect nobody meanwhile.

@@ -87,6 +87,11 @@ impl Exits {
             && self.of(replica).any(|it| matches!(it.cause, Cause::Slow | Cause::Unfit))
     }
 
+    /// Whether a replica waits because it was found unfit.
+    pub(crate) fn is_unfit(&self, replica: ReplicaId, now: Duration) -> bool {
+        self.strikes(replica, now) > 0 && self.of(replica).any(|it| it.cause == Cause::Unfit)
+    }
+
     /// How many leaders have lately been found unfit.
     pub(crate) fn unfit(&self) -> usize {
         self.0.iter().filter(|it| it.cause == Cause::Unfit).count()

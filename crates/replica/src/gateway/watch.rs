@@ -21,10 +21,14 @@ const LATE_AFTER: Duration = Duration::from_millis(200);
 const LEADER_ROUND_TRIP_MAX: Duration = Duration::from_millis(100);
 /// The time between two probes, while they are on time.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A leader whose link is full is heard in bursts. The watch outlasts a loss of touch of up to this long.
+const GAP_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Watch {
     term: Option<Term>,
+    /// When this replica was last in touch with that term's leader.
+    in_touch_at: Duration,
     /// Runs until all batches below its number are final.
     batches: Stopwatch,
     /// Runs until anything from its number on is final, and the leader has all before that.
@@ -61,12 +65,16 @@ impl Watch {
         health: &Health,
         cx: &Context<'_>,
     ) -> Wait {
+        if term.is_none() && self.term.is_some() && cx.now - self.in_touch_at <= GAP_MAX {
+            return health.wait;
+        }
         if term.is_none() || term != self.term {
-            *self = Self { term, ..Self::default() };
+            *self = Self { term, in_touch_at: cx.now, ..Self::default() };
             forwarder.pad_barriers(false);
             return Wait::Idle;
         }
         let (now, peers) = (cx.now, cx.peers);
+        self.in_touch_at = now;
         let limit = LATE_AFTER + 2 * (longest_round_trip(cx) + health.slack() + peers.stretch());
 
         let oldest = forwarder.oldest_batch();

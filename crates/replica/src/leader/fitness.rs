@@ -85,7 +85,10 @@ impl Fitness {
     }
 
     fn is_at_fault(&self, is_full: bool, chain: &Chain, health: &Health, cx: &Context<'_>) -> bool {
-        let follows = |it: &&Heartbeat| it.follows == Some(chain.end().term);
+        let term = chain.end().term;
+        // A gateway that has only just lost touch still reports its wait.
+        let follows =
+            |it: &&Heartbeat| it.follows == Some(term) || it.term == term && it.wait != Wait::Idle;
         let followers = Vec::from_iter(cx.peers.live(cx.now).map(|(_, it)| it).filter(follows));
         let is_bottleneck = self.is_bottleneck(&followers, chain, cx);
         // A full queue that moves refuses probes too.

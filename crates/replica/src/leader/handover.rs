@@ -16,6 +16,8 @@ use crate::{
 
 /// A move must gain this much.
 const GAIN_MIN: Duration = Duration::from_micros(800);
+/// Or this much, while the map leaves out a replica that will be back. Such a move pays within [`CONFIRM_FOR`].
+const GAIN_MIN_FOR_A_WHILE: Duration = Duration::from_millis(17);
 /// The reason for a move must hold this long.
 const CONFIRM_FOR: Duration = Duration::from_millis(600);
 /// Or this long, if it may be only that a replica is being restarted or is catching up.
@@ -70,7 +72,9 @@ impl Handover {
         self.ends.retain(|(at, _)| now - *at <= CONFIRM_FOR);
         if self.fitness.review(elapsed, is_full, chain, health, cx) {
             // A successor that lacks blocks might never get them, and the followers then elect one themselves.
-            let is_ready = |to: &ReplicaId| keeps_up(*to) && self.is_within_call(*to, cx);
+            let is_ready = |to: &ReplicaId| {
+                keeps_up(*to) && self.is_within_call(*to, cx) && sees_as_many(*to, cx)
+            };
             return match successor(map, health, cx).filter(is_ready) {
                 Some(to) => Verdict::HandOver(to, Cause::Unfit),
                 None => Verdict::StepDown(Cause::Unfit),
@@ -128,6 +132,12 @@ impl Handover {
     }
 }
 
+/// Whether the leader is in touch with as many peers as `follower` is. If not, it may overlook the best successor.
+fn sees_as_many(follower: ReplicaId, cx: &Context<'_>) -> bool {
+    let own = cx.peers.reach(cx.now).len();
+    cx.peers.last_heartbeat(follower).is_some_and(|it| it.reach.len() <= own)
+}
+
 /// The best of the other replicas.
 fn successor(map: &Map, health: &Health, cx: &Context<'_>) -> Option<ReplicaId> {
     health.successors(&map.clone().without(cx.id()), cx).first().copied()
@@ -138,11 +148,15 @@ fn better_leader(map: &Map, health: &Health, cx: &Context<'_>) -> Option<Replica
     if health.is_draining() {
         return successor(map, health, cx);
     }
+    // The round trips of a replica that was unfit may show only its queue, and the lead would chase them.
+    let unfit = Vec::from_iter(cx.peers.others().filter(|id| health.exits.is_unfit(*id, cx.now)));
+    let gain_min = if unfit.is_empty() { GAIN_MIN } else { GAIN_MIN_FOR_A_WHILE };
+    let map = &unfit.into_iter().fold(map.clone(), Map::without);
     let best = *health.successors(map, cx).first().filter(|best| **best != me)?;
     if health.is_slow(cx.now) {
         return Some(best).filter(|best| !cx.peers.is_slow(*best));
     }
-    let gains = map.worst_floor(best).saturating_add(GAIN_MIN) < map.worst_floor(me);
+    let gains = map.worst_floor(best).saturating_add(gain_min) < map.worst_floor(me);
     // Under overload a move would gain a few milliseconds, and have every gateway send its backlog again.
     let may_move = health.exits.strikes(best, cx.now) == 0 && !are_most_late(cx);
     (cx.tuning.place_leader && map.is_complete() && gains && may_move).then_some(best)
