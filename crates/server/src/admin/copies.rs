@@ -28,6 +28,15 @@ fn holds_any(report: &Report, heights: &RangeInclusive<Height>) -> bool {
     starts.any(|start| heights.contains(&start) && holds(report, start))
 }
 
+/// Whether the report shows that its disk has none of these blocks. A replica that is behind its own
+/// history says nothing of the rest, and one with many gaps reports the last ones merged.
+fn surely_lacks(report: &Report, heights: &RangeInclusive<Height>) -> bool {
+    is_current(report)
+        && *heights.end() <= report.final_height
+        && count(&report.history_gaps) <= report.history_missing_blocks
+        && !holds_any(report, heights)
+}
+
 pub(super) fn count(ranges: &[RangeInclusive<Height>]) -> u64 {
     ranges.iter().map(|it| it.end().next().above(*it.start())).sum()
 }
@@ -71,11 +80,11 @@ impl Copies<'_> {
     }
 
     /// Whether the voters need nothing more of a released voter: a majority of them holds the whole
-    /// history, and none lacks a block that it has.
+    /// history, and none lacks a block that it may have.
     pub(super) fn is_needless(&self, released: Option<&Report>) -> bool {
         let mut gaps = self.reached().flat_map(|it| &it.history_gaps);
         self.complete().count() >= self.0.ids().quorum()
-            && !gaps.any(|gap| released.is_none_or(|it| holds_any(it, gap)))
+            && gaps.all(|gap| released.is_some_and(|it| surely_lacks(it, gap)))
     }
 
     /// The blocks that every voter, present or released, says it lacks. While one is silent or catching up, none counts as lost.

@@ -234,3 +234,30 @@ fn a_date_that_differs_from_the_clocks_is_explained() {
         );
     }
 }
+
+#[test]
+fn a_released_voter_is_kept_unless_it_surely_lacks_what_the_voters_lack() {
+    let lacking = |sketch, missing_blocks| {
+        let mut reports = cluster(sketch);
+        for report in reports.iter_mut().filter_map(|(_, it)| it.as_mut()) {
+            report.history_missing_blocks = missing_blocks;
+            report.history_gaps = vec![Height(501)..=Height(600)];
+        }
+        reports
+    };
+    let first = |reports: Reports| reports[ReplicaId(0)].clone().unwrap();
+    let (voters, whole) = (lacking("LFF", 100), first(cluster("F")));
+    for (case, released, is_needless) in [
+        ("it has them", whole.clone(), false),
+        ("it lacks them too", first(lacking("F", 100)), true),
+        (
+            "it has booted from an older snapshot",
+            Report { final_height: Height(400), ..whole },
+            false,
+        ),
+        ("it is catching up", first(cluster("C")), false),
+        ("it has some between merged gaps", first(lacking("F", 60)), false),
+    ] {
+        assert_eq!(Copies(&voters).is_needless(Some(&released)), is_needless, "{case}");
+    }
+}
