@@ -126,14 +126,18 @@ impl Gateway {
         if is_unreached { Err(Retry::SinceUnreached) } else { Ok(()) }
     }
 
-    /// Fails at an observer, which orders nothing.
+    /// Fails at an observer, which orders nothing. One that does not serve may have missed its promotion, so
+    /// its refusal is not final.
     pub(crate) fn must_vote(&self) -> Result<(), Problem> {
-        match self.dispatcher.status.borrow().role {
+        let status = self.dispatcher.status.borrow();
+        match status.role {
             ReplicaRole::Voter => Ok(()),
             ReplicaRole::Observer if self.identity().is_released() => {
                 Err(turned_away(Retry::Released))
             }
-            ReplicaRole::Observer if self.keys().voters().contains(self.identity().id) => {
+            ReplicaRole::Observer
+                if !status.serving || self.keys().voters().contains(self.identity().id) =>
+            {
                 Err(turned_away(Retry::CatchingUp))
             }
             ReplicaRole::Observer => Err(turned_away(Retry::Observer)),
