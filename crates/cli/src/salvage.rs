@@ -23,7 +23,7 @@ pub(crate) struct Args {
     #[arg(long)]
     give_up_unreachable: bool,
     /// First copy the snapshots and the history from this data directory of a stopped observer or released
-    /// voter. This replica's own must be empty. If the copy is interrupted, empty it again.
+    /// voter. This replica's own must be empty. If the copy is interrupted, run this again.
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
 }

@@ -290,6 +290,13 @@ async fn an_observers_disk_is_enough_to_recover_from() -> Result<()> {
     cluster.wipe(voter)?;
     assert!(!salvage()?.status.success(), "the observer still runs");
     cluster.terminate(observer).await?;
+    // A copy that has failed half way is of no use, until the command has been run again.
+    let unreadable = cluster.data_dir(observer).join("history-unreadable");
+    std::os::unix::fs::symlink("nowhere", &unreadable)?;
+    assert!(!salvage()?.status.success());
+    let refusal = text(&cluster.command("salvage", voter)?.output()?);
+    assert!(refusal.contains("was interrupted"), "{refusal}");
+    std::fs::remove_file(unreadable)?;
     let salvaged = salvage()?;
     assert!(salvaged.status.success(), "{}", text(&salvaged));
     lost_majority::restart(&cluster).await?;

@@ -10,12 +10,27 @@ use kestrel_types::ReplicaId;
 
 use crate::{DirectoryLock, Failure};
 
+/// This file is in the data directory until the copy is whole.
+const UNFINISHED: &str = "salvage-unfinished";
+
+/// Fails if a copy was interrupted. A recovery from that part would give up the rest.
+pub(crate) fn require_whole(disk: &RealDisk) -> Result<(), Failure> {
+    if disk.read(UNFINISHED)?.is_none() {
+        return Ok(());
+    }
+    let path = disk.path().display();
+    let why = format!("the copy into {path} was interrupted: run `kestrel salvage --from` again");
+    Err(Fatal::Unusable(why).into())
+}
+
 /// Copies the snapshots and the history of the stopped replica in `from` into the empty disk of replica `id`.
+/// It replaces what an interrupted copy has left.
 pub(crate) fn copy_final_blocks(from: &Path, to: &RealDisk, id: ReplicaId) -> Result<(), Failure> {
     let unusable =
         |path: &Path, why| Err(Fatal::Unusable(format!("{} {why}", path.display())).into());
     let is_final = |name: &String| name.starts_with("history-") || name.starts_with("snapshot-");
-    if to.list()?.iter().any(|name| is_final(name) || name.starts_with("log-")) {
+    let (held, was_interrupted) = (to.list()?, to.read(UNFINISHED)?.is_some());
+    if held.iter().any(|name| is_final(name) && !was_interrupted || name.starts_with("log-")) {
         return unusable(
             to.path(),
             "is not empty, so nothing was changed. Move all that is in it aside",
@@ -25,11 +40,16 @@ pub(crate) fn copy_final_blocks(from: &Path, to: &RealDisk, id: ReplicaId) -> Re
         return unusable(from, "is no replica's data directory");
     }
     let _stopped = DirectoryLock::take(from)?;
+    require_whole(&RealDisk::new(from)?)?;
+    to.replace(UNFINISHED, &[])?;
+    held.into_iter().filter(is_final).try_for_each(|name| to.remove(&name))?;
     for name in RealDisk::new(from)?.list()?.into_iter().filter(is_final) {
         let copy = to.path().join(&name);
         fs::copy(from.join(&name), &copy)?;
         fs::File::open(copy)?.sync_all()?;
     }
     to.sync()?;
-    Ok(reassign_history(to, id)?)
+    reassign_history(to, id)?;
+    to.remove(UNFINISHED)?;
+    Ok(to.sync()?)
 }
