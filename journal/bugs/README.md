@@ -275,6 +275,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T17: a test cut off a replica that no longer led](tests/T17-lead-moves-before-the-cut.md) | fixed |
 | [T18: the storm's judge rejected true errors after a recovery](tests/T18-judge-rejects-a-void-token.md) | fixed |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
+| [T20: a member's address became known only after its first answer](tests/T20-address-known-too-late.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
 
 ## Upgrades

@@ -33,7 +33,7 @@ By arithmetic the network allows 115 to 163 ms.
 | The leader is replaced: `--fault 5:replace:3` | 250 ms | 124, 173, 184 ms | 1.2 to 1.5 s |
 | Replicas 0 to 2 are killed at 1 s, and then `--fault 5:replace:0,1,2` | 350 ms | 134, 143, 193 ms | 1.1 to 1.2 s |
 
-The stall is the longest time in which a site got no answer. It hides a tail: fewer than one payment in a thousand waited about a second. The cause is not known. The client's probation lasts that long, and is the first thing to look at.
+The stall is the longest time in which a site got no answer. It hides a tail: fewer than one payment in a thousand waited about a second. [A review](../reviews/changing-voters.md#the-wait-of-a-second) points to lost forwards, and not to the client's probation.
 
 ## What went wrong at first
 

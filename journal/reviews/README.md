@@ -5,9 +5,11 @@ Each review attacked a change, and was not made by that change's author. A findi
 
 <!-- `check/docs --write` generates the rest of this page. -->
 
+- [Changing the voters](changing-voters.md). No payment was lost or answered wrongly. `status` could call a released voter erasable while it held the only copies of some history, and an interrupted `salvage --from` left no mark. Both are fixed. The wait of a second at a change is narrowed down, and open.
 - [The first check of the promises of release 0.2.0](check-of-release-0-2.md). Two promises were broken, and both have since been fixed. No payment was lost or answered wrongly. The judge had become more lenient in four places, of which three are tightened.
 - [The checks of the promises, up to release 0.1.0](earlier-checks-of-the-promises.md). The runs and the verdicts of each check from 34ee6a8 to fb52435d, with the promises as they were worded then.
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
+- [Review: payment files, live feeds and the filters of payment ids](files-feeds-and-id-filters.md).
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
 - [A review of observers and the data path](observers-and-the-data-path.md). Three defects were fixed: no observer could start in a restored cluster, one went on trusting a removed source, and one message could take about a hundred megabytes.

@@ -1,0 +1,37 @@
+# Changing the voters
+
+**Summary:** No payment was lost or answered wrongly. `status` could call a released voter erasable while it held the only copies of some history, and an interrupted `salvage --from` left no mark. Both are fixed. The wait of a second at a change is narrowed down, and open.
+
+## Findings
+
+| | Found by | State |
+|---|---|---|
+| A released voter was erasable unless its report showed a block that the voters lack. A report shows none above its final height, or inside merged gaps. | Reading | Fixed, with a unit test: the report must show that it lacks them. |
+| Nothing told an interrupted `salvage --from` from a whole copy, and the command could not be run again. | Reading | Fixed, with a test on real processes. A marker keeps `start` and `salvage` off the part. |
+| A promoted observer that has not heard of its epoch answers `forbidden`, which is final, although the payment may have settled through a released voter. The Rust and Python clients pass it over. Plain gRPC and HTTP clients do not. | Reading | Narrowed, with no test of its own: one that does not serve answers `catching_up`. Up to 2 s remain, and the manual warns of that. |
+| A few payments wait about a second at a change. | Known | Open. See below. |
+| While only released voters hold some history, `status` says that no replica in reach can supply it, beside the advice to keep them. | Reading | Open. |
+| `order submit` does not check the history again for an order that drops a released voter, which may be 72 hours old. Running `roster change` again then says to erase it. | Reading | Open. |
+
+## The wait of a second
+
+`kestrel-lab bench --rate 4000 --accounts 20000 --members 70 --seconds 6 --fault 2:replace:3` showed it in 4 of 6 runs, on four busy cores, and never at the new leader's site.
+In the one run with metrics, sites 3, 4 and 5 waited, and voters 4 and 5 each counted one `resent` event more than the rest. The payments were due in the 200 ms around and *after* the election.
+That points to forwarded batches that are lost between voters who stay, and wait for the forwarder's `RESEND_AFTER` of 700 ms and a probe. It does not point to the client's probation. Where they are lost is not known.
+
+A wrong guess was that only the first messages of an epoch are lost. [A probe at the leader's first heartbeat](../../experiments/early-probe/forwarder.patch) left the wait in 4 of 4 runs, and was reverted.
+
+## What held
+
+These ran on real processes with signatures and approvals.
+
+- The runbook for three lost sites of seven: with step 4 first, with a newcomer not yet started, with steps repeated, and with a blackout just after.
+- After all three voters were replaced, the released ones alone answered no payment and no read. Nor did two of them on disks from before the change.
+- A backup with an increment across the change, and an archive made after it, passed `audit` with the founding profile.
+- With the old voters on old or empty disks, `recover` from a directory of the old epoch found the new voters and changed nothing. From the same directory it recovered them after two lost their disks.
+
+Both verifiers of receipts were read for retired keys at new heights and a new header under an old descendant. The changes to `peers/tests.rs` only follow new signatures, or are stricter.
+
+## Not examined
+
+`recover` exactly at a closing block, a handover that a recovery voids, a reused id, an archiver that runs through a change, and `GetHandovers` as a load were not tested.
