@@ -21,6 +21,7 @@ from .load import PATIENCE_S
 from .neighbours import REVOCATION_BOUND_S
 from .record import Note, Recorder
 from .session import PROCESSES
+from .signing import APPROVALS
 
 OBSERVERS = range(FIRST_OBSERVER, FIRST_OBSERVER + 2)
 ALL = range(OBSERVERS.stop)
@@ -55,7 +56,13 @@ class Observers(Replicas):
         command = [self.binary, "observer", "add", "--profile", self.directory / "cluster.toml"]
         command += ["--port", str(self.ports[3 * observer])]
         command += ["--source", str(FIRST_OBSERVER)] if observer > FIRST_OBSERVER else []
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        steps, order = [command], self.out / f"observer-{observer}.order"
+        if approvers := sorted(self.directory.glob("approvers/*.key"))[:APPROVALS]:
+            steps = [[*command, "--propose", order]]
+            steps += [[self.binary, "order", "approve", order, "--key", key] for key in approvers]
+            steps += [[self.binary, "order", "submit", order, "--profile", self.directory / "cluster.toml"], command]
+        for step in steps:
+            subprocess.run(step, check=True, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
 
     def __enter__(self) -> "Observers":
         self.proxy.start()
