@@ -18,9 +18,6 @@ use crate::{
 /// It looks for new jobs after executing this much. Another thread can decode a block only once it has been seen.
 const ROUND_BYTES_MAX: usize = 32 << 10;
 
-/// A smaller block is not worth waking the replica for an [`Event::Applied`].
-const APPLIED_BYTES_MIN: usize = 16 << 10;
-
 /// Takes a result to the replica from any thread.
 pub type Outlet = Arc<dyn Fn(Event) + Send + Sync>;
 
@@ -157,11 +154,7 @@ impl ExecutionWorker {
         });
         if let Some(outlet) = self.outlet.clone() {
             let report = move |executed, time_state| outlet(Event::Executed(executed, time_state));
-            let (id, is_large) = (block.id(), block.bytes() >= APPLIED_BYTES_MIN);
             _ = self.ledger.apply(block, upcoming, self.supported_rules, report);
-            if let Some(outlet) = self.outlet.as_ref().filter(|_| is_large) {
-                outlet(Event::Applied(id));
-            }
         } else {
             let (sender, result) = mpsc::channel();
             let report = move |executed, time_state| _ = sender.send((executed, time_state));

@@ -62,11 +62,6 @@ impl QueuedBlock {
         self.block.id.height
     }
 
-    /// Its height and term.
-    pub fn id(&self) -> kestrel_types::BlockId {
-        self.block.id
-    }
-
     /// The size of the block.
     pub fn bytes(&self) -> usize {
         self.block.bytes.len()

@@ -29,11 +29,9 @@ const SLACK: Duration = Duration::from_millis(40);
 const OVERCOMMIT: f64 = 2.0;
 /// A follower's report is of the blocks that the leader executed up to this many heartbeats ago.
 const REPORT_AGE_HEARTBEATS: usize = 5;
-/// The leader's executor is given another block while it has no more than this many quanta to apply.
-const UNAPPLIED_QUANTA: u32 = 2;
-/// And no more than this many in all. On a busy machine a block waits for a core at each step of its hashing and
-/// of its report. If that held back the next, the rate would fall, and with it the size of a quantum.
-const HELD_QUANTA: u32 = 5;
+/// The leader's executor is given another block while it holds no more than this many quanta. It then has
+/// one to decode, one to apply and one to hash.
+const HELD_QUANTA: u32 = 2;
 /// A block takes the leader's link for at most this many quanta. On a thin link, a shorter one would be
 /// mostly votes and framing.
 const SENDING_QUANTA: u32 = 3;
@@ -131,8 +129,6 @@ pub(crate) struct Executor {
     pub(crate) rate: u64,
     /// The blocks that it has been given and has not reported.
     pub(crate) holds: RangeInclusive<Height>,
-    /// Those up to here need only hashing.
-    pub(crate) applied: Height,
 }
 
 /// What the next block may hold. The bytes may be exceeded by one batch.
@@ -251,11 +247,7 @@ impl FlowController {
         let rate = self.quorum_limit();
         let amount = |time, rate| amount_in(time, rate).max(BLOCK_TRANSFERS_MIN);
         let transfers = amount(quantum, rate.min(executor.rate));
-        let fits = |above, quanta| {
-            self.backlog(executor, above) <= amount(quantum * quanta, executor.rate)
-        };
-        let has_room = fits(executor.applied, UNAPPLIED_QUANTA)
-            && fits(Height(0), HELD_QUANTA)
+        let has_room = self.backlog(executor) <= amount(quantum * HELD_QUANTA, executor.rate)
             && self.transfers_in_flight < amount(self.trip, rate);
         let bytes = link_rate
             .map_or(usize::MAX, |rate| amount_in(quantum * SENDING_QUANTA, rate).max(1) as usize);
@@ -353,13 +345,10 @@ impl FlowController {
         (1.0 / (cost(own) + (cost(self.quorum_rate) - cost(before)).max(0.0))).round() as u64
     }
 
-    /// The transfers that the executor holds in blocks `above` a height.
-    fn backlog(&self, Executor { holds, .. }: &Executor, above: Height) -> u64 {
+    /// The transfers that the executor holds.
+    fn backlog(&self, Executor { holds, .. }: &Executor) -> u64 {
         let newest = self.in_flight.iter().rev().take_while(|block| block.height >= *holds.start());
-        newest
-            .filter(|block| block.height > above && holds.contains(&block.height))
-            .map(|block| block.transfers)
-            .sum()
+        newest.filter(|block| holds.contains(&block.height)).map(|block| block.transfers).sum()
     }
 }
 

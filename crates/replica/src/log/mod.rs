@@ -246,10 +246,6 @@ impl Log {
         }
     }
 
-    pub(crate) fn on_applied(&mut self, block: BlockId) {
-        self.chain.on_applied(block);
-    }
-
     /// When the log worker is to get what has been written. A vote needs a block and its header on
     /// disk. Execution is usually quicker than a sync, so a block waits a moment for its header, and
     /// one sync does for both.

@@ -29,8 +29,6 @@ pub(crate) struct Chain {
     bytes: usize,
     /// Given to the execution worker.
     dispatched: Height,
-    /// Known to need only hashing. It may lag behind `executed`.
-    applied: Height,
     executed: Height,
     /// Block and header are both synced.
     durable: Height,
@@ -78,7 +76,6 @@ impl Chain {
             slots: VecDeque::new(),
             bytes: 0,
             dispatched: height,
-            applied: height,
             executed: height,
             durable: height,
             offered: height,
@@ -202,11 +199,7 @@ impl Chain {
 
     /// For this replica's own flow controller.
     pub(crate) fn executor(&self) -> Executor {
-        Executor {
-            rate: self.execution.capacity(),
-            applied: self.applied,
-            holds: self.executed.next()..=self.dispatched,
-        }
+        Executor { rate: self.execution.capacity(), holds: self.executed.next()..=self.dispatched }
     }
 
     /// For the leader's.
@@ -256,13 +249,8 @@ impl Chain {
         }
         self.closing.take_if(|it| it.header.height > height);
         let undone = self.dispatched.above(height);
-        for mark in [
-            &mut self.dispatched,
-            &mut self.applied,
-            &mut self.executed,
-            &mut self.durable,
-            &mut self.offered,
-        ] {
+        for mark in [&mut self.dispatched, &mut self.executed, &mut self.durable, &mut self.offered]
+        {
             *mark = height.min(*mark);
         }
         undone
@@ -292,12 +280,6 @@ impl Chain {
     /// Whether this is the block whose result is needed next.
     pub(super) fn awaits(&self, id: BlockId) -> bool {
         id.height == self.executed.next() && id.height <= self.dispatched && self.contains(id)
-    }
-
-    pub(super) fn on_applied(&mut self, id: BlockId) {
-        if id.height <= self.dispatched && self.contains(id) {
-            self.applied = id.height;
-        }
     }
 
     pub(super) fn on_executed(&mut self, executed: Arc<Executed>, write: WriteId, now: Duration) {

@@ -35,11 +35,7 @@ fn controller(limits: Limits, change: impl FnOnce(&mut [Report])) -> FlowControl
 
 /// An executor that has been given the blocks in `holds`.
 fn executor(holds: RangeInclusive<u64>) -> Executor {
-    Executor {
-        rate: RATE,
-        applied: Height(0),
-        holds: Height(*holds.start())..=Height(*holds.end()),
-    }
+    Executor { rate: RATE, holds: Height(*holds.start())..=Height(*holds.end()) }
 }
 
 fn idle() -> Executor {
