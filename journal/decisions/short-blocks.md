@@ -46,10 +46,27 @@ The trials are in [`experiments/short-blocks`](../../experiments/short-blocks).
 Other single runs gave these figures. The best rate was 2.33 million a second, during a flood in which the others' p99 was 186 ms. References gave 261 ms, with the halved send interval.
 A million a second gave 167 ms with half on one account, and 998 ms with uniform accounts, while the host withheld 11 s of CPU time.
 
+## The slow drain after a failover
+
+We traced the controller at each heartbeat at which over 30,000 transfers were queued, with the leader killed at a million a second. All runs were on one host.
+
+| Variant | Longest wait, ms | Such heartbeats | Share limited by a straggler |
+|---|---|---|---|
+| Behind after 16 ms | 645; 393 | 85; 4 | 49%; 0 |
+| Likewise, and blocks that only await hashing count for less | 497 | 11 | 45% |
+| That, and behind after 32 ms | 408; 396 | 3; 3 | 0 |
+| Six blocks in the executor, and behind after 32 ms | 363 | 3 | 0 |
+
+The drain was slow just when the rule for stragglers fired. It holds the rate below a replica's mean rate. But with overlapping stages an executor always holds a block, so its mean is only what it is fed.
+In the slow run the leader's mean was 1.0 million, which is the load, and its capacity was 1.7 million. Short blocks had lowered that rule's threshold from as much as 24 ms to 16. Blocks of 8 ms, one of the cures below, raise it to 32.
+
+So the threshold is now at least 32 ms. That was **not timed by itself**, and the mean still understates an executor once the rule fires. It may add up to 16 ms beside a flood: the third variant gave the others 221 ms in one run, with no control on that host.
+Our first guess, the blocks that await hashing, showed no gain that these runs can separate. It is kept as `applied.patch`. No simulated scenario reproduces the slow drain yet.
+
 ## What is still wrong
 
 - **Three short blocks may be too few on a busy machine.** With the leader killed at a million a second, the p99 was 1,561 ms, and another run's longest wait was 2,769 ms. The last release's was under 500.
-  Each of three variants cured it in one run: six blocks in the executor (384), blocks of 8 ms (363), and neither room in the windows nor backoff (345). So the cause is not known.
+  Each of three variants cured it in one run: six blocks in the executor (384), blocks of 8 ms (363), and neither room in the windows nor backoff (345). The section above has the likely cause.
   Five blocks, with short slices, also carried 2.16 million and not 1.84. But four blocks put light members at 154 ms beside a simulated flood, where 150 are allowed.
   The next trial should allow more blocks only while stages overlap and blocks hold no flood.
 - **Backoff helps only members that have a queue.** Those below their fair share go on sending small batches. With Zipf's law and a batch as dear as 200 transfers, the simulator carried 20,000 a second of 60,000.

@@ -108,6 +108,15 @@ fn a_slow_minority_sets_nothing_and_a_slow_majority_sets_the_rate() {
 }
 
 #[test]
+fn short_blocks_do_not_make_a_straggler_of_a_replica_that_waited_for_a_core() {
+    for (delay, is_waited_for) in [(30 * MS, false), (40 * MS, true)] {
+        let limits = Limits { quantum: 4 * MS, ..LIMITS };
+        let controller = controller(limits, |all| all[1].capacity.queue_delay = delay);
+        assert_eq!(controller.admission(RATE, 0).rate < RATE, is_waited_for);
+    }
+}
+
+#[test]
 fn a_trip_is_that_of_the_replicas_that_keep_up() {
     assert_eq!(controller(LIMITS, |_| {}).trip, 60 * MS + SLACK);
     assert_eq!(controller(LIMITS, |all| all[1].capacity.mean_rate /= 2).trip, 80 * MS + SLACK);
