@@ -1,0 +1,64 @@
+"""A log may call a settled payment unknown only if its return was ordered in an earlier block than the payment."""
+
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from outsider.contract import pb, transfer
+from outsider.days import LedgerWithDays
+from outsider.history import Findings, History
+from outsider.model import Account, Limits
+from outsider.record import Call
+
+RULE = "R each outcome follows the rules"
+PAYER, PAYEE = 1, 2
+
+
+def returned(verdict: int, refusal: int = 0, id: str = "return") -> pb.LogEntry:
+    back = pb.Return(transfer=transfer(PAYEE, PAYER, 5), payer=PAYER, payment_id="payment", reason="AC04")
+    request = pb.Request(payment_id=id, return_payment=back)
+    return pb.LogEntry(member=PAYEE, request=request, verdict=verdict, refusal=refusal)
+
+
+PAYMENT = pb.Request(payment_id="payment", transfer=transfer(PAYER, PAYEE, 5))
+PAID = pb.LogEntry(member=PAYER, request=PAYMENT, verdict=pb.VERDICT_SETTLED)
+HELD_BACK = returned(pb.VERDICT_OVER_BOUND)
+UNKNOWN = returned(pb.VERDICT_REFUSED, pb.REFUSAL_UNKNOWN_PAYMENT)
+SETTLED = returned(pb.VERDICT_SETTLED)
+
+
+def funded() -> LedgerWithDays:
+    ledger = LedgerWithDays()
+    for member in (PAYER, PAYEE):
+        ledger.rows |= {("account", member): Account(member, "XTS", 10), ("limits", member): Limits()}
+    return ledger
+
+
+@pytest.mark.parametrize(
+    ("log", "is_true"),
+    [
+        pytest.param([[HELD_BACK], [PAID], [UNKNOWN]], True, id="paid after the search"),
+        pytest.param([[HELD_BACK], [PAID], [SETTLED]], True, id="found by a late search"),
+        pytest.param([[PAID], [UNKNOWN]], False, id="no second search"),
+        pytest.param([[PAID], [HELD_BACK], [UNKNOWN]], False, id="paid before the search"),
+        pytest.param([[HELD_BACK, PAID], [UNKNOWN]], False, id="paid in the searched block"),
+        pytest.param([[returned(pb.VERDICT_OVER_BOUND, id="other")], [PAID], [UNKNOWN]], False, id="another's search"),
+        pytest.param([[HELD_BACK], [SETTLED], [PAID]], False, id="returned before it was paid"),
+    ],
+)
+def test_a_return_that_races_its_payment(
+    log: list[list[pb.LogEntry]], is_true: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("outsider.history.LedgerWithDays", funded)
+    blocks = [pb.LogBlock(height=height, entries=entries) for height, entries in enumerate(log, 1)]
+    calls = [Call("ReadLog", 0, 0, 0, 1, 2, None, pb.ReadLogResponse(blocks=blocks))]
+    for height in range(len(log) + 1):
+        calls.append(Call("GetHeader", 0, 0, 0, 1, 2, None, SimpleNamespace(header=pb.Header(height=height))))
+    for entry in (entry for entries in log for entry in entries):
+        sent = Call("SubmitBatch", 0, 0, 0, 1, 2, pb.SubmitBatchRequest(requests=[entry.request]), None)
+        calls.append(replace(sent, member=entry.member))
+    findings = Findings()
+    History(SimpleNamespace(calls=calls), findings)
+    assert findings.tried[RULE] == 2
+    assert (RULE not in findings.broken) == is_true
