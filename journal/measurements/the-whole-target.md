@@ -48,3 +48,7 @@ Two changes came first, since the runs could not be made without them.
 | The benchmark's books keep only the accounts that were touched | over two minutes to prepare, and 14 GB | about 15 s |
 
 We considered compressing chunks with zstd. Nearly all of the benchmark's opening balances are equal, so that would have flattered every figure, and it costs processor time where that binds.
+
+## The second question
+
+With the table verifier, short blocks and cheaper offers, what do the same machines carry of the whole target, with every answer checked? And is anything lost when their power fails under load?
