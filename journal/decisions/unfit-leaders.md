@@ -85,3 +85,7 @@ On real processes at 60,000 a second, one run each on a busy machine: a leader w
 | A leader that heard only some followers named a far one | It then steps down without naming any | The last one passes |
 
 Followers still hear the old leader's queued heartbeats for up to 2.7 s after it has stepped down, and elect nobody meanwhile.
+
+`an_overload_of_all_links_moves_the_lead_once_at_most` still failed on 3 of 21 seeds, and the judgement was right: nothing became final for 16 s.
+Appends took all the room on the leader's links, so it dropped the followers' requests for missing pieces. They gave those appends up, and the repeats kept the links full.
+An answer of up to 16 KiB now needs no room. Over the 21 seeds the longest stall fell from 17.1 s to 7.6 s, and all pass. Larger answers can still be dropped.
