@@ -1,0 +1,32 @@
+# Copies that were lost in a short partition
+
+**Status:** current.
+
+**Summary:** A gateway that has heard no majority forgets who holds its copies. Otherwise a new leader counts on copies that never arrived, and a backlog drains at a quarter of the usual rate.
+
+## The problem
+
+Overload seeds 250 and 1420 did not drain in time. In both the leader is cut off for just over 100 ms, while its own gateway spreads a flood.
+Those copies were lost, but the gateway named their intended holders to the next leader. By then nobody was suspected, so followers waited the whole 250 ms before they asked for a piece.
+The fair queue scattered the pieces over the whole backlog. Blocks took 350 ms to become final and not 80, and the cluster ordered 50,000 transfers a second and not 220,000.
+
+## The options
+
+Each figure is the part of the allowed time that the drain took, with that change alone.
+
+| Change | Seed 250 | Seed 1420 |
+|---|---|---|
+| None | fails | fails |
+| No backoff in clients | fails | fails |
+| No room in a gateway's window | fails | fails |
+| Blocks of 8 ms | 0.84 | fails |
+| Blocks of at least 1,024 transfers | 1.00 | fails |
+| A follower waits only 20 ms for a gateway that has lost a copy in the last second | 0.56 | 0.64 |
+| **A gateway that hears no majority forgets its copies' holders** | 0.38 | 0.43 |
+
+We kept the last. It removes the cause, and changes nothing for a gateway that stays in touch. Its cost is that up to a second's messages are spread again after a partition or a pause.
+Our first guess was the work on [short blocks](short-blocks.md), but the defect is in the older reuse of copies.
+
+## What is still wrong
+
+A gateway that loses copies while it still hears a majority, or for too short a time to suspect anybody, goes on naming their holders. The follower's shorter wait would cover that, but would also load the leader's link when copies are only queued.
