@@ -50,6 +50,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Our own log, plainly appended to](log.md) | Our own, plainly appended to, with one frame for each sync and a witness. |
 | [Logbooks on payment ids](logbooks-on-ids.md) | Each name is sent with a number and an id, and the ledger keeps a checksum of the ids for each range of numbers. That replaces claims, bindings, marks, pledges and stars. |
 | [A long history: skip indexes, and backups as increments](long-history.md) | A tree of skip indexes over the segments, named by height. A backup is an increment by starting where the last one ended. |
+| [Copies that were lost in a short partition](lost-copies.md) | A gateway that has heard no majority forgets who holds its copies. Otherwise a new leader counts on copies that never arrived, and a backlog drains at a quarter of the usual rate. |
 | [The way out of a lost majority](lost-majority.md) | One command moves every replica to a new timeline, and the ordinary recovery round copies the best log. |
 | [Bounding the times of a leader that lies](lying-leader.md) | While a majority of the clocks agree, voters refuse blocks whose date or elapsed time has run over 90 s ahead of them, and no peer's report counts for more than they allow. |
 | [Running the tests on many seeds](many-seeds.md) | CI runs 20,000 fault seeds, a third of them through the transport, and 1,600 overloads. The timed scenarios take any seed. |
