@@ -22,7 +22,8 @@ import urllib.request
 from cluster import Cluster
 
 POSE_AS, URGENT, HELLO, WELCOME, FORWARD, INCARNATION = 2, 0, 0, 1, 3, 77
-PROOF_BYTES, NO_GENERATIONS = 64, b"\0"
+# A greeting ends with an epoch and two proofs.
+PROOF_BYTES, NO_GENERATIONS = 8 + 2 * 64, b"\0"
 
 
 def varints(*numbers):

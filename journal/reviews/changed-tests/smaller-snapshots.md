@@ -1,7 +1,11 @@
-# A test whose snapshot had become small enough to fit
+# Three tests whose fixtures no longer fitted
 
-**Status:** checked, in [the review of the verifier and block times](../review-of-the-verifier-and-times.md).
+**Status:** not yet checked by a second reader.
 
-**Summary:** An account of this fixture now takes 5 bytes in a snapshot and not 11, so the fixture has 2.2 times as many accounts, and its snapshot is as large as before.
+**Summary:** Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 
-`a_seal_whose_snapshot_does_not_fit_stops_no_replica_and_is_asked_for_again_later` had 4,900 accounts and now has 10,750. Its disk, its ballast and its assertions are the same.
+| Test | Change |
+|---|---|
+| `a_seal_whose_snapshot_does_not_fit_stops_no_replica_and_is_asked_for_again_later` | Its accounts came to take 5 bytes and not 11, so the snapshot fitted. Larger balances make them 11 again. A first attempt had 2.2 times as many accounts. A second reader passed that, but it failed, since a ledger of over 5,000 rows is not sealed at once. |
+| `large_blocks_wake_each_replicas_threads_and_give_one_result` | It also counts the threads named `stage-`, which now do the work that it watches. |
+| `tls_key_alone_issues_money.py` | The impostor reflects the greeting's epoch and both of its proofs. |

@@ -10,11 +10,13 @@ use super::*;
 fn naps(cluster: &Cluster, id: ReplicaId) -> u64 {
     let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(id).unwrap())).unwrap();
     let statuses = threads.filter_map(|it| fs::read_to_string(it.ok()?.path().join("status")).ok());
-    let naps = statuses.filter(|status| status.starts_with("Name:\tledger-")).map(|status| {
-        let mut lines = status.lines();
-        let count = lines.find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
-        count.unwrap().trim().parse::<u64>().unwrap()
-    });
+    let names = ["Name:\tledger-", "Name:\tstage-"];
+    let naps =
+        statuses.filter(|status| names.iter().any(|it| status.starts_with(it))).map(|status| {
+            let mut lines = status.lines();
+            let count = lines.find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+            count.unwrap().trim().parse::<u64>().unwrap()
+        });
     naps.sum()
 }
 

@@ -40,6 +40,10 @@ pub(crate) fn genesis() -> Ledger {
 }
 
 pub(crate) fn genesis_of(accounts: u64) -> Ledger {
+    genesis_with(accounts, Amount(1000))
+}
+
+pub(crate) fn genesis_with(accounts: u64, balance: Amount) -> Ledger {
     let member = |id| GenesisMember {
         id: MemberId(id),
         name: "Bank".into(),
@@ -49,7 +53,7 @@ pub(crate) fn genesis_of(accounts: u64) -> Ledger {
         id: AccountId(id),
         owner: MemberId(1),
         currency: Currency::EUR,
-        balance: Amount(1000),
+        balance,
     };
     let genesis = Genesis {
         cluster: CLUSTER,

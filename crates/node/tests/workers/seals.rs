@@ -170,7 +170,8 @@ fn no_block_above_the_newest_certified_seal_is_deleted_and_a_higher_floor_asks_f
 #[test]
 fn a_seal_whose_snapshot_does_not_fit_stops_no_replica_and_is_asked_for_again_later() {
     const BALLAST_BYTES: u64 = 32 << 10;
-    let genesis = || genesis_of(10_750);
+    // So few rows are sealed at once, and such balances make each take 11 bytes.
+    let genesis = || genesis_with(4900, kestrel_types::Amount(1 << 49));
     let blocks = blocks(genesis(), &[10, 46, 56]);
     let wanted_within = |rig: &mut Rig, seconds| {
         rig.events.clear();
