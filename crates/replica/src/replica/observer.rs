@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{BlockId, DateStatus, DiskState, Epoch, ReplicaId, ReplicaRole};
+use kestrel_types::{BlockId, DateStatus, DiskState, ReplicaId, ReplicaRole};
 
 use super::Replica;
 use crate::{
@@ -62,7 +62,7 @@ impl Replica {
             Screened::Foreign(Envelope { message: Message::Heartbeat(heartbeat), .. })
                 if is_synced =>
             {
-                self.follow_timeline(*heartbeat, route.epoch);
+                self.follow_timeline(*heartbeat, route);
             }
             Screened::NewIncarnation(peer) => self.on_new_incarnation(peer),
             _ => {}
@@ -117,9 +117,13 @@ impl Replica {
     }
 
     /// An observer goes where the members are served, if that timeline has kept all that it holds.
-    fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat, epoch: Epoch) {
+    fn follow_timeline(&mut self, Heartbeat { timeline, is_serving, .. }: Heartbeat, route: Route) {
+        // Observers stay in the old timeline until the new one serves, and must not draw a blank disk back.
+        let is_left_behind = !self.shell.peers.voters().contains(route.from.replica)
+            && timeline.first_term < self.shell.peers.timeline().first_term;
         // A voter's blank disk is needed before that timeline can serve, and so may a later epoch's newcomer be.
-        let is_serving = is_serving || self.is_blank() || epoch > self.epochs.newest();
+        let is_serving =
+            is_serving || self.is_blank() && !is_left_behind || route.epoch > self.epochs.newest();
         let cx = &mut self.shell.context();
         let is_later = timeline.first_term > self.log.term() || self.log.is_at_genesis();
         let is_own_served = observer::choose_source(cx).is_some();
