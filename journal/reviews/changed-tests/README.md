@@ -40,7 +40,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: since 34ee6a8](since-34ee6a8.md).
 - [Changed tests: since 47b0503](since-47b0503.md).
 - [Changed tests: since 66949ec](since-66949ec.md). No limit was loosened without a record, but one recorded change had left a scenario unable to fail.
-- [A test whose snapshot had become small enough to fit](smaller-snapshots.md). An account of this fixture now takes 5 bytes in a snapshot and not 11, so the fixture has 2.2 times as many accounts, and its snapshot is as large as before.
+- [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
