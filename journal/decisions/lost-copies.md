@@ -27,6 +27,12 @@ Each figure is the part of the allowed time that the drain took, with that chang
 We kept the last. It removes the cause, and changes nothing for a gateway that stays in touch. Its cost is that up to a second's messages are spread again after a partition or a pause.
 Our first guess was the work on [short blocks](short-blocks.md), but the defect is in the older reuse of copies.
 
+## A second cause, in the same search
+
+Seed 262 failed with or without that change. It has two cores, 900 members and slow lookups. Since a straggler's threshold had risen to 32 ms, two followers stopped serving, and their members sent everything again.
+With 16, 24 and 32 ms it took 0.74, 0.82 and over 1 of the allowed time. Seed 1555 took 0.82, 0.79 and 0.97.
+So 32 ms now holds only for executors that can do 500,000 transfers a second. That boundary was **not measured**. It lies between these simulated machines, at up to 333,000, and the real ones that needed 32 ms, at 1.7 million. The overload seeds thus do not try 32 ms.
+
 ## What is still wrong
 
 A gateway that loses copies while it still hears a majority, or for too short a time to suspect anybody, goes on naming their holders. The follower's shorter wait would cover that, but would also load the leader's link when copies are only queued.

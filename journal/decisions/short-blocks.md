@@ -60,7 +60,7 @@ We traced the controller at each heartbeat at which over 30,000 transfers were q
 The drain was slow just when the rule for stragglers fired. It holds the rate below a replica's mean rate. But with overlapping stages an executor always holds a block, so its mean is only what it is fed.
 In the slow run the leader's mean was 1.0 million, which is the load, and its capacity was 1.7 million. Short blocks had lowered that rule's threshold from as much as 24 ms to 16. Blocks of 8 ms, one of the cures below, raise it to 32.
 
-So the threshold is now at least 32 ms. That was **not timed by itself**, and the mean still understates an executor once the rule fires. It may add up to 16 ms beside a flood: the third variant gave the others 221 ms in one run, with no control on that host.
+So the threshold is now at least 32 ms, [for fast executors](lost-copies.md). That was **not timed by itself**, and the mean still understates an executor once the rule fires. It may add up to 16 ms beside a flood: the third variant gave the others 221 ms in one run, with no control on that host.
 Our first guess, the blocks that await hashing, showed no gain that these runs can separate. It is kept as `applied.patch`. No simulated scenario reproduces the slow drain yet.
 
 ## What is still wrong

@@ -47,6 +47,9 @@ const BEHIND_QUANTA: f64 = 4.0;
 /// And longer than this, since waits for a core do not shrink with the quantum. An executor that always holds a
 /// block has the mean rate that it is fed, so a false alarm keeps the rate below the load that has just passed.
 const BEHIND_MIN: Duration = Duration::from_millis(32);
+/// That holds for an executor that can do this many transfers a second. A small machine that is waited for so
+/// late may stop serving, and its members then send their backlogs again (`journal/decisions/lost-copies.md`).
+const FAST_RATE: u64 = 500_000;
 /// The rate is then set so that it works off the excess in this time. That is well over the age of a
 /// report, or the rate would swing.
 const CATCH_UP_IN: Duration = Duration::from_millis(200);
@@ -232,8 +235,9 @@ impl FlowController {
         let votes = voters().filter(|(it, _)| keeps_up(it)).map(|(_, time)| time);
         self.trip = best(quorum, votes).unwrap_or_default() + SLACK;
 
-        let behind = self.quantum().mul_f64(BEHIND_QUANTA).max(BEHIND_MIN);
+        let behind = self.quantum().mul_f64(BEHIND_QUANTA);
         let limit = |Report { replica, capacity, is_source, .. }: &Report| {
+            let behind = if capacity.rate >= FAST_RATE { behind.max(BEHIND_MIN) } else { behind };
             let excess = capacity.queue_delay.checked_sub(behind)?;
             let part = (1.0 - excess.div_duration_f64(CATCH_UP_IN)).max(CATCH_UP_RATE_MIN);
             (keeps_up(capacity) || *is_source).then(|| (*replica, scale(capacity.mean_rate, part)))
