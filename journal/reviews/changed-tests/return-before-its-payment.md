@@ -1,6 +1,6 @@
 # A return that is ordered before its payment
 
-**Status:** current. It awaits a second reader.
+**Status:** checked by a second reader. It is weaker by one case, which stays among the known issues: a return that was first ordered before its payment may be refused after it.
 
 **Summary:** The outside check's model now accepts `unknown_payment` for a return that was first ordered in an earlier block than its payment. It accepts no other such refusal.
 
