@@ -52,3 +52,27 @@ We considered compressing chunks with zstd. Nearly all of the benchmark's openin
 ## The second question
 
 With the table verifier, short blocks and cheaper offers, what do the same machines carry of the whole target, with every answer checked? And is anything lost when their power fails under load?
+
+These are single runs of `d3b28b41`, a release build, with load machines of 5 cores (7 at one site). Every operation was signed and every transfer or offer had a reference of 32 bytes.
+Each load machine replayed the whole log and compared every balance of its site's replica, which takes four to six minutes at 250 million accounts. **No answer was wrong or missing in any run.**
+
+| Accounts; members | Load | Faults | Result |
+|---|---|---|---|
+| 250 million; 10,000 | **The whole target:** offers, 1,000,000 operations a second, for 6 s | none | **Missed by far.** The 5,972,714 operations took 42 s, so 140,000 a second. The worst site's p99 was 39 s. |
+| 250 million; 10,000 | offers, 40,000 operations a second, for 100 s | one replica emptied, and later one killed | They served again after 18 and 19 s. The worst site's p99 over the whole run was 1,964 ms. |
+| 20 million; 900 | transfers, 200,000 a second, for 60 s | the leader's power fails, and later that of all seven | None of 12,000,000 was lost. After the blackout, no site waited more than 6.6 s for an answer. |
+
+Before the faults, the farthest site's median was 134 ms in the second run and 137 in the third, and the p99 of its median tenth of a second was 147 in both.
+The bare probe beside the second run had a median of 124 ms there, and a p99 of 164 over 25 s. No replica took more than 22,296 MiB.
+The disk that can lose its unsynced writes has only 8 GiB, which is why the third ledger is small.
+
+## What binds
+
+- **Members' messages, long before execution.** At 40,000 operations a second from 10,000 members, the leader's threads for members took 1.3 cores and its execution thread 0.4.
+  Most members send one operation in a batch, and each operation brings an answer and a page of a feed. The runs with 900 members on one machine hide this.
+- **The tunnels.** At the whole target a replica's tunnel was at 94% of its core. The bare probe then lost 2 to 4% of its datagrams, and its p99 was 195 to 391 ms. So these machines cannot show the target even with a perfect ledger, unless it sends far fewer packets.
+- **Our own reaction made it worse.** Clients took late answers for failures and changed gateways 12,000 times, sending everything again. Ten seconds in, under 20,000 answers a second came back.
+  Once new load had stopped, the backlog drained at over 300,000 answers a second. The send interval stays at 30 ms or less, however long the queue is.
+- **A killed gateway's 1,400 members** waited up to 4.4 s. We did not trace that.
+
+Not run: a killed or emptied replica at the whole target, and a rebuild that fetches a snapshot of this size. The emptied replica replayed the short log from the genesis each time.
