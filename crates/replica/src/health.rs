@@ -9,7 +9,7 @@ use crate::{
     context::Context,
     exits::Exits,
     log::Log,
-    message::{Cause, Wait},
+    message::{Cause, Standing, Wait},
     placement::Map,
 };
 
@@ -25,6 +25,8 @@ const BEHIND_MAX: Duration = Duration::from_millis(500);
 const CAUGHT_UP: Duration = Duration::from_millis(150);
 /// Nor should a replica be used that has known no leader for longer than an election explains.
 const LEADERLESS_MAX: Duration = Duration::from_secs(1);
+/// The longest that an election waits for a peer's recovery round.
+const ROUND_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -40,10 +42,25 @@ pub(crate) struct Health {
     led_at: Option<Duration>,
     /// How far blocks were certified at each recent heartbeat. The first should be final here.
     certified: VecDeque<(Duration, Height)>,
+    /// The peer whose recovery round an election waits for, and since when.
+    round: Option<(ReplicaId, Duration)>,
     is_draining: bool,
 }
 
 impl Health {
+    /// A peer has had to repeat its recovery round, which has ended the term.
+    pub(crate) fn await_round(&mut self, caller: ReplicaId, now: Duration) {
+        self.round = Some((caller, now));
+    }
+
+    /// Until when that round holds off an election. Its caller would have to wait for a new leader's blocks to
+    /// become final, which they may never do without its vote.
+    pub(crate) fn awaits_round_until(&self, cx: &Context<'_>) -> Duration {
+        let is_recovering = |id| cx.peers.standing(id, cx.now) == Some(Standing::Recovering);
+        let round = self.round.filter(|(caller, _)| is_recovering(*caller));
+        round.map_or(Duration::ZERO, |(_, since)| since + ROUND_WAIT_MAX)
+    }
+
     /// Runs at every heartbeat. `lateness` is how late that is.
     pub(crate) fn review(
         &mut self,

@@ -40,7 +40,7 @@ pub(crate) struct Recovery {
     /// Counts recovery rounds, so that late answers to an abandoned one are ignored.
     round: u64,
     ask_due: Duration,
-    /// The log matches the best one of the present round up to here.
+    /// The log matches the last one that it copied up to here. The next round tries to go on from there.
     copied: Height,
     /// The final height, and when that last moved.
     progress: (Height, Duration),
@@ -270,7 +270,7 @@ impl Recovery {
 
     fn on_round_begun(&mut self, cx: &mut Context<'_>) {
         self.round += 1;
-        (self.way, self.ask_due, self.copied) = (TrustedBy::RecoveryRound, cx.now, Height(0));
+        (self.way, self.ask_due) = (TrustedBy::RecoveryRound, cx.now);
         self.progress.1 = cx.now;
         cx.notice(Notice::RecoveryRound);
     }

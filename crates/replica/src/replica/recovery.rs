@@ -97,6 +97,9 @@ impl Replica {
         }
         recovery::answer(from, &step, &mut self.log, cx);
         if self.mode.voter().is_some() && self.log.term() > term {
+            if matches!(step, RecoveryRound::Raise { call: 2.., .. }) {
+                self.health.await_round(from, cx.now);
+            }
             self.mode = Mode::Syncing;
         } else if let Mode::Recovering(recovery, catch_up) = &mut self.mode
             && recovery.on_answer(from, step, &mut self.log, cx)

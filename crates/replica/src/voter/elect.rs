@@ -146,7 +146,7 @@ impl Election {
             Awaited::Outcome { term, election_vote, since, timeout }
                 if term == log.term() && election_vote.is_none_or(|it| may_win(it, log, cx)) =>
             {
-                since + timeout + cx.peers.stretch()
+                (since + timeout + cx.peers.stretch()).max(health.awaits_round_until(cx))
             }
             _ => Duration::ZERO,
         }

@@ -859,3 +859,22 @@ fn a_batch_that_relies_on_a_block_goes_to_no_leader_from_before_the_newest_certi
         assert_eq!(is_forwarded.get(), !is_deposed, "deposed: {is_deposed}");
     }
 }
+
+/// H16: the other two certify nothing, because one miscomputes. And they elect a leader sooner than the
+/// third can copy their log, since only every third piece of it arrives.
+#[test]
+fn a_rebooted_replica_becomes_trusted_between_two_that_disagree() {
+    let mut cluster = Cluster::new([Unknown, Current, Current].map(disk));
+    let wrong = |block: &mut Block| block.bytes = Block::pack(Timestamp(1), &[0; 32], &[]);
+    cluster.machines[1].alter = Some(Box::new(wrong));
+    cluster.run_with(2 * SECOND, |it| (it.route.to.replica != ReplicaId(0)).then_some(it));
+    assert!(cluster.statuses()[2].ordered > Height(0) && cluster.machines[2].history.is_empty());
+
+    let tails = std::cell::Cell::new(0);
+    cluster.run_with(10 * SECOND, |it| {
+        let is_tail = matches!(it.message, Message::RecoveryRound(RecoveryRound::Tail { .. }));
+        (!is_tail || tails.replace(tails.get() + 1) % 3 == 2).then_some(it)
+    });
+    assert!(!cluster.machines[2].history.is_empty(), "{:?}", cluster.statuses()[0].standing);
+    assert!(matches!(cluster.machines[1].halt, Some(Halt::Diverged(_))));
+}
