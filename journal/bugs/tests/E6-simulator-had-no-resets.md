@@ -30,7 +30,12 @@ We did not make the client shorten its time-out as soon as a stream opens. A gat
 
 With a client that never hangs up, 34 of `long-pause` seeds 0 to 249 failed before, and all of those still do. Runs without such a pause are unchanged.
 
-## What remains
+## Seed 1646
 
-We ran 543 other `long-pause` seeds with one archive stalled just before the pause, which ordinary runs do not do. In one, 1646, the only replica's clients made no progress for 15 s after a pause of 90 s,
-with the resets and without them. It was not traced. That seed passes without the stall.
+We ran 543 other `long-pause` seeds with one archive stalled just before the pause, which ordinary runs do not do. In one, 1646, the only replica's clients made no progress for 15 s after a pause of 90 s.
+
+It repeats at `30f4f18a`, if `hold_up_a_block` stalls replica 0's archive as long as its execution. The clients' time-outs had grown to 30 s, as above. Their connections opened at 93.44 s.
+At 93.48 s they got a response that said the replica served, but held no pong, and they sent their batches. The machine lost power at 93.505 s, before it had answered the first pings. The simulator resets no connection that has had a response.
+
+This time the client was at fault, and it still was at `14e4468f`: it used a replica on any response, but shortened its time-out only on a pong. Any response does so now. The Python client probes its connection until the first pong, and is unchanged.
+A real kernel's reset would have ended the wait sooner. The test is `a_replica_that_has_spoken_is_dialled_again_after_the_shortest_silence`.

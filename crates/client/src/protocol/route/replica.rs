@@ -231,7 +231,8 @@ impl Replica {
             detector
                 .on_silence_ended(now, (now - self.quiet_since).saturating_sub(self.round_trip()));
         }
-        self.is_reported_down = false;
+        // The handshake is over, and batches may go before the first pong has come.
+        (self.is_reported_down, self.hang_up_after) = (false, HANG_UP_MIN);
         (self.heard_at, self.quiet_since, self.second_look_at) = (now, now, None);
         self.trouble = (!serving).then_some(Trouble::NotServing);
         if serving && std::mem::take(&mut self.let_down) {
@@ -247,7 +248,7 @@ impl Replica {
         self.round_trips.push_back(now - pinged_at);
         self.surveyed = (self.surveyed + 1).min(SAMPLES);
         self.measured_at = now;
-        (self.redial_pause, self.hang_up_after) = (Duration::ZERO, HANG_UP_MIN);
+        self.redial_pause = Duration::ZERO;
     }
 
     /// The replica answered a batch, if only to turn it away.

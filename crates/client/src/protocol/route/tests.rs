@@ -342,6 +342,25 @@ fn it_connects_in_the_end_however_slow_a_crowd_makes_the_handshake() {
     panic!("every handshake was given up before it could end");
 }
 
+/// E6: the replica wakes from a long pause, says that it serves, and loses power before its first pong.
+#[test]
+fn a_replica_that_has_spoken_is_dialled_again_after_the_shortest_silence() {
+    let mut now = Instant::now();
+    let (mut replica, mut detector) = (Replica::new(now), Detector::new(now));
+    for _ in 0..90 {
+        now += Duration::from_secs(1);
+        _ = replica.tend(now, Need::Urgent, 0.5);
+    }
+    replica.opened(now);
+    replica.heard(now, true, &mut detector);
+    let hangs_up_after = (1..=30).find(|_| {
+        now += Duration::from_secs(1);
+        replica.observe(now, &mut detector);
+        replica.tend(now, Need::Urgent, 0.5) == Ok(Action::HangUp)
+    });
+    assert_eq!(hangs_up_after, Some(5));
+}
+
 #[test]
 fn it_keeps_more_replicas_only_while_reads_need_them_and_sends_as_before() {
     let mut world = World::settled();
