@@ -173,6 +173,8 @@ impl LedgerClock {
     ) {
         if !self.bounds.has_followed(ends) {
             self.bounds.follow(ends.0, blocks, self.now(clock));
+        } else if !self.bounds.may_vote(clock.raw) {
+            self.bounds.reconsider(blocks, self.now(clock));
         }
     }
 

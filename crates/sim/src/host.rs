@@ -237,6 +237,7 @@ impl World {
             Work::Resolve(kestrel_node::ResolveWork::Repeats(batch)) => {
                 self.port(replica).on_resolving(batch.call)
             }
+            Work::Replica(Event::Executed(it, _)) => self.mistimed.on_executed(&it.header),
             _ => {}
         }
         match work {

@@ -38,7 +38,7 @@ impl WallClock {
         self.set_off_by(error, rng);
     }
 
-    /// It has stood still for this long.
+    /// It has stood still for this long, or is set back by as much.
     pub(crate) fn lose(&mut self, time: Duration) {
         self.error_us -= time.as_micros() as i64;
         self.was_ever_wrong = true;

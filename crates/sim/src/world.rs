@@ -15,9 +15,9 @@ use crate::{
     links::{LinkStep, Links},
     machine::{Death, Machine},
     members::Step,
-    nemesis::{Fault, Nemesis},
+    nemesis::{Fault, Mistimed, Nemesis},
     network::Network,
-    oracle::{Answers, Chain, Lifetimes},
+    oracle::{Answers, Chain, Lifetimes, Recency},
     phases::Phase,
     process::{Process, WorkerThread},
     raw_clock::RawClock,
@@ -69,6 +69,7 @@ pub(crate) struct World {
     pub(crate) clients: Clients,
     pub(crate) real_clients: RealClients,
     pub(crate) nemesis: Nemesis,
+    pub(crate) mistimed: Mistimed,
     /// What the run was asked for.
     pub(crate) family: Option<Hardship>,
     /// What its voters suffer.
@@ -87,6 +88,7 @@ pub(crate) struct World {
     pub(crate) chain: Chain,
     pub(crate) answers: Answers,
     pub(crate) lifetimes: Lifetimes,
+    pub(crate) recency: Recency,
     /// Where each member goes on reading its feed.
     pub(crate) feed_cursors: BTreeMap<MemberId, Place>,
     pub(crate) marks: Marks,
@@ -147,6 +149,7 @@ impl World {
             clients,
             real_clients: RealClients::new(replicas),
             nemesis: Nemesis::default(),
+            mistimed: Mistimed::default(),
             family,
             hardship,
             observers: if has_observers {
@@ -165,6 +168,7 @@ impl World {
             chain: past.iter().fold(chain, |chain, past| chain.restored(&past.kept)),
             answers: Answers::default(),
             lifetimes: Lifetimes::default(),
+            recency: Recency::default(),
             feed_cursors: BTreeMap::new(),
             past,
             keys: Arc::new(keys),

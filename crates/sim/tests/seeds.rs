@@ -15,12 +15,7 @@ fn two_thousand_seeds_keep_every_promise() {
 #[test]
 #[ignore = "takes minutes; .ci/run runs it"]
 fn the_rest_of_twenty_thousand_seeds_keep_every_promise() {
-    // These are open bugs, which docs/known-issues.md lists. Exactly they must fail, and only by stalling.
-    const STALLING: [u64; 3] = [7722, 18_113, 19_476];
-    let failures = run_seeds(2000..20_000, |_| {}).failures;
-    assert_eq!(Vec::from_iter(failures.iter().map(|it| it.seed)), STALLING, "{failures:?}");
-    let only_stall = failures.iter().all(|it| it.violation.evidence.starts_with("no progress"));
-    assert!(only_stall, "{failures:?}");
+    assert_eq!(run_seeds(2000..20_000, |_| {}).failures, []);
 }
 
 #[test]

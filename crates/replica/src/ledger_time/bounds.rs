@@ -110,6 +110,19 @@ impl Bounds {
         self.due_at = self.entries.iter().skip(1).filter_map(Entry::due_at).max();
     }
 
+    /// Judges the `blocks` that it has followed again, as if they arrived now, and withdraws its objection if
+    /// they pass. The clocks that made them seem ahead may have been set back, and corrected since.
+    pub(super) fn reconsider<'a>(&mut self, blocks: impl Iterator<Item = &'a Block>, now: Now) {
+        let (Some(&first), Some(_)) = (self.entries.front(), now.date_max) else { return };
+        let mut entries = VecDeque::from([first]);
+        for (nth, block) in blocks.enumerate() {
+            entries.push_back(entries[nth].then(block, now));
+        }
+        if entries.iter().skip(1).all(|it| it.due_at().is_none()) {
+            *self = Self { entries, due_at: None };
+        }
+    }
+
     fn finalize(&mut self, header: &Header, raw: Duration) {
         let before = self.entries.front().copied().unwrap_or_default();
         let position = self.entries.iter().position(|it| it.block == header.id());

@@ -328,3 +328,24 @@ fn an_idle_leader_cuts_a_block_when_a_hold_is_due_and_once_a_minute() {
         assert!(!is_due(due_ms - 1) && is_due(due_ms + 15), "{next_expiry_us:?}");
     }
 }
+
+/// H18: a new ledger's first blocks reach the log by a recovery round, while the clocks are an hour behind.
+#[test]
+fn votes_that_wrong_clocks_have_withheld_are_given_once_the_clocks_are_right() {
+    for (ahead, gets_votes) in [(Duration::ZERO, true), (600 * SECOND, false)] {
+        let mut cluster = Cluster::with_errors(&[-HOUR_MS; 3]);
+        let bytes = Block::pack(timestamp(cluster.now + ahead), &[0; 32], &[]);
+        let block = Block { id: cluster.stamp.block, bytes };
+        let may_vote = |cluster: &mut Cluster| {
+            let (clock, voter) = (cluster.clock(0), cluster.clocks[0].as_mut().unwrap());
+            voter.follow_blocks((&Header::default(), block.id), [&block].into_iter(), clock);
+            voter.may_vote(clock)
+        };
+        assert!(!may_vote(&mut cluster));
+        cluster.run(5);
+        assert!(!may_vote(&mut cluster));
+        cluster.errors_ms.fill(0);
+        cluster.run(1);
+        assert_eq!(may_vote(&mut cluster), gets_votes, "{ahead:?}");
+    }
+}

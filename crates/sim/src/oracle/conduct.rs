@@ -124,6 +124,7 @@ impl World {
                 for block in blocks.iter() {
                     self.chain.check_final(replica, &block.executed.header)?;
                     self.process(replica).final_height = block.executed.header.height;
+                    self.recency.on_final(block.executed.header.height, self.event_queue.now());
                 }
                 self.process(replica).transfer.take_if(|stage| *stage == Transfer::Installing);
             }
@@ -299,6 +300,7 @@ impl World {
             }
             Notice::EnteredEpoch(epoch) => return self.check_entry(replica, epoch),
             Notice::EpochClosed(closed) => {
+                self.note_recency_at_handover(replica, Epoch(closed.0 + 1));
                 self.ambush_handover(replica, Epoch(closed.0 + 1));
                 return Ok(());
             }
@@ -319,6 +321,7 @@ impl World {
                     KeepsRunning,
                     "{replica} refused the times of honest leader {leader}"
                 );
+                self.mistimed.on_alarm();
                 return Ok(());
             }
             Notice::RolledBack { blocks: 30.. } => Mark::DeepRollback,
@@ -369,14 +372,7 @@ impl World {
     pub(crate) fn check_status(&mut self, status: &Status) -> Checked {
         let (replica, tuning) = (status.id, self.scenario.tuning.clone());
         self.chain.check_final(replica, &status.final_header)?;
-        if let Some(at) = status.current_at.map(|at| self.process(replica).moment_of(at)) {
-            let (has, told) = (status.final_header.height, self.answers.revealed_before(at));
-            ensure!(
-                has >= told,
-                OnlyFinal,
-                "{replica} is at {has}, and not current: {told} is out"
-            );
-        }
+        self.check_recency(status)?;
         if status.drained {
             self.marks.hit(Mark::Drained);
         }

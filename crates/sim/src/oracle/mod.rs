@@ -6,6 +6,7 @@
 //!   remember of it. [`custody`] checks that they keep the blocks that they signed.
 //! - [`answers`], [`reads`] and [`feeds`] check what clients are told, and [`retention`] when they
 //!   may be told that something is forgotten.
+//! - [`recency`] checks how current replicas claim to be.
 //! - [`time`] checks the blocks' times and the holds' lifetimes.
 
 mod answers;
@@ -20,6 +21,7 @@ mod memory;
 mod offers;
 pub(crate) mod payment_ids;
 mod reads;
+mod recency;
 mod retention;
 mod returns;
 mod time;
@@ -30,4 +32,5 @@ pub(crate) use conduct::Word;
 pub(crate) use custody::Custody;
 pub(crate) use memory::Unexecuted;
 pub(crate) use reads::Sighting;
+pub(crate) use recency::Recency;
 pub(crate) use time::Lifetimes;
