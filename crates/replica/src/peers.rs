@@ -275,6 +275,9 @@ impl Peers {
             Message::Vote(_) | Message::Raft(_) => {
                 heartbeat.is_some_and(|it| self.is_newest(from, it))
             }
+            // Batches count towards no majority. And a process that has just taken a generation, as all do in
+            // a new epoch, seems replaced whenever that news overtakes its own heartbeat.
+            Message::Forward(_) | Message::Relay(_) | Message::Copy { .. } => true,
             _ => heartbeat.is_none_or(|it| !self.is_replaced(from, it)),
         }
     }
