@@ -46,6 +46,9 @@ enum Command {
         /// The order, or several copies of it that different approvers have signed.
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// Send an order that drops a released replica although the voters lack some of the history.
+        #[arg(long)]
+        accept_missing: bool,
     },
 }
 
@@ -72,8 +75,8 @@ pub(super) async fn run(Args { command, connection }: Args, json: bool) -> Resul
             show(json, &order.to_json(), order.in_words())
         }
         Command::Approve { file } => approve(&file, &connection.named_key()?, json),
-        Command::Submit { files } => {
-            submit(&files, &connection.open(MemberId::OPERATOR, json)?).await
+        Command::Submit { files, accept_missing } => {
+            submit(&files, accept_missing, &connection.open(MemberId::OPERATOR, json)?).await
         }
     }
 }
@@ -112,7 +115,7 @@ fn confirm(order: &str) -> Result<()> {
     Ok(())
 }
 
-async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
+async fn submit(paths: &[PathBuf], accept_missing: bool, session: &Session) -> Result<ExitCode> {
     let mut file = OrderFile::read(&paths[0])?;
     let message = file.order().message();
     for path in &paths[1..] {
@@ -156,7 +159,9 @@ async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
             if let Operation::Admin(admin) = operation
                 && let Admin::SetRoster { roster } = &**admin
             {
-                super::roster::await_ready(session, roster).await.context("nothing was sent")?;
+                super::roster::await_ready(session, roster, accept_missing)
+                    .await
+                    .context("nothing was sent")?;
             }
         }
         session.catch_signals().context("nothing was sent")?;

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, str::FromStr,
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use futures_util::future::join_all;
+use kestrel_client::Profile;
 use kestrel_server::name_replicas;
 use kestrel_types::{
     Epoch, PublicKey, ReplicaId, ReplicaKey, ReplicaMap, ReplicaRole, Roster, RosterEntry,
@@ -136,8 +137,7 @@ impl Current {
     }
 
     fn is_released(&self, id: ReplicaId) -> bool {
-        self.roster.observers().contains(id)
-            && self.roster.key(id).is_some_and(|key| self.profile.keys().has_voted(id, key))
+        is_released(&self.profile, &self.roster, id)
     }
 }
 
@@ -201,13 +201,16 @@ fn list(ids: impl Iterator<Item = ReplicaId>) -> String {
 
 impl Change {
     async fn prepare(&self, current: &Current) -> Result<Wanted> {
-        let before = current.whole_roster();
+        let (Current { session, profile, .. }, before) = (current, current.whole_roster());
         let mut roster = self.apply(current, before.clone())?;
         let keys = |roster: &Roster| roster.voters().map(|id| roster.replicas[id].key.clone());
         let (subject, closes) =
             (("voters", list(roster.voters().iter())), keys(&roster) != keys(&before));
         let obstacles = async || {
-            let mut obstacles = Vec::from_iter(self.lacking_history(current).await);
+            let mut obstacles = Vec::new();
+            if !self.accept_missing {
+                obstacles.extend(lacking_history(session, profile, &current.roster, &roster).await);
+            }
             if closes {
                 let ready = ready(&current.session).await?;
                 obstacles.extend(unready(&before, &roster, &ready, &self.without));
@@ -226,7 +229,11 @@ impl Change {
         } else if roster.epoch == Epoch::FIRST {
             before.voters().iter().for_each(|id| _ = roster.replicas.remove(id));
         }
-        Ok(Wanted { roster, dropped: self.drop.clone(), subject, next: self.next_steps() })
+        // A replica that an order has dropped meanwhile has passed none of these checks.
+        let is_unchecked = self.drop.iter().any(|id| before.replicas.get(*id).is_none());
+        let may_erase =
+            !is_unchecked || self.accept_missing || have_whole_history(session, profile).await;
+        Ok(Wanted { roster, dropped: self.drop.clone(), subject, next: self.next_steps(may_erase) })
     }
 
     /// Makes each change that has not been made yet.
@@ -300,31 +307,7 @@ impl Change {
         })
     }
 
-    /// Why a released replica cannot be dropped yet.
-    async fn lacking_history(&self, current: &Current) -> Option<String> {
-        let released =
-            Vec::from_iter(self.drop.iter().copied().filter(|id| current.is_released(*id)));
-        if released.is_empty() || self.accept_missing {
-            return None;
-        }
-        let ask = async |id| {
-            timeout(ANSWER_MAX, current.session.client.pinned(id).has_whole_history())
-                .await
-                .ok()?
-                .ok()
-        };
-        let voters = current.profile.voters().ids();
-        let answers = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
-        (answers.len() < voters.quorum() || answers.contains(&false)).then(|| {
-            format!(
-                "the voters may still need the history of {}: wait until `kestrel status` says that \
-                 it may be erased. If that history is lost for good, add --accept-missing",
-                name_replicas(&released)
-            )
-        })
-    }
-
-    fn next_steps(&self) -> String {
+    fn next_steps(&self, may_erase: bool) -> String {
         let steps = [
             (true, "give every member, and whoever checks receipts, the new profile"),
             (
@@ -332,8 +315,13 @@ impl Change {
                 "keep each released replica running until `kestrel status` says that it may be erased",
             ),
             (
-                !self.drop.is_empty(),
+                !self.drop.is_empty() && may_erase,
                 "stop each dropped replica, erase its disk and destroy its key",
+            ),
+            (
+                !may_erase,
+                "stop each dropped replica and destroy its key, but keep its disk until `kestrel status` \
+                 shows that the voters lack no history",
             ),
             (
                 !self.rotate.is_empty(),
@@ -380,15 +368,62 @@ fn unready(
     obstacles
 }
 
-/// Waits until an approved roster would not be refused as unready, since that would use its order up.
-pub(super) async fn await_ready(session: &Session, next: &Roster) -> Result<()> {
+/// Waits until an approved roster would lose no history, and would not be refused as unready, since that
+/// would use its order up. Both held when it was proposed, but that may be days ago.
+pub(super) async fn await_ready(
+    session: &Session,
+    next: &Roster,
+    accept_missing: bool,
+) -> Result<()> {
     let (profile, before) = fetch(session).await?;
-    if next.epoch.0.checked_sub(1) != Some(before.epoch.0) {
+    if next.previous != before.previous {
         return Ok(());
     }
     let (keys, all) = (profile.keys(), Vec::from_iter(next.voters().iter()));
-    let obstacles = async || Ok(unready(keys.roster(), next, &ready(session).await?, &all));
+    let obstacles = async || {
+        let mut obstacles = Vec::new();
+        if !accept_missing {
+            obstacles.extend(lacking_history(session, &profile, &before, next).await);
+        }
+        if next.epoch > before.epoch {
+            obstacles.extend(unready(keys.roster(), next, &ready(session).await?, &all));
+        }
+        Ok(obstacles)
+    };
     wait_out(TIMEOUT_S, obstacles).await
+}
+
+fn is_released(profile: &Profile, roster: &Roster, id: ReplicaId) -> bool {
+    roster.observers().contains(id)
+        && roster.key(id).is_some_and(|key| profile.keys().has_voted(id, key))
+}
+
+/// Why the released replicas that `next` leaves out cannot be dropped yet.
+async fn lacking_history(
+    session: &Session,
+    profile: &Profile,
+    before: &Roster,
+    next: &Roster,
+) -> Option<String> {
+    let dropped = before.observers().iter().filter(|id| next.replicas.get(*id).is_none());
+    let released = Vec::from_iter(dropped.filter(|id| is_released(profile, before, *id)));
+    (!released.is_empty() && !have_whole_history(session, profile).await).then(|| {
+        format!(
+            "the voters may still need the history of {}: wait until `kestrel status` says that \
+             it may be erased. If that history is lost for good, add --accept-missing",
+            name_replicas(&released)
+        )
+    })
+}
+
+/// Whether a majority of the voters answer, and none of those lacks a block.
+async fn have_whole_history(session: &Session, profile: &Profile) -> bool {
+    let ask = async |id| {
+        timeout(ANSWER_MAX, session.client.pinned(id).has_whole_history()).await.ok()?.ok()
+    };
+    let voters = profile.voters().ids();
+    let answers = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
+    answers.len() >= voters.quorum() && !answers.contains(&false)
 }
 
 async fn wait_out(seconds: u32, obstacles: impl AsyncFn() -> Result<Vec<String>>) -> Result<()> {

@@ -64,8 +64,7 @@ impl Replicas {
     /// Closes every replica to all but one key of the operator's.
     pub(super) async fn close(&self, layout: &Layout, key: Option<&Path>) -> Result<()> {
         let key = operator_key(layout, key)?.identity.key;
-        let closed = self.set_closed(layout, Some(key)).await;
-        closed.context("these replicas may still be open to members, so nothing was recovered")
+        self.set_closed(layout, Some(key)).await
     }
 
     async fn set_closed(&self, layout: &Layout, only_key: Option<KeyId>) -> Result<()> {

@@ -27,7 +27,7 @@ use kestrel_api::pb;
 use kestrel_client::{Profile, recover_replica, refresh_profile};
 use kestrel_types::{
     BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
-    SigningKey, Term, Timeline, quorum,
+    SigningKey, Term, Timeline, Verifier, quorum,
 };
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
@@ -50,6 +50,12 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica whose log has not grown for this long is no longer copying one.
 const STANDSTILL: Duration = Duration::from_secs(1);
+
+const VOTERS_CHANGED: &str = "\n\nThe best log ended in a change of the voters, which has now taken effect. \
+    The new voters are closed too, but were open to members for a moment. After `kestrel open`, run that \
+    `kestrel roster change` again, to update the profile.";
+const UNCLOSED: &str = "the ledger is recovered. But if its best log ended in a change of the voters, the new \
+    ones may be open to members";
 
 #[derive(clap::Args)]
 #[command(
@@ -92,7 +98,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     {
         return Ok(proposed);
     }
-    let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
+    let find_voters = || Replicas::of(&layout, &args.warrant, args.key.as_deref());
+    let mut replicas = find_voters().await?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
     if let Some(confirmed) = args.continue_from
@@ -102,7 +109,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         let uncertified =
             replicas.uncertified(&disks, disk_of(&disks, best), &args.revoked).await?;
         ensure_choice(disk_of(&disks, best), &uncertified, &args, "nothing was changed")?;
-        replicas.close(&layout, args.key.as_deref()).await?;
+        let closed = replicas.close(&layout, args.key.as_deref()).await;
+        closed.context("these replicas may still be open to members, so nothing was recovered")?;
         disks = replicas.inspect_at_rest(deadline).await?;
     }
     let (table, mut summary) =
@@ -146,6 +154,13 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                 Entry::Made => {
                     replicas.note_timeline(&layout, &order.timeline)?;
                     summary["recovered"] = true.into();
+                    // The best log may have ended in a change of the voters, which is final now.
+                    let next = find_voters().await.context(UNCLOSED)?;
+                    if next.keys.ids() != replicas.keys.ids() {
+                        next.close(&layout, args.key.as_deref()).await.context(UNCLOSED)?;
+                        text += VOTERS_CHANGED;
+                        replicas = next;
+                    }
                     text
                 }
                 Entry::Needless(disks) => nothing_to_recover(&replicas, &disks, &layout)?,
@@ -337,7 +352,8 @@ impl Replicas {
                 is_told[disk.replica] = disk.timeline == *timeline;
             }
             let told = is_told.values().filter(|it| **it).count();
-            if told == disks.len() && serving >= quorum(disks.len()) {
+            let has_handed_over = entered().any(|it| it.final_epoch > self.profile.keys().epoch());
+            if told == disks.len() && serving >= quorum(disks.len()) || has_handed_over {
                 return Ok(Entry::Made);
             }
             // A replica that has started again may be on another disk than the one that was shown. One
@@ -416,6 +432,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
             height: Height(status.certified),
         },
         final_term: header.term,
+        final_epoch: header.epoch,
         final_height: header.height,
         final_time: header.time,
         history_missing_blocks: response.history_missing_blocks,

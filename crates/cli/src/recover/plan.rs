@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_server::name_replicas;
 use kestrel_types::{
-    BlockId, ClusterId, Height, Incarnation, ReplicaId, Term, Timeline, Timestamp, quorum,
+    BlockId, ClusterId, Epoch, Height, Incarnation, ReplicaId, Term, Timeline, Timestamp, quorum,
 };
 
 /// One replica's account of its disk.
@@ -27,6 +27,7 @@ pub(super) struct Disk {
     pub(super) disputed: Option<Height>,
     pub(super) certified: BlockId,
     pub(super) final_term: Term,
+    pub(super) final_epoch: Epoch,
     pub(super) final_height: Height,
     pub(super) final_time: Timestamp,
     pub(super) history_missing_blocks: u64,

@@ -1,7 +1,7 @@
 //! `kestrel roster`, as `docs/roster.md` describes it.
 
 use kestrel_lab::cluster::{Genesis, Ports};
-use kestrel_types::{Epoch, Invalid, Policy, Seq, Unproven};
+use kestrel_types::{Admin, Epoch, Invalid, Policy, ReplicaRole, Request, Roster, Seq, Unproven};
 
 use super::*;
 
@@ -302,6 +302,139 @@ async fn an_observers_disk_is_enough_to_recover_from() -> Result<()> {
     lost_majority::restart(&cluster).await?;
     assert!(lost_majority::recover(&cluster, "")?.1.contains("8  lost"), "the copy earns no trust");
     lost_majority::recover_as_advised(&cluster).await?;
+    paid += pay_a_while(&cluster).await?;
+    assert_nothing_lost(&cluster, paid).await
+}
+
+async fn propose(cluster: &Cluster, words: &str) -> Result<()> {
+    let order = cluster.dir().join("order.json");
+    change(cluster, &format!("{words} --propose {}", order.display())).await?;
+    for approver in [1, 2] {
+        run(cluster, &format!("order approve order.json --key approvers/approver-{approver}.key"))?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_order_does_not_drop_the_last_copy_of_some_history() -> Result<()> {
+    let policy = Policy { requires_signatures: true, approvals: 2 };
+    let spec = Spec { is_unlimited: true, policy, ..spec(5) };
+    let cluster = Cluster::launch(spec.set("storage.snapshot_interval_blocks=20")).await?;
+    let released = ReplicaId(0);
+    floor::fill_a_segment(&cluster, 1).await?;
+    propose(&cluster, "--release 0,1").await?;
+    run(&cluster, "order submit order.json --deadline-ms 120000")?;
+    sh(&cluster.dir(), "rm order.json")?;
+    change(&cluster, "--release 0,1").await?;
+    pay_a_while(&cluster).await?;
+    propose(&cluster, "--drop 0").await?;
+
+    [released, ReplicaId(1)].into_iter().for_each(|id| cluster.kill(id));
+    cluster.ids().for_each(|id| cluster.kill(id));
+    cluster.ids().try_for_each(|id| sh(&cluster.data_dir(id), "rm history-0000000000.*"))?;
+    cluster.start_all()?;
+    status_says(&cluster, "the voters may still need its history. Start it again").await;
+    let submit = || {
+        kestrel(
+            &cluster.dir(),
+            "order submit order.json --profile cluster.toml --deadline-ms 120000",
+        )
+    };
+    let refusal = text(&submit()?);
+    assert!(refusal.contains("may still need the history of replica 0"), "{refusal}");
+
+    cluster.start(released)?;
+    status_says(&cluster, "erased: run `kestrel roster change --drop 0`").await;
+    let is_replaceable = || async {
+        cluster.admin_get(released, "/replaceable").await.ok().filter(|it| it.0 == 200)
+    };
+    eventually(is_replaceable).await.expect("the released voter says so too");
+    let submitted = submit()?;
+    assert!(submitted.status.success(), "{}", text(&submitted));
+    Ok(())
+}
+
+/// Voters 0, 1 and 2 and observers 7 and 8, whose disks can be jammed, and what they have paid.
+#[cfg(target_os = "linux")]
+async fn cluster_before_a_change() -> Result<(Cluster, i64)> {
+    let mut cluster = launch(3).await?;
+    add(&mut cluster, 2).await?;
+    cluster.wire_power()?;
+    restart_in_turn(&cluster, cluster.ids().chain(cluster.observers())).await?;
+    let paid = pay_a_while(&cluster).await?;
+    cluster.ready().await?;
+    Ok((cluster, paid))
+}
+
+/// Asks that the observers replace these voters, and does not wait for the answer.
+#[cfg(target_os = "linux")]
+fn begin_change(cluster: &Cluster, [one, other]: [ReplicaId; 2]) -> Result<tokio::process::Child> {
+    let words = format!(
+        "roster change --promote 7,8 --release {one},{other} --client 9 --seq 1 --profile cluster.toml --deadline-ms 120000"
+    );
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    Ok(command.current_dir(cluster.dir()).args(words.split(' ')).kill_on_drop(true).spawn()?)
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn new_voters_that_lose_their_disks_before_their_first_block_are_recovered() -> Result<()> {
+    let ((cluster, mut paid), newcomers) =
+        (cluster_before_a_change().await?, [7, 8].map(ReplicaId));
+    newcomers.iter().try_for_each(|id| cluster.jam_disk(*id))?;
+    let command = begin_change(&cluster, [0, 1].map(ReplicaId))?;
+    let has_entered = || async {
+        let (_, status) = cluster.admin_get(ReplicaId(2), "/status").await.ok()?;
+        Some(serde_json::from_str::<Value>(&status).ok()?).filter(|it| it["replica"]["epoch"] == 1)
+    };
+    eventually(has_entered).await.expect("the old voters hand over");
+    drop(command);
+    for id in newcomers {
+        cluster.cut_power(id, |_| 0)?;
+        cluster.wipe(id)?;
+        cluster.start(id)?;
+    }
+    status_says(&cluster, "kestrel recover").await;
+    lost_majority::recover_as_advised(&cluster).await?;
+    change(&cluster, "--promote 7,8 --release 0,1").await?;
+    paid += pay_a_while(&cluster).await?;
+    assert_nothing_lost(&cluster, paid).await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_completes_a_change_that_only_the_last_disk_holds() -> Result<()> {
+    let (cluster, mut paid) = cluster_before_a_change().await?;
+    let leader = cluster.leader().await?;
+    let lost = [1, 2].map(|nth| ReplicaId((leader.0 + nth) % 3));
+    let operator = cluster.client(MemberId::OPERATOR)?.pinned(leader);
+    let mut roster = Roster { epoch: Epoch(1), ..operator.next_roster().await? };
+    for (id, founder) in cluster.profile().keys().roster().replicas.iter() {
+        roster.replicas.insert(id, founder.clone());
+    }
+    for (id, entry) in roster.replicas.iter_mut() {
+        entry.role = if lost.contains(&id) { ReplicaRole::Observer } else { ReplicaRole::Voter };
+    }
+    lost.iter().try_for_each(|id| cluster.jam_disk(*id))?;
+    let request =
+        [Request { seq: Seq(1), operation: Operation::Admin(Admin::SetRoster { roster }.into()) }];
+    let line = cluster.direct(leader, &cluster.key(MemberId::OPERATOR)?)?;
+    tokio::select! {
+        answer = line.submit(9, &request) => panic!("{answer:?} without a majority"),
+        ordered = cluster.status_until(leader, |it| it.replica.durable > it.replica.final_height()) => ordered?,
+    };
+    lost.iter().try_for_each(|id| cluster.cut_power(*id, |_| 0).map(drop))?;
+    lost_majority::lose_disks(&cluster, &lost).await?;
+
+    let (_, said) = lost_majority::recover(&cluster, "")?;
+    let advised = said.trim_end().rsplit_once("kestrel recover --dir .").expect("it advises").1;
+    let (is_done, said) = lost_majority::recover(&cluster, advised)?;
+    assert!(is_done && said.contains("a change of the voters"), "{said}\n{}", cluster.logs());
+    for id in cluster.observers() {
+        assert!(cluster.admin_get(id, "/readyz").await?.1.contains("closed to members"));
+    }
+    cluster.open().await?;
+    change(&cluster, &format!("--promote 7,8 --release {},{}", lost[0], lost[1])).await?;
     paid += pay_a_while(&cluster).await?;
     assert_nothing_lost(&cluster, paid).await
 }

@@ -138,6 +138,7 @@ impl Cluster {
     /// become slower.
     pub fn wire_power(&self) -> Result<()> {
         self.ids()
+            .chain(self.observers().filter(|id| !self.ids().any(|it| it == *id)))
             .map(|id| self.machine(id))
             .try_for_each(|it| Machine::new(it.home, it.disk).map(drop))
     }

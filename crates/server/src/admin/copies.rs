@@ -10,7 +10,8 @@ use kestrel_types::{Height, ReplicaId};
 
 use crate::{ObserverReport, Report, Reports};
 
-pub(super) struct Copies<'a>(pub(super) &'a Reports);
+/// The reports of the voters, and those of the observers.
+pub(super) struct Copies<'a>(pub(super) &'a Reports, pub(super) &'a [ObserverReport]);
 
 /// Only a replica that is trusted and has caught up knows all that it lacks.
 fn is_current(report: &Report) -> bool {
@@ -46,9 +47,14 @@ impl Copies<'_> {
         self.0.values().flatten()
     }
 
-    /// Whether it has a gap that a peer can fill. A gap is filled from its top.
+    fn released(&self) -> impl Iterator<Item = &Option<Report>> {
+        self.1.iter().filter(|it| it.is_released).map(|it| &it.report)
+    }
+
+    /// Whether it has a gap that a voter, present or released, can fill. A gap is filled from its top.
     pub(super) fn is_copying(&self, report: &Report) -> bool {
-        report.history_gaps.iter().any(|gap| self.reached().any(|peer| holds(peer, *gap.end())))
+        let sources = || self.reached().chain(self.released().flatten());
+        report.history_gaps.iter().any(|gap| sources().any(|peer| holds(peer, *gap.end())))
     }
 
     /// Those that durably hold all that they can get. Blocks that are unreadable or not yet synced count as
@@ -88,10 +94,9 @@ impl Copies<'_> {
     }
 
     /// The blocks that every voter, present or released, says it lacks. While one is silent or catching up, none counts as lost.
-    pub(super) fn lost(&self, observers: &[ObserverReport]) -> Vec<RangeInclusive<Height>> {
+    pub(super) fn lost(&self) -> Vec<RangeInclusive<Height>> {
         let mut lost = vec![Height(1)..=Height(u64::MAX)];
-        let released = observers.iter().filter(|it| it.is_released).map(|it| &it.report);
-        for report in self.0.values().chain(released) {
+        for report in self.0.values().chain(self.released()) {
             let Some(report) = report.as_ref().filter(|it| is_current(it)) else {
                 return Vec::new();
             };

@@ -220,7 +220,7 @@ impl Gauges {
         page.gauge("history_missing_blocks", "Blocks still to be filled in from peers.", missing)?;
         let reports = self.dispatcher.peers.reports();
         let observers = self.dispatcher.peers.observer_reports();
-        let lost = count(&Copies(&reports).lost(&observers)) as f64;
+        let lost = count(&Copies(&reports, &observers).lost()) as f64;
         page.gauge("history_lost_blocks", "Retained blocks that no replica holds.", lost)?;
         page.gauge("history_floor", "The first retained height.", history.oldest.0 as f64)?;
         let filters = self.history.id_filter_bytes() as f64;

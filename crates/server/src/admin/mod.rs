@@ -315,7 +315,8 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
                 return (StatusCode::SERVICE_UNAVAILABLE, why_not);
             }
             if status.role == ReplicaRole::Voter
-                && Copies(&admin.reports()).must_wait_for(status.id)
+                && Copies(&admin.reports(), &admin.dispatcher.peers.observer_reports())
+                    .must_wait_for(status.id)
             {
                 return (
                     StatusCode::SERVICE_UNAVAILABLE,
@@ -340,9 +341,15 @@ async fn readiness(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str
 }
 
 async fn replaceable(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
-    if admin.status().role == ReplicaRole::Observer {
+    if admin.gateway.identity().is_released()
+        && !Copies(&admin.reports(), &[]).is_needless(Some(&admin.report(None)))
+    {
+        (StatusCode::SERVICE_UNAVAILABLE, "the voters may still need this disk's history\n")
+    } else if admin.status().role == ReplicaRole::Observer {
         (StatusCode::OK, "no promise rests on an observer's disk\n")
-    } else if Copies(&admin.reports()).is_replaceable(admin.status().id) {
+    } else if Copies(&admin.reports(), &admin.dispatcher.peers.observer_reports())
+        .is_replaceable(admin.status().id)
+    {
         (StatusCode::OK, "a majority holds the whole history without this disk\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "too few other replicas hold the whole history\n")

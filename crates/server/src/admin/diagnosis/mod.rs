@@ -65,12 +65,12 @@ pub struct Diagnosis {
     pub lost_blocks: u64,
 }
 
-struct Cluster<'a>(&'a Reports);
+struct Cluster<'a>(&'a Reports, &'a [ObserverReport]);
 
 impl Diagnosis {
     /// That of a cluster whose voters and observers have given these reports.
     pub fn of(reports: &Reports, observers: &[ObserverReport]) -> Self {
-        let cluster = Cluster(reports);
+        let cluster = Cluster(reports, observers);
         if cluster.is_new() {
             return cluster.awaiting_bootstrap();
         }
@@ -105,9 +105,9 @@ impl Diagnosis {
         diagnosis.note_closed(&cluster);
         diagnosis.note_forgers(&cluster);
         diagnosis.note_room(&cluster);
-        diagnosis.note_history(&Copies(reports), observers);
+        diagnosis.note_history(&Copies(reports, observers));
         diagnosis.note_date(&cluster, leaders.last().copied());
-        diagnosis.note_observers(&Copies(reports), observers);
+        diagnosis.note_observers(&Copies(reports, observers), observers);
         diagnosis
     }
 
@@ -500,7 +500,7 @@ impl Cluster<'_> {
             Standing::Active if durable_wait_ms > SLOW_MS => {
                 format!("takes {durable_wait_ms:.0} ms to sync a block. Is its disk failing?")
             }
-            Standing::Active if history_missing_blocks > 0 => storage::describe_gaps(&Copies(self.0), report),
+            Standing::Active if history_missing_blocks > 0 => storage::describe_gaps(&Copies(self.0, self.1), report),
 Standing::Active if !report.serving => {
                 "votes, but serves no members: it is out of touch, behind or stuck.".into()
             }

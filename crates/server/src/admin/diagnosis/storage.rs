@@ -4,7 +4,7 @@ use kestrel_replica::Room;
 
 use super::{Cluster, Diagnosis, Health, name_replicas};
 use crate::{
-    ObserverReport, Report,
+    Report,
     admin::copies::{Copies, count},
 };
 
@@ -12,10 +12,10 @@ const MAKE_ROOM: &str = "Have `kestrel archive` raise the floor, or enlarge the 
                          `kestrel floor raise` deletes history that no archive holds.";
 
 impl Diagnosis {
-    pub(super) fn note_history(&mut self, copies: &Copies<'_>, observers: &[ObserverReport]) {
+    pub(super) fn note_history(&mut self, copies: &Copies<'_>) {
         let ids = copies.0.ids().iter();
         self.replaceable = ids.filter(|id| copies.is_replaceable(*id)).collect();
-        let lost = copies.lost(observers);
+        let lost = copies.lost();
         self.lost_blocks = count(&lost);
         let Some(last) = lost.last() else { return };
         let ranges =

@@ -203,7 +203,7 @@ fn a_disk_may_be_replaced_only_while_a_majority_of_the_others_holds_all_that_the
             }
         }
         let names = |ids: &[ReplicaId]| String::from_iter(ids.iter().map(ToString::to_string));
-        let waiting = Cluster(&reports).those(|it| Copies(&reports).must_wait_for(it.id));
+        let waiting = Cluster(&reports, &[]).those(|it| Copies(&reports, &[]).must_wait_for(it.id));
         let diagnosis = Diagnosis::of(&reports, &[]);
         assert_eq!(
             (&*names(&diagnosis.replaceable), &*names(&waiting), diagnosis.lost_blocks),
@@ -258,6 +258,24 @@ fn a_released_voter_is_kept_unless_it_surely_lacks_what_the_voters_lack() {
         ("it is catching up", first(cluster("C")), false),
         ("it has some between merged gaps", first(lacking("F", 60)), false),
     ] {
-        assert_eq!(Copies(&voters).is_needless(Some(&released)), is_needless, "{case}");
+        assert_eq!(Copies(&voters, &[]).is_needless(Some(&released)), is_needless, "{case}");
+    }
+}
+
+#[test]
+fn voters_are_copying_the_history_that_only_a_released_voter_holds() {
+    let mut voters = cluster("LFF");
+    for report in voters.iter_mut().filter_map(|(_, it)| it.as_mut()) {
+        report.history_missing_blocks = 100;
+        report.history_gaps = vec![Height(501)..=Height(600)];
+    }
+    // Voters ask no other observer.
+    for (is_released, says) in [(true, "is still copying"), (false, "no replica in reach")] {
+        let report = cluster("F")[ReplicaId(0)].clone();
+        let other =
+            ObserverReport { id: ReplicaId(7), address: "there".into(), is_released, report };
+        let Diagnosis { advice, replaceable, erasable, .. } = Diagnosis::of(&voters, &[other]);
+        assert_eq!(advice.iter().filter(|it| it.contains(says)).count(), 3, "{advice:?}");
+        assert_eq!((replaceable.is_empty(), erasable), (is_released, Vec::new()));
     }
 }
