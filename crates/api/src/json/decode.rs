@@ -14,7 +14,10 @@ use serde::de::{
 };
 use serde_json::Value;
 
-use super::layout::{Field, Layout, Shape};
+use super::{
+    gives_an_id,
+    layout::{Field, Layout, Shape},
+};
 
 /// JSON that is not the form of the expected message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]
@@ -128,9 +131,8 @@ impl<'de> Visitor<'de> for Object<'_> {
         let fields = || (0..).zip(&layout.0).map(|(nth, field)| (field, given & 1 << nth != 0));
         // Half a number is an error, even beside a payment id.
         let has_only_an_id = || {
-            fields().any(|(it, is_given)| {
-                is_given && matches!(&*it.name, "payment_id" | "accept" | "reject")
-            }) && !fields().any(|(it, is_given)| is_given && it.is_replaced_by_id)
+            fields().any(|(it, is_given)| is_given && gives_an_id(&it.name))
+                && !fields().any(|(it, is_given)| is_given && it.is_replaced_by_id)
         };
         let is_needed = |it: &Field| it.is_required && !(it.is_replaced_by_id && has_only_an_id());
         if let Some((missing, _)) = fields().find(|(it, is_given)| !is_given && is_needed(it)) {

@@ -59,6 +59,11 @@ fn is_replaced_by_id(field: &FieldDescriptor) -> bool {
     )
 }
 
+/// Whether a request that has the field of this name is named by a payment id, its own or an offer's.
+fn gives_an_id(field: &str) -> bool {
+    matches!(field, "payment_id" | "accept" | "reject")
+}
+
 /// The fields of which a message holds exactly one.
 fn alternatives(message: &MessageDescriptor) -> Vec<FieldDescriptor> {
     let oneof = message.oneofs().find(|oneof| !oneof.is_synthetic());

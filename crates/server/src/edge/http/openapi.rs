@@ -1,7 +1,7 @@
 //! The OpenAPI 3.1 document, made from the table of endpoints and the contract's comments.
 
 use axum::http::Method;
-use kestrel_api::json::schema::{Schemas, call_description};
+use kestrel_api::json::schema::{Direction, Schemas, call_description};
 use serde_json::{Value, json};
 
 use super::{Endpoint, Rejection, csv, input::Parameter, problem};
@@ -12,7 +12,9 @@ const DESCRIPTION: &str = "Kestrel's API over HTTP. Each operation means the sam
     A transfer that breaks a rule of the ledger is *refused*. That is a final answer with a place in \
     the log, and comes with status 200. Any other status is a failure of the call. After 429 or 503 \
     the outcome is unknown: send the same again, under the same client and sequence number, here \
-    or to another replica.";
+    or to another replica.\n\n\
+    A later release may add fields to any answer, and values to any `x-extensible-enum`. A request \
+    may have only the fields that are listed.";
 
 /// Each status of failure, and whether only a POST can end so.
 const FAILURES: &[(&str, bool, &str)] = &[
@@ -38,7 +40,8 @@ const FAILURES: &[(&str, bool, &str)] = &[
 ];
 
 pub(super) fn document(endpoints: &[Endpoint]) -> Value {
-    let (mut schemas, mut paths, mut failures) = (Schemas::default(), json!({}), json!({}));
+    let bodies = endpoints.iter().filter(|it| it.method == Method::POST).map(|it| &it.input);
+    let (mut schemas, mut paths, mut failures) = (Schemas::new(bodies), json!({}), json!({}));
     for endpoint in endpoints {
         let method = endpoint.method.as_str().to_lowercase();
         paths[endpoint.path][method] = operation(endpoint, &mut schemas);
@@ -77,7 +80,7 @@ fn operation(endpoint: &Endpoint, schemas: &mut Schemas) -> Value {
     let (description, content) = match &endpoint.output {
         Some(output) => (
             call_description(endpoint.name).expect("each call of the contract has a comment"),
-            json!({ "application/json": { "schema": schemas.message(output) } }),
+            json!({ "application/json": { "schema": schemas.message(output, Direction::Output) } }),
         ),
         None => (
             csv::DESCRIPTION.into(),
@@ -101,7 +104,8 @@ fn operation(endpoint: &Endpoint, schemas: &mut Schemas) -> Value {
             json!({ "$ref": format!("#/components/responses/{status}") });
     }
     if is_post {
-        let content = json!({ "application/json": { "schema": schemas.message(&endpoint.input) } });
+        let schema = schemas.message(&endpoint.input, Direction::Input);
+        let content = json!({ "application/json": { "schema": schema } });
         operation["requestBody"] = json!({ "required": true, "content": content });
     } else {
         let all = Parameter::all(&endpoint.input);
@@ -112,7 +116,7 @@ fn operation(endpoint: &Endpoint, schemas: &mut Schemas) -> Value {
 
 fn parameter(endpoint: &Endpoint, parameter: &Parameter, schemas: &mut Schemas) -> Value {
     let is_in_path = endpoint.path.contains(&format!("{{{}}}", parameter.name));
-    let mut schema = schemas.field(&parameter.field);
+    let mut schema = schemas.field(&parameter.field, Direction::Input);
     let description = schema.as_object_mut().and_then(|schema| schema.shift_remove("description"));
     json!({
         "name": parameter.name,

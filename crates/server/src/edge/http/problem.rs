@@ -8,7 +8,11 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
-use kestrel_api::{Problem, ProblemCode, json, json::schema::Schemas, pb};
+use kestrel_api::{
+    Problem, ProblemCode, json,
+    json::schema::{Direction, Schemas},
+    pb,
+};
 use serde_json::{Value, json};
 
 pub(super) const MEDIA_TYPE: &str = "application/problem+json";
@@ -34,14 +38,14 @@ impl Rejection {
                 "status": { "type": "integer" },
             });
             for field in problem.fields() {
-                properties[field.name()] = schemas.field(&field);
+                properties[field.name()] = schemas.field(&field, Direction::Output);
             }
             json!({
                 "description": "Why a call failed (RFC 9457). Programs should go by `code`.",
                 "type": "object",
                 "required": ["type", "title", "status", "code", "detail", "retry_after_ms"],
                 "properties": properties,
-                "additionalProperties": false,
+                "additionalProperties": true,
             })
         })
     }
