@@ -8,7 +8,7 @@
 |---|---|---|
 | A released voter was erasable unless its report showed a block that the voters lack. A report shows none above its final height, or inside merged gaps. | Reading | Fixed, with a unit test: the report must show that it lacks them. |
 | Nothing told an interrupted `salvage --from` from a whole copy, and the command could not be run again. | Reading | Fixed, with a test on real processes. A marker keeps `start` and `salvage` off the part. |
-| A promoted observer that has not heard of its epoch answers `forbidden`, which is final, although the payment may have settled through a released voter. The Rust and Python clients pass it over. Plain gRPC and HTTP clients do not. | Reading | Narrowed, with no test of its own: one that does not serve answers `catching_up`. Up to 2 s remain, and the manual warns of that. |
+| A promoted observer that has not heard of its epoch answers `forbidden`, which is final, although the payment may have settled through a released voter. The Rust and Python clients pass it over. Plain gRPC and HTTP clients do not. | Reading | Fixed, with a test on real processes. No observer can know that it is still one, so each answers with the retryable `not_voter`. |
 | A few payments wait about a second at a change. | Known | Open. See below. |
 | While only released voters hold some history, `status` says that no replica in reach can supply it, beside the advice to keep them. | Reading | Open. |
 | `order submit` does not check the history again for an order that drops a released voter, which may be 72 hours old. Running `roster change` again then says to erase it. | Reading | Open. |

@@ -130,7 +130,8 @@ pub fn turned_away(retry: Retry) -> Problem {
     let (code, retry_after) = match retry {
         Retry::Overloaded(wait) => (ProblemCode::Overloaded, wait),
         Retry::CatchingUp => (ProblemCode::CatchingUp, RETRY_AFTER),
-        Retry::Observer => (ProblemCode::Forbidden, Duration::ZERO),
+        // An observer hears of its promotion only after the voters, so it can refuse nothing for good.
+        Retry::Observer => (ProblemCode::NotVoter, RETRY_AFTER),
         Retry::SinceUnreached => (ProblemCode::Invalid, Duration::ZERO),
         Retry::Draining => (ProblemCode::Draining, RETRY_AFTER),
         Retry::HistoryMissing => (ProblemCode::HistoryMissing, RETRY_AFTER),

@@ -72,9 +72,11 @@ impl ProblemCode {
             Self::Conflict => Code::AlreadyExists,
             Self::TooOld => Code::OutOfRange,
             Self::Overloaded => Code::ResourceExhausted,
-            Self::CatchingUp | Self::Draining | Self::Stalled | Self::HistoryMissing => {
-                Code::Unavailable
-            }
+            Self::CatchingUp
+            | Self::Draining
+            | Self::Stalled
+            | Self::HistoryMissing
+            | Self::NotVoter => Code::Unavailable,
             Self::Internal | Self::Unspecified => Code::Internal,
         }
     }

@@ -45,6 +45,8 @@ pub(crate) struct Round {
     tried: Vec<ReplicaId>,
     /// Then waiting may help, and more connections would only add to the load.
     met_overload: bool,
+    /// An observer has said that the call goes through the log.
+    pub(crate) needs_voter: bool,
 }
 
 pub(crate) fn operator(channel: Channel) -> OperatorClient<Channel> {
@@ -205,6 +207,7 @@ impl Client {
             shared.coverage.miss();
             return Err(error);
         }
+        round.needs_voter |= problem.code == ProblemCode::NotVoter;
         if problem.code == ProblemCode::Overloaded {
             shared.overloads.fetch_add(1, Ordering::Relaxed);
             round.met_overload = true;

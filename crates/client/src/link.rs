@@ -70,9 +70,12 @@ pub(crate) fn describe(status: &Status) -> Arc<str> {
 fn trouble(status: Status) -> Trouble {
     match Problem::from_status(&status).map(|problem| problem.code) {
         Some(ProblemCode::Unauthenticated) => Trouble::Denied(status.message().into()),
-        Some(ProblemCode::CatchingUp | ProblemCode::Draining | ProblemCode::Stalled) => {
-            Trouble::NotServing
-        }
+        Some(
+            ProblemCode::CatchingUp
+            | ProblemCode::Draining
+            | ProblemCode::Stalled
+            | ProblemCode::NotVoter,
+        ) => Trouble::NotServing,
         _ => Trouble::Unreachable(describe(&status)),
     }
 }

@@ -52,9 +52,8 @@ impl Client {
         drop(timeout_at(patience.into(), routes.wait_for(is_known)).await);
         while let Some(route) = observers.untried(&mut round) {
             match observers.attempt(route, (message, method), &mut round, obstacle).await {
+                Ok(None) if round.needs_voter => break,
                 Ok(None) => {}
-                // It may be a call that only a voter can answer, because it goes through the log.
-                Err(Error::Forbidden(_)) => break,
                 ended => return ended,
             }
         }

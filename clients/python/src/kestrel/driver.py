@@ -293,8 +293,7 @@ class Driver:
             elif attempt.code() == grpc.StatusCode.OK:
                 self._continuity.observe(timeline, _token(attempt))
                 return attempt.result()
-            # It may be a call that only a voter can answer, because it goes through the log.
-            elif _problem(attempt) == "forbidden":
+            elif _problem(attempt) == "not_voter":
                 break
             else:
                 time.sleep(min(_retry_after(attempt), deadline.left_s()))

@@ -101,6 +101,31 @@ async fn a_cluster_grows_from_three_to_seven_and_shrinks_again_under_load() -> R
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_new_voter_refuses_a_plain_client_only_retryably_until_it_serves() -> Result<()> {
+    let mut cluster = launch(3).await?;
+    let id = cluster.add_observer(0, None).await?;
+    let line = cluster.direct(id, &cluster.key(MemberId(1))?)?;
+    let batch = [kestrel_types::Request { seq: Seq(1), operation: one_cent() }];
+    let code = |status| kestrel_api::Problem::from_status(&status).map(|it| it.code);
+    // The observer cannot tell this moment from the one just after its promotion.
+    let early = line.submit(7, &batch).await.unwrap_err();
+    assert_eq!(code(early), Some(kestrel_api::ProblemCode::NotVoter));
+    let pay = async {
+        while let Err(status) = line.submit(7, &batch).await {
+            ensure!(code(status.clone()).is_some_and(|it| it.is_retryable()), "{status:?}");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
+    };
+    let words = format!("--promote {id} --release 0");
+    tokio::try_join!(change(&cluster, &words), async {
+        tokio::time::timeout(TIMEOUT, pay).await?
+    })?;
+    assert_eq!(received(&cluster, id).await?, 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_key_is_rotated_by_one_approved_order_and_the_old_ones_are_destroyed() -> Result<()> {
     let policy = Policy { requires_signatures: true, approvals: 2 };
     let cluster = Cluster::launch(Spec { policy, ..spec(3) }).await?;

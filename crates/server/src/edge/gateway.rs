@@ -12,7 +12,7 @@ use kestrel_node::{ExecutionWork, Work};
 use kestrel_replica::{CallId, Event, Freshness, Listener, Reply, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{
-    Batch, ClusterId, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole, Verifier,
+    Batch, ClusterId, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole,
 };
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
@@ -126,19 +126,13 @@ impl Gateway {
         if is_unreached { Err(Retry::SinceUnreached) } else { Ok(()) }
     }
 
-    /// Fails at an observer, which orders nothing. One that does not serve may have missed its promotion, so
-    /// its refusal is not final.
+    /// Fails at an observer, which orders nothing.
     pub(crate) fn must_vote(&self) -> Result<(), Problem> {
         let status = self.dispatcher.status.borrow();
         match status.role {
             ReplicaRole::Voter => Ok(()),
             ReplicaRole::Observer if self.identity().is_released() => {
                 Err(turned_away(Retry::Released))
-            }
-            ReplicaRole::Observer
-                if !status.serving || self.keys().voters().contains(self.identity().id) =>
-            {
-                Err(turned_away(Retry::CatchingUp))
             }
             ReplicaRole::Observer => Err(turned_away(Retry::Observer)),
         }

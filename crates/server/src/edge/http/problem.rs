@@ -64,6 +64,7 @@ impl From<Problem> for Rejection {
             | ProblemCode::Draining
             | ProblemCode::Stalled
             | ProblemCode::HistoryMissing
+            | ProblemCode::NotVoter
             | ProblemCode::Internal
             | ProblemCode::Unspecified => StatusCode::SERVICE_UNAVAILABLE,
         };
