@@ -27,6 +27,26 @@ These options were compared by reasoning, and only the last was built.
 
 The amount is left out, so that a changed amount is a conflict and not a second payment.
 
+## Two double payments
+
+A review paid a row twice in two ways. Both came from a guess where the command had no knowledge.
+
+**A fresh copy of old CSV.** The file was dated by when it was last saved, and a copy is saved anew.
+
+| Option | What goes wrong |
+|---|---|
+| Put the date into the ids | A second run with another date pays again, even within retention |
+| Read a date from the message id | January's wages may be sent in December |
+| Use up a sequence number for each file, which the ledger keeps for ever | Each file takes one of the member's limited ranges, and CSV with ids has no name |
+| A flag that says "this is new" | The same command, run again a year later, pays again |
+| **The sender states the date, with `--created`** | One more option once the floor has risen. The error prints it |
+
+Each payment now names the floor that was checked as its `since`, so a floor that rises during a run gives "unknown" and not a second payment. A date in the future is refused, since it would outlive the first run's history.
+
+**A row inserted among its like.** A second run sent such rows one at a time and stopped at a conflict, but only for 16 round trips. Putting the amount into the id would make insertion exact, but would pay a corrected amount again.
+So there are now three rounds. The first row of each series goes first, and if it is new, so are the others. Otherwise they are looked up, the used ids are sent, which pays nothing, and the unused follow only if there was no conflict.
+Looking up only the end of a series would be cheaper, but a crash can leave gaps in it.
+
 ## What is refused
 
 - An amount such as `1,000` or `1.000`, which is one euro in one country and a thousand in the next.

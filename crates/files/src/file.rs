@@ -16,13 +16,14 @@ pub struct PaymentFile {
     pub format: String,
     /// Its sender's name for it. A CSV file may have none.
     pub message_id: Option<String>,
-    /// When it was made. It is not sent if any history since then is past retention.
+    /// When it was made, if that is known. It is not sent if any history since then may be past retention.
     pub created: Option<Timestamp>,
+    /// Whether its sender vouches that the history that is past retention has none of it, whatever its date.
+    pub is_late: bool,
     /// In the order of the file.
     pub items: Vec<Item>,
-    /// For each id that only its position tells from an earlier one: the first id of that series, and its own
-    /// rank in it, from 2.
-    pub ranks: HashMap<PaymentId, (PaymentId, u32)>,
+    /// For each id that only its position tells from an earlier one: the first id of that series.
+    pub series: HashMap<PaymentId, PaymentId>,
 }
 
 /// One transaction of a file.
@@ -64,6 +65,8 @@ pub enum Action {
 pub struct Terms {
     /// The name of a CSV file, from which its rows that have no id get theirs.
     pub message_id: Option<String>,
+    /// When a CSV file was made. None of its rows was sent before then.
+    pub created: Option<Timestamp>,
     /// The account or IBAN that pays the CSV rows that name none.
     pub from: Option<String>,
     /// The currency of the CSV rows that name none. By default it is the euro.

@@ -12,4 +12,5 @@ pub mod write;
 
 pub use directory::Directory;
 pub use file::{Action, FileError, Item, Names, PaymentFile, Terms};
+pub use read::earliest_time;
 pub use send::{SendError, Sent, Status, send};

@@ -77,6 +77,10 @@ struct Input {
     /// CSV: your name for this file, from which rows with no id get theirs. Give the same at every run.
     #[arg(long, value_name = "NAME")]
     message_id: Option<String>,
+    /// CSV: the date or time at which the file was first made. Give the same at every run. It is needed once any
+    /// of the ledger's history is past retention.
+    #[arg(long, value_name = "YYYY-MM-DD", value_parser = kestrel_files::earliest_time)]
+    created: Option<Timestamp>,
     /// CSV: the account or IBAN that pays the rows which name none.
     #[arg(long, value_name = "ACCOUNT")]
     from: Option<String>,
@@ -105,6 +109,7 @@ impl Input {
             count,
             total,
             message_id,
+            created,
             from,
             currency,
             lifetime_ms,
@@ -114,8 +119,17 @@ impl Input {
         } = self;
         let today = (!early).then(|| Timestamp::now().to_zoned(TimeZone::UTC).date());
         let offer_lifetime_ms = (!settle).then_some(lifetime_ms);
-        let terms =
-            Terms { message_id, from, currency, count, total, offer_lifetime_ms, payer, today };
+        let terms = Terms {
+            message_id,
+            created,
+            from,
+            currency,
+            count,
+            total,
+            offer_lifetime_ms,
+            payer,
+            today,
+        };
         let read = || anyhow::Ok(PaymentFile::read(&fs::read(&file)?, directory, &terms)?);
         read().with_context(|| file.display().to_string())
     }
@@ -163,8 +177,7 @@ async fn send(
     const UNSENT: &str = "this run sent nothing";
     let path = input.file.clone();
     let mut file = input.read(directory).context(UNSENT)?;
-    let saved = || Timestamp::try_from(path.metadata().ok()?.modified().ok()?).ok();
-    file.created = file.created.or_else(saved).filter(|_| !late);
+    file.is_late = late;
     let report = report.map(|to| Report::begin(to, &path)).transpose().context(UNSENT)?;
     let session = connection.open(FIRST_MEMBER, json)?;
     let style =
@@ -265,6 +278,11 @@ fn describe_sent(file: &PaymentFile, Sent { statuses, repeats }: &Sent) -> (Valu
         status.reason().map(|(code, detail)| format!("line {}: {code} {detail}", item.line))
     });
     lines.extend(problems.take(PROBLEMS_SHOWN_MAX));
+    lines.extend(json.get("conflict").map(|_| {
+        "Those in conflict differ from what was sent before, and this run did not pay them. Send the file as it \
+         was, with any new rows at its end."
+            .into()
+    }));
     lines
         .extend(json.get("unknown").map(|_| {
             "Those that are unknown may still settle. Run the same command again.".into()

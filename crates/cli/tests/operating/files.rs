@@ -3,9 +3,10 @@
 use std::{fs, process::Command};
 
 use anyhow::Result;
+use jiff::Timestamp;
 use kestrel_client::{Client, Options, Profile};
 use kestrel_lab::cluster::{Cluster, Spec};
-use kestrel_types::{MemberId, Policy, ReplicaId};
+use kestrel_types::{MemberId, PaymentId, Policy, ReplicaId};
 
 use crate::{kestrel, kestrel_json, received, spec, text};
 
@@ -65,6 +66,7 @@ async fn a_mistake_pays_nothing_and_uses_no_id_up() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_whose_first_run_is_past_retention_is_not_paid_again() -> Result<()> {
     let cluster = Cluster::launch(spec(3)).await?;
+    let created = Timestamp::now();
     fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n")?;
     kestrel_json(&cluster.dir(), SEND)?;
     kestrel_json(&cluster.dir(), &SEND.replace("id wages", "id bonus"))?;
@@ -75,10 +77,30 @@ async fn a_file_whose_first_run_is_past_retention_is_not_paid_again() -> Result<
     for id in cluster.ids() {
         while operator.pinned(id).retention().await?.floor < newest.height {}
     }
-    let again = kestrel(&cluster.dir(), SEND)?;
-    assert!(again.status.code() == Some(1) && text(&again).contains("--late"), "{}", text(&again));
+    // A fresh copy looks new to the file system.
+    fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n")?;
+    let refusal = |options: &str| {
+        let again = kestrel(&cluster.dir(), &format!("{SEND}{options}"))?;
+        assert_eq!(again.status.code(), Some(1), "{}", text(&again));
+        anyhow::Ok(text(&again))
+    };
+    assert!(refusal(&format!(" --created {created}"))?.contains("--late"));
+    assert!(refusal(" --created 2999-01-01")?.contains("in the future"));
+    let undated = refusal("")?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 200);
+
+    let advice = undated.split('`').nth(1).expect("the error quotes an option");
+    let new = SEND.replace("id wages", &format!("id overtime {advice}"));
+    for repeats in [0, 1] {
+        assert_eq!(kestrel_json(&cluster.dir(), &new)?["repeats"], repeats);
+    }
     kestrel_json(&cluster.dir(), &SEND.replace("id wages", "id arrears --late"))?;
-    assert_eq!(received(&cluster, ReplicaId(0)).await?, 300);
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 400);
+
+    // The new rows are looked up in a history that is not whole.
+    fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n20,2\n20,3\n")?;
+    kestrel_json(&cluster.dir(), &new)?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 900);
     Ok(())
 }
 
@@ -89,6 +111,39 @@ async fn a_row_that_is_inserted_among_its_like_has_no_other_paid_again() -> Resu
     for (rows, code, paid) in [([7, 1, 2], 4, 300), ([1, 7, 2], 4, 300), ([1, 2, 7], 0, 1000)] {
         let rows = rows.map(|amount| format!("20,{amount}\n")).concat();
         fs::write(cluster.dir().join("wages.csv"), format!("to,amount\n{rows}"))?;
+        assert_eq!(kestrel(&cluster.dir(), SEND)?.status.code(), Some(code));
+        assert_eq!(received(&cluster, ReplicaId(0)).await?, paid);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_series_of_like_rows_grows_only_at_its_end() -> Result<()> {
+    let rows = Vec::from_iter((1..=100).map(|amount| format!("20,{amount}\n")));
+    let cluster = launch(&rows.concat()).await?;
+    kestrel_json(&cluster.dir(), SEND)?;
+    for (at, code, paid) in [(17, 4, 505_000), (99, 4, 505_000), (100, 0, 505_002)] {
+        let (above, below) = (rows[..at].concat(), rows[at..].concat());
+        let grown = format!("to,amount\n{above}20,0.01\n20,0.01\n{below}");
+        fs::write(cluster.dir().join("wages.csv"), grown)?;
+        assert_eq!(kestrel(&cluster.dir(), SEND)?.status.code(), Some(code));
+        assert_eq!(received(&cluster, ReplicaId(0)).await?, paid);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_is_not_shifted_onto_an_id_that_a_crash_left_unused() -> Result<()> {
+    let cluster = launch("").await?;
+    // What a run of 1, 2, 3 leaves if only its second row is lost.
+    let id = |rank| PaymentId::from_name(&format!("payment|wages|10|20|{rank}").replace('|', "\0"));
+    let left = format!("id,to,amount\n{},20,1\n{},20,3\n", id(""), id("|3"));
+    for (file, code, paid) in [
+        (&*left, 0, 400),
+        ("to,amount\n20,1\n20,3\n20,2\n", 4, 400),
+        ("to,amount\n20,1\n20,2\n20,3\n", 0, 600),
+    ] {
+        fs::write(cluster.dir().join("wages.csv"), file)?;
         assert_eq!(kestrel(&cluster.dir(), SEND)?.status.code(), Some(code));
         assert_eq!(received(&cluster, ReplicaId(0)).await?, paid);
     }

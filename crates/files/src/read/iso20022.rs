@@ -1,17 +1,13 @@
 //! The four messages that a member sends. Only what bears on the ledger is read, and no schema is applied.
 
-use jiff::{
-    Timestamp,
-    civil::{Date, DateTime},
-    tz,
-};
+use jiff::civil::Date;
 use kestrel_types::{
     AccountId, Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX,
 };
 use roxmltree::Document;
 
 use super::{
-    IdMaker, check_sum,
+    IdMaker, check_sum, earliest_time,
     element::{Element, Result},
     transfer,
 };
@@ -38,9 +34,14 @@ const NO_REASON: &str = "MS03";
 
 /// The message may stand anywhere in the document, as in an envelope beside a business application header.
 pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<PaymentFile> {
-    if terms.message_id.is_some() || terms.from.is_some() || terms.currency.is_some() {
+    if terms.message_id.is_some()
+        || terms.created.is_some()
+        || terms.from.is_some()
+        || terms.currency.is_some()
+    {
         return Err(FileError::Whole(
-            "--message-id, --from and --currency are for CSV: a message has its own".into(),
+            "--message-id, --created, --from and --currency are for CSV: a message has its own"
+                .into(),
         ));
     }
     let xml = text.trim_start();
@@ -79,14 +80,15 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
     let versioned = message.node.tag_name().namespace().and_then(|it| it.rsplit(':').next());
     let format = versioned.filter(|it| it.starts_with(name)).unwrap_or(name).into();
     let created = header.find(&["CreDtTm"])?.map(|it| it.parse(earliest_time)).transpose()?;
-    let ranks = reader.ids.ranks;
-    Ok(PaymentFile { format, message_id: Some(message_id.into()), created, items, ranks })
-}
-
-/// A time without an offset may be that of the easternmost zone.
-fn earliest_time(text: &str) -> std::result::Result<Timestamp, &'static str> {
-    let local = |_| tz::offset(14).to_timestamp(text.parse::<DateTime>()?);
-    text.parse().or_else(local).map_err(|_| "a time is YYYY-MM-DDThh:mm:ss")
+    let series = reader.ids.series;
+    Ok(PaymentFile {
+        format,
+        message_id: Some(message_id.into()),
+        created,
+        is_late: false,
+        items,
+        series,
+    })
 }
 
 /// Checks each count and sum that the header of a message or of a group states.

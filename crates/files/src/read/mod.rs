@@ -9,6 +9,7 @@ mod tests;
 use std::{borrow::Cow, collections::HashMap};
 
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
+use jiff::{Timestamp, civil::DateTime, tz};
 use kestrel_types::{AccountId, Amount, Currency, PaymentId, TEXT_BYTES_MAX, Transfer};
 
 use crate::{Action, Directory, FileError, Item, PaymentFile, Terms};
@@ -66,6 +67,12 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, FileError> {
     Ok(text)
 }
 
+/// The earliest moment that a date or a time can mean. One without an offset may be that of the easternmost zone.
+pub fn earliest_time(text: &str) -> Result<Timestamp, &'static str> {
+    let local = |_| tz::offset(14).to_timestamp(text.parse::<DateTime>()?);
+    text.parse().or_else(local).map_err(|_| "a time is YYYY-MM-DD, or YYYY-MM-DDThh:mm:ssZ")
+}
+
 /// A control sum adds up the amounts as they are written, whatever their currencies.
 fn check_sum(stated: &str, items: &[Item]) -> Result<(), String> {
     let totals = Item::totals(items);
@@ -108,7 +115,7 @@ fn transfer(
 #[derive(Default)]
 struct IdMaker {
     counts: HashMap<PaymentId, u32>,
-    ranks: HashMap<PaymentId, (PaymentId, u32)>,
+    series: HashMap<PaymentId, PaymentId>,
 }
 
 impl IdMaker {
@@ -132,7 +139,7 @@ impl IdMaker {
             1 => first,
             nth => {
                 let id = PaymentId::from_name(&format!("{name}\0{nth}"));
-                self.ranks.insert(id, (first, nth));
+                self.series.insert(id, first);
                 id
             }
         }

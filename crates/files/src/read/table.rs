@@ -37,9 +37,10 @@ pub(super) fn read(
     Ok(PaymentFile {
         format: "csv".into(),
         message_id: terms.message_id.clone(),
-        created: None,
+        created: terms.created,
+        is_late: false,
         items,
-        ranks: ids.ranks,
+        series: ids.series,
     })
 }
 

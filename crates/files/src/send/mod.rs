@@ -1,27 +1,20 @@
 //! Sends a file's transactions, and finds out how each stands.
 
-use std::{
-    cell::OnceCell,
-    collections::{HashMap, HashSet},
-    future::ready,
-};
+mod age;
+mod rounds;
 
-use futures_util::{FutureExt, StreamExt, TryStreamExt, future::try_join, stream};
-use jiff::Timestamp;
+use std::collections::{HashMap, HashSet};
+
+use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_client::{Client, Decision, Error, Freshness, PaymentSearch};
 use kestrel_types::{
     EventKind, Height, MemberId, OfferEnd, Operation, Outcome, PaymentId, Place, Reason, Refusal,
-    Seq,
 };
 
 use crate::{Action, FileError, Item, PaymentFile};
 
-/// The most transactions that await their answers. Each has the client's deadline from when it joins them.
-const IN_FLIGHT_MAX: usize = 32_768;
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
-/// So many ranks of a series are sent one by one, at a round trip each. The rest go together.
-const ROUNDS_MAX: u32 = 16;
 /// Only so many paying accounts are read beforehand. The ledger checks the others as it pays.
 const CHECKED_ACCOUNTS_MAX: usize = 64;
 
@@ -36,7 +29,7 @@ pub enum Status {
     Refused(Place, Refusal),
     /// It is an offer that its payee rejected.
     Rejected(Place, Reason),
-    /// Its id, or an earlier one of its series, was used for a different payment.
+    /// Its id, or another of its series, was used for a different payment.
     Conflict,
     /// It may have settled, or may yet. Send the file again.
     Unknown(Error),
@@ -104,7 +97,7 @@ impl Status {
             }
             Self::Rejected(_, reason) => (reason.to_string(), "The payee rejected it.".into()),
             Self::Conflict => {
-                ("AM05".into(), "Its id, or that of a like row above, was used for a different payment. This run did not pay it.".into())
+                ("AM05".into(), "Its id, or that of a like row, was used for a different payment. It may have been paid before.".into())
             }
             Self::Unknown(error) => ("NARR".into(), error.to_string()),
         })
@@ -114,8 +107,8 @@ impl Status {
 /// Checks a file against the ledger, and then sends all of it. `progress` is told how many transactions have
 /// been "checked", and then how many "answered".
 ///
-/// Each transaction stands alone, so some may be refused. It is safe to call this again, from any machine, for as
-/// long as the history retains the first run.
+/// Each transaction stands alone, so some may be refused. It is safe to call this again, from any machine. A file
+/// whose first run could be past retention is refused.
 pub async fn send(
     client: &Client,
     file: &PaymentFile,
@@ -123,12 +116,15 @@ pub async fn send(
 ) -> Result<Sent, SendError> {
     let start: Height =
         client.member(client.identity().member, Freshness::Linearizable).await?.height;
-    try_join(check_paying_accounts(client, &file.items), check_age(client, file, start)).await?;
+    let ((), since) =
+        try_join(check_paying_accounts(client, &file.items), age::check(client, file, start))
+            .await?;
     let items = file.items.iter().enumerate().inspect(|(done, _)| progress("checked", *done));
     let operations = stream::iter(items).map(|(_, item)| operation(client, item));
     let operations = operations.buffered(READS_MAX).try_collect().await?;
     let mut statuses =
-        submit_in_rounds(client, file, operations, start, |done| progress("answered", done)).await;
+        rounds::submit(client, file, operations, since, start, |done| progress("answered", done))
+            .await;
     let repeats =
         statuses.iter().filter_map(Status::place).filter(|place| place.height <= start).count();
     if repeats > 0
@@ -138,78 +134,6 @@ pub async fn send(
         open.for_each(|status| *status = Status::Unknown(error.clone()));
     }
     Ok(Sent { statuses, repeats })
-}
-
-/// A row that is inserted into a [series](PaymentFile::ranks) shifts the last onto an unused id, where it would be
-/// paid again. So a file that has been sent before goes one rank at a time, and a conflict ends its series.
-async fn submit_in_rounds(
-    client: &Client,
-    file: &PaymentFile,
-    operations: Vec<Operation>,
-    start: Height,
-    progress: impl Fn(usize),
-) -> Vec<Status> {
-    let rank = |at: usize| {
-        let id = file.items[at].id;
-        file.ranks.get(&id).copied().unwrap_or((id, 1))
-    };
-    let mut statuses = vec![None; operations.len()];
-    let mut waiting = Vec::from_iter(operations.into_iter().enumerate());
-    let (mut ended, mut was_sent, mut round, mut done) = (HashSet::new(), false, 0, 0);
-    // Once the cluster has failed to answer, the rest would each wait for their deadline in vain.
-    let failure = OnceCell::new();
-    while !waiting.is_empty() {
-        round += 1;
-        let is_last = round > ROUNDS_MAX || round > 1 && !was_sent;
-        let due = Vec::from_iter(waiting.extract_if(.., |(at, _)| is_last || rank(*at).1 == round));
-        let mut answers = stream::iter(due)
-            .take_while(|_| ready(failure.get().is_none()))
-            .map(|(at, operation)| client.submit(0, Seq(0), operation).map(move |it| (at, it)))
-            .buffered(IN_FLIGHT_MAX);
-        while let Some((at, answer)) = answers.next().await {
-            let status = match answer {
-                Ok(decision) => {
-                    was_sent |= decision.place.height <= start;
-                    Status::of(&file.items[at].action, decision)
-                }
-                Err(Error::Conflict) => {
-                    was_sent = true;
-                    ended.insert(rank(at).0);
-                    Status::Conflict
-                }
-                Err(Error::TooOld) => Status::Unknown(Error::TooOld),
-                Err(error) => Status::Unknown(failure.get_or_init(|| error).clone()),
-            };
-            statuses[at] = Some(status);
-            progress(done);
-            done += 1;
-        }
-        for (at, _) in waiting.extract_if(.., |(at, _)| ended.contains(&rank(*at).0)) {
-            statuses[at] = Some(Status::Conflict);
-        }
-    }
-    let unsent = || Status::Unknown(failure.get().expect("only a failure leaves any").clone());
-    statuses.into_iter().map(|status| status.unwrap_or_else(unsent)).collect()
-}
-
-/// An id counts as new once its first use is past retention, so a file from before then might be paid twice.
-async fn check_age(client: &Client, file: &PaymentFile, newest: Height) -> Result<(), SendError> {
-    let pays = file.items.iter().any(|item| matches!(item.action, Action::Pay { .. }));
-    let Some(created) = file.created.filter(|_| pays) else { return Ok(()) };
-    let floor = client.feed_from_earliest().await?.cursor().height;
-    if floor <= Height(1) {
-        return Ok(());
-    }
-    let (first, _) = client.header(Some(floor.min(newest))).await?;
-    let since = Timestamp::from_microsecond(first.time.0.cast_signed()).unwrap_or(Timestamp::MAX);
-    if created > since {
-        return Ok(());
-    }
-    Err(FileError::Whole(format!(
-        "the file may date from {created:.0}, but the ledger recognises only payments since {since:.0}, so it \
-         could be paid twice. If your records show that it was not sent before then, give --late"
-    ))
-    .into())
 }
 
 /// A wrong key or currency would have every payment refused, and a refusal uses the payment's id up.
