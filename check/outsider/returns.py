@@ -13,13 +13,6 @@ class LedgerWithReturns(LedgerWithOffers):
     def __init__(self) -> None:
         super().__init__()
         self.unreturned: Counter[tuple[str, int | None, int | None]] = Counter()
-        self.paid_at: dict[tuple[str, int | None, int | None], int] = {}
-        self.first_ordered_at: dict[tuple[int, str], int] = {}
-        self.is_said_unknown = False
-
-    def hold_back(self, member: int, request: pb.Request) -> None:
-        """Notes a return that is over bound. Its gateway's second search covers this block, and perhaps no more."""
-        self.first_ordered_at.setdefault((member, request.payment_id), self.height)
 
     def apply(self, member: int, request: pb.Request) -> tuple[int, list[Movement]]:
         if request.currency:
@@ -32,7 +25,6 @@ class LedgerWithReturns(LedgerWithOffers):
         if (id := request.payment_id or request.accept.payment_id) and not request.HasField("return_payment"):
             for moved in movements:
                 self.unreturned[id, moved.payer, moved.payee] += moved.amount
-                self.paid_at.setdefault((id, moved.payer, moved.payee), self.height)
         return refusal, movements
 
     def return_payment(self, member: int, it: pb.Return) -> list[Movement]:
@@ -42,9 +34,6 @@ class LedgerWithReturns(LedgerWithOffers):
         self._own_accounts_agree(member, t)
         name = (it.payment_id, t.to, payer(t))
         require(name in self.unreturned and self._own(it.payer, t.to), "unknown_payment")
-        if self.is_said_unknown:
-            searched_through = self.first_ordered_at.get((member, self.payment_id), self.height)
-            require(self.paid_at[name] <= searched_through, "unknown_payment")
         require(t.amount <= self.unreturned[name], "exceeds_payment")
         movements: list[Movement] = self.transfer(member, t)
         self.unreturned[name] -= t.amount

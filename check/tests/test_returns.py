@@ -1,4 +1,4 @@
-"""A log may call a settled payment unknown only if its return was ordered in an earlier block than the payment."""
+"""A log may not call a settled payment unknown, even if its return was first ordered before it."""
 
 from dataclasses import replace
 from types import SimpleNamespace
@@ -38,8 +38,9 @@ def funded() -> LedgerWithDays:
 @pytest.mark.parametrize(
     ("log", "is_true"),
     [
-        pytest.param([[HELD_BACK], [PAID], [UNKNOWN]], True, id="paid after the search"),
+        pytest.param([[HELD_BACK], [PAID], [UNKNOWN]], False, id="paid after the search"),
         pytest.param([[HELD_BACK], [PAID], [SETTLED]], True, id="found by a late search"),
+        pytest.param([[HELD_BACK], [UNKNOWN], [PAID]], True, id="refused before it was paid"),
         pytest.param([[PAID], [UNKNOWN]], False, id="no second search"),
         pytest.param([[PAID], [HELD_BACK], [UNKNOWN]], False, id="paid before the search"),
         pytest.param([[HELD_BACK, PAID], [UNKNOWN]], False, id="paid in the searched block"),

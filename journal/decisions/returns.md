@@ -33,9 +33,26 @@ and a refusal is final. These remedies were considered:
 - A linearizable read before each batch with a return. It adds a round trip to every return, and holds up the stream.
 - Leaving the refusal unrecorded, as for an unknown offer. A logbook's number would stay unused.
 - **Ordering the batch twice.** A return without evidence is over bound, and so holds back the rest of its batch. When that block is final, the gateway's history has all that was final before the return was sent, so its second
-  search is conclusive. Only a lagging gateway or a wrong id pays the second round.
+  search finds any such payment. Only a lagging gateway or a wrong id pays the second round.
 
 It was first a duplicate, which let later requests of its batch overtake it. The planted bug `lagging-gateway-refuses-return` is the first design.
+
+## A search that goes out of date
+
+The outside check found that the second search is not enough. A payment can settle between it and the second ordering, and its return was then refused as `unknown_payment` at a later place.
+
+| Option | Why not |
+|---|---|
+| The gateway states the height through which it searched | The ledger cannot compare it with anything. An id's row has no height, and an acceptance writes no row. Adding both would cost every payment. |
+| The gateway states whether its history shows the payment's end | The table of ids can outlast retention on a quiet ledger. The two would then disagree for ever, and the return would never be answered. |
+| **The ledger tells the gateway the payment's stage, and the gateway repeats it** | |
+
+The stage is unknown, offered or ended, and comes from the tables of offers and ids. A return that is over bound has the effect `HeldBack(stage)`. The gateway searches through that block and writes `Absent(stage)`,
+which counts only while the payment is still at that stage. Settling always changes the stage, even for an offer that has outlived its id, which goes from offered to unknown. A payment cannot be made and forgotten between the two orderings,
+because a batch whose first search is older than the table is over bound. The gateway orders the batch again only when its evidence has changed, so a return takes at most one round for each stage.
+
+Only the gateway sees the stage. Hashes and the API show plain `over_bound`, so nobody learns which of another's ids are in use, and no payment costs more.
+One case remains: an id that is past retention but still in the table, and is forgotten and paid again between the two orderings. The refusal is then true of the payment that the id named when the return was sent.
 
 ## The rows
 

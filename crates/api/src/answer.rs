@@ -82,7 +82,7 @@ impl From<(ClientId, &Request, Effect)> for pb::LogEntry {
         let (verdict, refusal) = match effect {
             Effect::Recorded(outcome) => encode(outcome),
             Effect::Duplicate => (Verdict::Duplicate, 0),
-            Effect::OverBound => (Verdict::OverBound, 0),
+            Effect::OverBound | Effect::HeldBack(_) => (Verdict::OverBound, 0),
             Effect::KeyRevoked => (Verdict::KeyRevoked, 0),
             Effect::Suspended => (Verdict::Suspended, 0),
             Effect::Denied(denial) => (denial.into(), 0),

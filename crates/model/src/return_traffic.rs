@@ -1,8 +1,9 @@
 //! Batches of returns, with what a gateway might say of their payments.
 
 use kestrel_types::{
-    AccountId, Amount, Annex, Batch, ClientId, Height, KeyId, MemberId, Operation, Original,
-    PaymentId, Request, Return, ReturnOf, Seq, TimelineId, Timestamp, Transfer,
+    AccountId, Amount, Annex, Batch, ClientId, Evidence, Height, KeyId, MemberId, Operation,
+    Original, PaymentId, PaymentStage, Request, Return, ReturnOf, Seq, TimelineId, Timestamp,
+    Transfer,
 };
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -18,7 +19,10 @@ pub(crate) fn batch(seed: u64, now: Timestamp) -> Option<Batch> {
         let date = Timestamp([0, 0, 0, 0, 1000, now.0, u64::MAX][random.random_range(0..7)]);
         if random.random_bool(0.95) {
             let original = Original { amount: Amount(12), date };
-            annex.originals.insert(at, random.random_bool(0.9).then_some(original));
+            let stages = [PaymentStage::Unknown, PaymentStage::Offered, PaymentStage::Ended];
+            let absent = Evidence::Absent(stages[seed as usize % stages.len()]);
+            let is_found = random.random_bool(0.9);
+            annex.originals.insert(at, if is_found { Evidence::Found(original) } else { absent });
         }
         Request { seq: Seq(0), operation: operation(member, random) }
     }));

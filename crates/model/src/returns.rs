@@ -1,6 +1,9 @@
 //! Returns.
 
-use kestrel_types::{AccountId, MemberId, Original, PaymentId, Refusal::*, Return};
+use kestrel_types::{
+    AccountId, Effect, Evidence, MemberId, Operation, Original, PaymentId, PaymentStage,
+    Refusal::*, Return,
+};
 
 use crate::{
     Model,
@@ -13,6 +16,29 @@ const PERIOD_US: u64 = 90 * 86_400 * 1_000_000;
 pub(crate) type Name = (u64, MemberId, AccountId, AccountId, PaymentId);
 
 impl Model {
+    fn stage(&self, sent: &Return) -> PaymentStage {
+        let (payer, id) = (sent.payer, sent.of.payment_id);
+        if self.offers.iter().any(|it| (it.payer, it.id) == (payer, id)) {
+            PaymentStage::Offered
+        } else if self.remembers(payer, id) {
+            PaymentStage::Ended
+        } else {
+            PaymentStage::Unknown
+        }
+    }
+
+    pub(crate) fn needs_search(&self, sent: &Return, evidence: Option<Evidence>) -> bool {
+        evidence.is_none_or(|it| it.found().is_none() && it != Evidence::Absent(self.stage(sent)))
+    }
+
+    /// Adds its payment's stage to the effect of a return that is over bound.
+    pub(crate) fn with_stage(&self, effect: Effect, operation: &Operation) -> Effect {
+        match (effect, operation.as_return()) {
+            (Effect::OverBound, Some(sent)) => Effect::HeldBack(self.stage(sent)),
+            _ => effect,
+        }
+    }
+
     /// No ledger here has so many returns that their bound applies.
     pub(crate) fn return_payment(
         &mut self,

@@ -18,7 +18,7 @@ use serde::{
     ser::{self, SerializeTuple},
 };
 
-use crate::{Batch, Height, KeyId, Original, Query, Signature, TimelineId, Timestamp};
+use crate::{Batch, Evidence, Height, KeyId, Query, Signature, TimelineId, Timestamp};
 
 const COUNT_BITS: u32 = 20;
 const COUNT_MAX: u32 = (1 << COUNT_BITS) - 1;
@@ -43,7 +43,7 @@ pub struct Annex {
     /// What its gateway asks of the block. A batch with a query holds no request.
     pub query: Option<Query>,
     /// What the gateway found of the payment that each return names, by the return's position.
-    pub originals: BTreeMap<u16, Option<Original>>,
+    pub originals: BTreeMap<u16, Evidence>,
 }
 
 /// The last second of the ledger's date in which a signature holds, counted from the Unix epoch.
@@ -188,6 +188,7 @@ mod tests {
     #[test]
     fn every_set_of_parts_survives_and_an_unknown_part_is_malformed() {
         let (expires, signature) = (Expiry(1_800_000_000), Signature::from_bytes(&[9; 64]));
+        let absent = Evidence::Absent(crate::PaymentStage::Offered);
         for flags in 0..64 {
             let signatures = vec![(KeyId(2), signature)];
             let sent = batch(Annex {
@@ -196,7 +197,7 @@ mod tests {
                 approval: (flags & 4 != 0).then(|| Approval { expires, signatures }.into()),
                 repeats: vec![0; flags as usize / 8 % 2].into(),
                 query: (flags & 16 != 0).then_some(Query::Seal { at_least: Height(9) }),
-                originals: (flags & 32 != 0).then_some((0, None)).into_iter().collect(),
+                originals: (flags & 32 != 0).then_some((0, absent)).into_iter().collect(),
             });
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
         }

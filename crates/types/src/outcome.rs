@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Denial, Place};
+use crate::{Denial, PaymentStage, Place};
 
 /// What execution did with a request. Execution never reads history, so of a repeat it knows only
 /// that it is one.
@@ -15,8 +15,7 @@ pub enum Effect {
     /// The number or the payment id was already used. Nothing changed.
     Duplicate,
     /// The number would pass the member's limit on clients and gaps, or the member has more expired
-    /// holds than a block releases, or the gateway's search for the payment id or for a returned payment is out
-    /// of date. Nothing changed.
+    /// holds than a block releases, or the gateway's search for the payment id is out of date. Nothing changed.
     OverBound,
     /// The batch's key is not in force, or not for such a batch. Nothing changed.
     KeyRevoked,
@@ -31,6 +30,9 @@ pub enum Effect {
     Mistimed,
     /// The batch lacks a valid signature, or the authority for what it asks. Nothing changed.
     Denied(Denial),
+    /// A return is over bound, for one of those reasons or for want of evidence that is up to date. Nothing changed.
+    /// Its payment's stage is for the gateway alone: hashes and the API show only [`OverBound`](Self::OverBound).
+    HeldBack(PaymentStage),
 }
 
 /// The ledger's decision on a request. It uses up the request's number.

@@ -3,12 +3,16 @@
 //! Execution has no history, so the gateway looks the payment up and puts what it found in the batch's
 //! [annex](crate::Annex::originals). The member signs the accounts and the amount itself, so that evidence
 //! can only bound what moves.
+//!
+//! A search that finds nothing goes out of date if the payment settles afterwards. So execution first holds the
+//! return back and tells the gateway the payment's [`PaymentStage`]. The gateway searches through that block,
+//! and its word counts only while the payment is still at that stage.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Annex, Batch, MemberId, Operation, PaymentId, Reason, Timestamp, Transfer};
+use crate::{Amount, Annex, MemberId, Operation, PaymentId, Reason, Timestamp, Transfer};
 
 /// How long after its date a payment can be returned.
 pub const RETURN_PERIOD: Duration = Duration::from_hours(90 * 24);
@@ -42,6 +46,33 @@ pub struct Original {
     pub date: Timestamp,
 }
 
+/// How far a payment has come, by the ledger's own tables. A payment that settles changes its stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PaymentStage {
+    /// Its id is unused, or was used so long ago that only the history knows of it.
+    Unknown,
+    /// It is an open offer.
+    Offered,
+    /// Its id was used lately, and it has settled or failed.
+    Ended,
+}
+
+/// What a gateway says of the payment that a return names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// The retained history has no such payment, through a block that found the payment at this stage.
+    Absent(PaymentStage),
+    /// The history has the payment.
+    Found(Original),
+}
+
+impl Evidence {
+    /// The payment, if it was found.
+    pub fn found(self) -> Option<Original> {
+        if let Self::Found(original) = self { Some(original) } else { None }
+    }
+}
+
 impl Timestamp {
     /// Whether a payment of this date can still be returned in a block of the date `now`.
     pub fn is_returnable_at(self, now: Self) -> bool {
@@ -63,17 +94,9 @@ impl From<Return> for Operation {
     }
 }
 
-impl Batch {
-    /// The return `at` this position, if the gateway has yet to say anything of its payment.
-    pub fn unsupported_return(&self, at: usize) -> Option<&Return> {
-        self.requests[at].operation.as_return().filter(|_| self.annex.original(at).is_none())
-    }
-}
-
 impl Annex {
-    /// What the gateway says of the return `at` this position, if anything. `Some(None)` means that the retained
-    /// history has no such payment.
-    pub fn original(&self, at: usize) -> Option<Option<Original>> {
+    /// What the gateway says of the return `at` this position, if anything.
+    pub fn evidence(&self, at: usize) -> Option<Evidence> {
         self.originals.get(&(at as u16)).copied()
     }
 }

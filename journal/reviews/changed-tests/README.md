@@ -28,7 +28,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
-- [A return that is ordered before its payment](return-before-its-payment.md). The outside check's model now accepts `unknown_payment` for a return that was first ordered in an earlier block than its payment. It accepts no other such refusal.
+- [A return that is ordered before its payment](return-before-its-payment.md). For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).

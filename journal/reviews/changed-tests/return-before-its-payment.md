@@ -1,8 +1,8 @@
 # A return that is ordered before its payment
 
-**Status:** checked by a second reader. It is weaker by one case, which stays among the known issues: a return that was first ordered before its payment may be refused after it.
+**Status:** withdrawn. [The ledger was fixed](../../decisions/returns.md#a-search-that-goes-out-of-date), and the check is as strict as it was before.
 
-**Summary:** The outside check's model now accepts `unknown_payment` for a return that was first ordered in an earlier block than its payment. It accepts no other such refusal.
+**Summary:** For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.
 
 `outside-faults` and `outside-spread` both failed on `5e516fa2`. In both records a payee returned an offer that it had not yet been told was accepted.
 

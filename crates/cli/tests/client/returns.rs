@@ -96,6 +96,26 @@ async fn returns_that_race_at_every_replica_stop_at_the_payment() {
 }
 
 #[tokio::test]
+async fn a_return_that_races_its_payment_is_refused_only_before_it() {
+    let accounts = [(10, 1, FUNDS), (20, 2, FUNDS)];
+    let cluster = Cluster::launch(Spec::with_accounts(3, &accounts)).await.unwrap();
+    let [bank, payee] = [1, 2].map(|member| cluster.client(MemberId(member)).unwrap());
+    for nth in 0..60 {
+        let of = kestrel_types::ReturnOf { payment_id: id(nth), reason: closed() };
+        let transfer = Transfer::new(AccountId(20), PAYER, Amount(1));
+        let pay_later = async {
+            tokio::time::sleep(std::time::Duration::from_millis(nth % 12)).await;
+            bank.pay(id(nth), pay(1)).await
+        };
+        let give_back = payee.return_payment(id(nth), Return { transfer, payer: BANK, of });
+        let (returned, paid) = tokio::try_join!(give_back, pay_later).unwrap();
+        let expected =
+            if returned.place < paid.place { Refused(Refusal::UnknownPayment) } else { Settled };
+        assert_eq!((paid.outcome, returned.outcome), (Settled, expected), "{paid:?} {returned:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_stated_currency_is_checked_and_is_part_of_the_payment() {
     let cluster = launch(1).await;
     let (bank, dollars) = (cluster.client(BANK).unwrap(), "USD".parse().unwrap());

@@ -47,7 +47,7 @@ cases! {
 cases! {
     effect_case(Effect), EFFECTS;
     V1: [Recorded(Settled), Duplicate, OverBound, KeyRevoked, Suspended, Retired]
-    V2: [OtherTimeline, Mistimed, Denied(Denial::Forged), Denied(Denial::Expired), Denied(Denial::NotPermitted)];
+    V2: [OtherTimeline, Mistimed, HeldBack(_), Denied(Denial::Forged), Denied(Denial::Expired), Denied(Denial::NotPermitted)];
     Recorded(Refused(refusal)) => refusal_case(refusal)
 }
 

@@ -6,7 +6,7 @@ use kestrel_ledger::{Genesis, Ledger, Options};
 use kestrel_model::{Shape, Traffic, attested_block, block, closing_block, next_roster};
 use kestrel_server::Transcript;
 use kestrel_types::*;
-use kestrel_types::{Epoch, Original, Return, ReturnOf, Roster};
+use kestrel_types::{Epoch, Evidence, Original, PaymentStage, Return, ReturnOf, Roster};
 
 use crate::{cases, files, release::Files};
 
@@ -174,8 +174,9 @@ fn returns(transfer: Transfer) -> Batch {
         .map(|it| Operation::Transfer(transfer.clone()).in_currency(it.parse().unwrap()));
     let operations = (20..24).map(|nth| sent.clone().with_id(PaymentId([nth; 16])));
     let mut batch = operators_batch(100, stated.into_iter().chain(operations).collect());
-    let original = Some(Original { amount: Amount(1), date: Timestamp(0) });
-    batch.annex.originals = [(2, original), (3, original), (4, None)].into();
+    let original = Evidence::Found(Original { amount: Amount(1), date: Timestamp(0) });
+    batch.annex.originals =
+        [(2, original), (3, original), (4, Evidence::Absent(PaymentStage::Ended))].into();
     batch
 }
 

@@ -44,9 +44,8 @@ impl Rules<'_> {
         } else if batch.annex.absent_through < self.globals.payment_ids.forgotten_through {
             return Err(Effect::OverBound);
         }
-        if operation.as_return().is_some() {
-            // The gateway's history may lag. It looks again once it has this block.
-            self.original = batch.annex.original(at).ok_or(Effect::OverBound)?;
+        if let Some(sent) = operation.as_return() {
+            self.original = self.weigh_evidence(sent, batch.annex.evidence(at))?;
         }
         if let Some(seq) = request.number() {
             self.use_number(batch.client, seq, &batch.requests[at + 1..], highest)?;

@@ -3,7 +3,10 @@
 //! A payment's row is kept for exactly as long as the payment can be returned. The ledger's date never
 //! goes back, so no return can find the row gone and start to count afresh.
 
-use kestrel_types::{Amount, MemberId, Original, Refusal, Return, Transfer};
+use kestrel_types::{
+    Amount, Effect, Evidence, MemberId, Operation, Original, PaymentStage, Refusal, Return,
+    Transfer,
+};
 
 use super::{Guess, Rules, Verdict, require, require_room};
 use crate::return_table::{ReturnRow, ReturnedPayment};
@@ -16,6 +19,38 @@ const CROWDED_RETURNS: usize = 1 << 24;
 const CROWDED_RETURNS_EACH: usize = 1024;
 
 impl Rules<'_> {
+    fn stage_of_payment(&self, sent: &Return) -> PaymentStage {
+        match self.state.member(sent.payer).map(|payer| (payer, sent.of.payment_id)) {
+            Some(key) if self.state.offers.find(key).is_some() => PaymentStage::Offered,
+            Some(key) if self.state.payment_ids.holds(key) => PaymentStage::Ended,
+            _ => PaymentStage::Unknown,
+        }
+    }
+
+    /// The payment that `sent` names, if there is one. It fails if the gateway must search again.
+    ///
+    /// The caller has checked that the table of ids reaches back to the gateway's first search, so a payment
+    /// cannot have been made and forgotten since.
+    #[cold]
+    pub(super) fn weigh_evidence(
+        &self,
+        sent: &Return,
+        evidence: Option<Evidence>,
+    ) -> Result<Option<Original>, Effect> {
+        match evidence {
+            Some(Evidence::Found(original)) => Ok(Some(original)),
+            Some(Evidence::Absent(stage)) if stage == self.stage_of_payment(sent) => Ok(None),
+            _ => Err(Effect::OverBound),
+        }
+    }
+
+    /// The effect of an operation that is over bound.
+    #[cold]
+    pub(crate) fn hold_back(&self, operation: &Operation) -> Effect {
+        let stage = operation.as_return().map(|sent| self.stage_of_payment(sent));
+        stage.map_or(Effect::OverBound, Effect::HeldBack)
+    }
+
     /// The sender's own account is checked first, so that a refusal says nothing of others' payments.
     #[cold]
     pub(super) fn return_payment(

@@ -3,61 +3,129 @@
 use kestrel_ledger::{Ledger, Options};
 use kestrel_model::{Model, Traffic, block};
 use kestrel_types::{
-    AccountId, Amount, Annex, Batch, ClientId, Currency, Effect, Height, KeyId, MemberId,
-    Operation, Original, Outcome, PaymentId, RETURN_PERIOD, Refusal::*, Request, Return, ReturnOf,
-    Seq, TimelineId, Timestamp, Transfer,
+    AccountId, Amount, Annex, Batch, ClientId, Currency, Effect, Evidence, Height, KeyId, MemberId,
+    Operation, Original, Outcome, PaymentId,
+    PaymentStage::*,
+    RETURN_PERIOD,
+    Refusal::{self, *},
+    Request, Return, ReturnOf, Seq, TimelineId, Timestamp, Transfer,
 };
 
 use crate::SMALL;
 
-#[test]
-fn returns_add_up_to_their_payment_for_exactly_its_period() {
-    let mut genesis = Traffic::new(0, SMALL).genesis();
-    for account in &mut genesis.accounts {
-        (account.currency, account.balance) = (Currency::EUR, Amount(1000));
+const PAYMENT: PaymentId = PaymentId([99; 16]);
+const SETTLED: Effect = Effect::Recorded(Outcome::Settled);
+
+/// A ledger beside its model. Member 2 pays member 1.
+struct Pair {
+    ledger: Ledger,
+    model: Model,
+    height: Height,
+}
+
+impl Pair {
+    fn new() -> Self {
+        let mut genesis = Traffic::new(0, SMALL).genesis();
+        for account in &mut genesis.accounts {
+            (account.currency, account.balance) = (Currency::EUR, Amount(1000));
+        }
+        let model = Model::new(&genesis);
+        Self {
+            ledger: Ledger::genesis(genesis, Options::default()).unwrap(),
+            model,
+            height: Height(0),
+        }
     }
-    let (mut ledger, mut model) =
-        (Ledger::genesis(genesis.clone(), Options::default()).unwrap(), Model::new(&genesis));
-    let (settled, refused) =
-        (Effect::Recorded(Outcome::Settled), |why| Effect::Recorded(Outcome::Refused(why)));
-    let last = 5 + RETURN_PERIOD.as_micros() as u64;
-    // The block's date, the amount, the gateway's word on the date of a payment of 10, and the effect.
-    let blocks = [
-        (5, 6, None, Effect::OverBound),
-        (5, 6, Some(None), refused(UnknownPayment)),
-        (5, 6, Some(Some(6)), refused(UnknownPayment)),
-        (5, 6, Some(Some(5)), settled),
-        (5, u64::MAX, Some(Some(5)), refused(ExceedsPayment)),
-        (last, 5, Some(Some(5)), refused(ExceedsPayment)),
-        (last, 4, Some(Some(5)), settled),
-        (last + 1, 1, Some(Some(5)), refused(ReturnTooLate)),
-        // A later payment under the same id counts afresh.
-        (last + 1, 10, Some(Some(last)), settled),
-    ];
-    for (height, (now, amount, date, effect)) in (1..).zip(blocks) {
-        let of = ReturnOf { payment_id: PaymentId([99; 16]), reason: "AC04".parse().unwrap() };
-        let transfer = Transfer::new(AccountId(1), AccountId(2), Amount(amount));
-        let operation = Operation::from(Return { transfer, payer: MemberId(2), of });
-        let original = |date| Original { amount: Amount(10), date: Timestamp(date) };
+
+    /// Executes a block of one request, undoes it and executes it again.
+    fn run(
+        &mut self,
+        now: u64,
+        member: u64,
+        operation: Operation,
+        evidence: Option<Evidence>,
+    ) -> Effect {
         let batch = Batch {
-            client: ClientId { member: MemberId(1), number: 0 },
+            client: ClientId { member: MemberId(member), number: 0 },
             key: KeyId(0),
             timeline: TimelineId::FIRST,
-            requests: vec![Request {
-                seq: Seq(0),
-                operation: operation.with_id(PaymentId([height as u8; 16])),
-            }],
+            requests: vec![Request { seq: Seq(0), operation }],
             annex: Annex {
-                originals: date.map(|it| (0, it.map(original))).into_iter().collect(),
-                absent_through: Height(height - 1),
+                originals: evidence.map(|it| (0, it)).into_iter().collect(),
+                absent_through: self.height,
                 ..Annex::default()
             },
         };
-        let blocks = [block(Height(height), Timestamp(now), &[batch])];
-        ledger.execute(&blocks);
-        ledger.rollback(Height(height - 1));
-        let executed = ledger.execute(&blocks).remove(0);
-        assert_eq!(executed.effects, [effect], "at {height}");
-        model.check(&executed);
+        let blocks = [block(self.height.next(), Timestamp(now), &[batch])];
+        self.ledger.execute(&blocks);
+        self.ledger.rollback(self.height);
+        let executed = self.ledger.execute(&blocks).remove(0);
+        self.model.check(&executed);
+        self.height = self.height.next();
+        executed.effects[0]
+    }
+
+    fn give_back(&mut self, now: u64, amount: u64, evidence: Option<Evidence>) -> Effect {
+        let of = ReturnOf { payment_id: PAYMENT, reason: "AC04".parse().unwrap() };
+        let transfer = Transfer::new(AccountId(1), AccountId(2), Amount(amount));
+        let operation = Operation::from(Return { transfer, payer: MemberId(2), of });
+        self.run(now, 1, operation.with_id(self.new_id()), evidence)
+    }
+
+    fn new_id(&self) -> PaymentId {
+        PaymentId([self.height.0 as u8 + 1; 16])
+    }
+}
+
+fn refused(why: Refusal) -> Effect {
+    Effect::Recorded(Outcome::Refused(why))
+}
+
+#[test]
+fn a_search_counts_only_until_its_payment_settles() {
+    let transfer = Transfer::new(AccountId(2), AccountId(1), Amount(10));
+    let pay = Operation::Transfer(transfer.clone());
+    let offer = Operation::Offer { transfer, lifetime_ms: 3_600_000 }.with_id(PAYMENT);
+    let accept = Operation::Accept { payer: MemberId(2), id: PAYMENT };
+    // The last offer outlives its id.
+    let cases = [
+        (None, 5, pay.clone().with_id(PAYMENT), Unknown, Ended),
+        (Some(offer.clone()), 5, accept.clone(), Offered, Ended),
+        (Some(offer), 100_000_000, accept, Offered, Unknown),
+    ];
+    for (offer, now, settle, before, after) in cases {
+        let mut pair = Pair::new();
+        assert!(offer.is_none_or(|offer| pair.run(5, 2, offer, None) == SETTLED));
+        assert_eq!(pair.run(now, 2, pay.clone().with_id(pair.new_id()), None), SETTLED);
+        assert_eq!(pair.give_back(now, 1, None), Effect::HeldBack(before));
+        let searched = Some(Evidence::Absent(before));
+        assert_eq!(pair.give_back(now, 1, searched), refused(UnknownPayment));
+        let sender = if before == Offered { 1 } else { 2 };
+        assert_eq!(pair.run(now, sender, settle, None), SETTLED);
+        assert_eq!(pair.give_back(now, 1, searched), Effect::HeldBack(after));
+    }
+}
+
+#[test]
+fn returns_add_up_to_their_payment_for_exactly_its_period() {
+    let last = 5 + RETURN_PERIOD.as_micros() as u64;
+    // The block's date, the amount, the gateway's word on the date of a payment of 10, and the effect.
+    let blocks = [
+        (5, 6, None, Effect::HeldBack(Unknown)),
+        (5, 6, Some(None), refused(UnknownPayment)),
+        (5, 6, Some(Some(6)), refused(UnknownPayment)),
+        (5, 6, Some(Some(5)), SETTLED),
+        (5, u64::MAX, Some(Some(5)), refused(ExceedsPayment)),
+        (last, 5, Some(Some(5)), refused(ExceedsPayment)),
+        (last, 4, Some(Some(5)), SETTLED),
+        (last + 1, 1, Some(Some(5)), refused(ReturnTooLate)),
+        // A later payment under the same id counts afresh.
+        (last + 1, 10, Some(Some(last)), SETTLED),
+    ];
+    let mut pair = Pair::new();
+    for (now, amount, date, effect) in blocks {
+        let found = |date| Evidence::Found(Original { amount: Amount(10), date: Timestamp(date) });
+        let evidence = date.map(|it| it.map_or(Evidence::Absent(Unknown), found));
+        assert_eq!(pair.give_back(now, amount, evidence), effect, "at {}", pair.height);
     }
 }

@@ -9,7 +9,7 @@ use kestrel_store::{
     Disk, HistoryReader,
     history::{Finder, Unavailable},
 };
-use kestrel_types::{Batch, PaymentId, codec};
+use kestrel_types::{Batch, Evidence, PaymentId, codec};
 
 use super::ResolveWork;
 use crate::Work;
@@ -92,15 +92,15 @@ impl IdSearch {
     fn find_original<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
         if let Some(at) = self.returns.pop_if(|_| !self.submission.is_abandoned())
             && let Some(sent) = self.batch.requests[usize::from(at)].operation.as_return()
-            && let Ok(found @ Some(_)) = finder.find_original(self.batch.client.member, sent)
+            && let Ok(Some(found)) = finder.find_original(self.batch.client.member, sent)
         {
-            self.batch.annex.originals.insert(at, found);
+            self.batch.annex.originals.insert(at, Evidence::Found(found));
         }
     }
 
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
     pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
-        let Self { mut submission, mut batch, doubtful, found, has_failed, .. } = self;
+        let Self { submission, mut batch, doubtful, found, has_failed, .. } = self;
         if has_failed || !doubtful.is_empty() {
             let why =
                 if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };
@@ -110,8 +110,6 @@ impl IdSearch {
         let is_too_old = submission.since.is_some_and(|since| since < history.oldest().previous());
         batch.annex.repeats =
             if is_too_old { ids_of(&batch).map(|(at, _)| at).collect() } else { found.into() };
-        submission.lacks_evidence =
-            (0..batch.requests.len()).any(|at| batch.unsupported_return(at).is_some());
         Work::Replica(Event::Submit(submission.annexed(&batch)))
     }
 }

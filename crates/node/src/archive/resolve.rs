@@ -1,8 +1,8 @@
 //! Turns execution's bare `Duplicate` into the first attempt's outcome, or a conflict. It also
 //! [searches](super::id_search) for the payment ids that memory could not rule out.
 //!
-//! A return whose payment its gateway did not find comes here too, as `OverBound`. By now the history has all that was
-//! final before the return was sent, so a second search is conclusive, and the batch is ordered again with its result.
+//! A return that execution has held back comes here too. By now the history has that block, so the gateway searches
+//! again, and orders the batch once more if it has anything new to say of the payment.
 //!
 //! This may wait for the disk, so it is a worker of its own, and no number of repeats can hold up
 //! the history. Members take turns of equal work (round-robin fair queuing), so one that replays
@@ -20,7 +20,7 @@ use kestrel_store::{
     history::{Attempt, Finder, Unavailable},
 };
 use kestrel_types::{
-    Answer, Batch, ClientId, Effect, MemberId, Outcome, Place, Refusal, Request, codec,
+    Answer, Batch, ClientId, Effect, Evidence, MemberId, Outcome, Place, Refusal, Request, codec,
 };
 
 use super::IdSearch;
@@ -246,14 +246,16 @@ impl Pending {
         let request = &self.batch.requests[self.answers.len()];
         let effect = self.unresolved.effects[self.answers.len()];
         let (at, client) = (self.answers.len(), self.batch.client);
-        let answer = match self.batch.unsupported_return(at).filter(|_| effect == Effect::OverBound)
-        {
-            Some(sent) => finder.find_original(client.member, sent).map(|found| {
-                self.batch.annex.originals.insert(at as u16, found);
-                self.has_new_evidence = true;
-                Answer::OverBound
-            }),
-            None => look_up(finder, client, request, (effect, self.next_place())),
+        let answer = match (effect, request.operation.as_return()) {
+            (Effect::HeldBack(stage), Some(sent)) => {
+                finder.find_original(client.member, sent).map(|found| {
+                    let evidence = found.map_or(Evidence::Absent(stage), Evidence::Found);
+                    let before = self.batch.annex.originals.insert(at as u16, evidence);
+                    self.has_new_evidence |= before != Some(evidence);
+                    Answer::OverBound
+                })
+            }
+            _ => look_up(finder, client, request, (effect, self.next_place())),
         };
         self.answers.push(match answer {
             Ok(answer) => answer,
@@ -273,17 +275,12 @@ impl Pending {
         for effect in &self.unresolved.effects[self.answers.len()..] {
             self.answers.push(match *effect {
                 Effect::Recorded(outcome) => Answer::Final(outcome, self.next_place()),
-                Effect::OverBound
-                    if self.batch.unsupported_return(self.answers.len()).is_some() =>
-                {
-                    return false;
-                }
                 Effect::OverBound => Answer::OverBound,
                 Effect::KeyRevoked => Answer::KeyRevoked,
                 Effect::Denied(denial) => Answer::Denied(denial),
                 Effect::Suspended => Answer::Suspended,
                 Effect::Mistimed => Answer::Mistimed,
-                Effect::Duplicate | Effect::Retired => return false,
+                Effect::Duplicate | Effect::Retired | Effect::HeldBack(_) => return false,
                 Effect::OtherTimeline => {
                     unreachable!("a batch of another timeline holds no repeat")
                 }
@@ -300,12 +297,10 @@ impl Pending {
     fn reply(self, out: &mut dyn FnMut(Work)) {
         if self.has_new_evidence {
             let Unresolved { call, first, weight, interest, .. } = self.unresolved;
-            let mut again = Submission::new(call, &self.batch)
+            let again = Submission::new(call, &self.batch)
                 .weighted(weight)
                 .after(first.height)
                 .while_wanted(interest);
-            // The next search may find what this one could not read.
-            again.lacks_evidence = self.answers.contains(&Answer::HistoryMissing);
             out(Work::Replica(Event::Resolved(call)));
             return out(Work::Replica(Event::Submit(again)));
         }

@@ -188,7 +188,11 @@ fn a_return_that_is_ordered_again_keeps_its_members_weight() {
     let mut sent = batch(0, [0]);
     sent.requests[0].operation =
         Operation::from(Return { transfer, payer: MemberId(2), of }).with_id(PaymentId([2; 16]));
-    let job = Unresolved { effects: vec![Effect::OverBound], weight: 7, ..repeat(1, &sent) };
+    let job = Unresolved {
+        effects: vec![Effect::HeldBack(PaymentStage::Unknown)],
+        weight: 7,
+        ..repeat(1, &sent)
+    };
     let mut again = Vec::new();
     let out = &mut |work| {
         if let Work::Replica(Event::Submit(submission)) = work {

@@ -82,12 +82,12 @@ impl Gateway {
         }
         let answers = effects.iter().zip(first.index..).map(|(effect, index)| match *effect {
             Effect::Recorded(outcome) => Some(Answer::Final(outcome, Place { index, ..first })),
-            Effect::OverBound => (!batch.lacks_evidence).then_some(Answer::OverBound),
+            Effect::OverBound => Some(Answer::OverBound),
             Effect::KeyRevoked => Some(Answer::KeyRevoked),
             Effect::Denied(denial) => Some(Answer::Denied(denial)),
             Effect::Suspended => Some(Answer::Suspended),
             Effect::Mistimed => Some(Answer::Mistimed),
-            Effect::Duplicate | Effect::Retired => None,
+            Effect::Duplicate | Effect::Retired | Effect::HeldBack(_) => None,
             Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),
         });
         let call = batch.call;

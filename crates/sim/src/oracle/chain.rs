@@ -363,6 +363,7 @@ impl Chain {
                 Effect::OtherTimeline => {}
                 Effect::Denied(_)
                 | Effect::OverBound
+                | Effect::HeldBack(_)
                 | Effect::KeyRevoked
                 | Effect::Suspended
                 | Effect::Mistimed => {

@@ -38,7 +38,7 @@ impl Returns {
                         self.check(
                             name,
                             it.transfer.amount.0,
-                            annex.original(at).flatten(),
+                            annex.evidence(at).and_then(|it| it.found()),
                             outcome,
                             floor,
                         )?;
