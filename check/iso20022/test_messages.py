@@ -46,7 +46,7 @@ def test_an_independent_library_keeps_all_that_is_written(tmp_path: Path) -> Non
         run("account issue 101 --amount 7")
         (tmp_path / "interim.xml").write_bytes(run("file statement 101"))
         run(f"day close {today}")
-        run("withdraw 101 --amount 9")
+        run("withdraw 101 --amount 9 --client 909 --seq 1")
         (tmp_path / "closed.xml").write_bytes(run(f"file statement 101 --date {today} --as 1"))
 
     files = sorted(tmp_path.glob("*.xml"))

@@ -32,6 +32,7 @@ mod roster;
 mod roster_order;
 mod rules;
 pub(crate) mod session;
+mod unanswered;
 mod withdraw;
 
 use std::process::ExitCode;

@@ -15,7 +15,7 @@ use kestrel_client::{Decision, Error, Freshness, Lease, Recorded};
 use kestrel_types::{Operation, Outcome, PaymentId, Place, Seq, TimelineId};
 use serde_json::{Value, json};
 
-use super::session::Session;
+use super::{session::Session, unanswered::Unanswered};
 use crate::output::note;
 
 /// The client numbers of later steps lie from here to twice this, as those of orders do.
@@ -71,6 +71,8 @@ pub(super) struct Submitted {
     /// The timeline that was named, or else the one that answered. Later steps are bound to it.
     pub(super) timeline: TimelineId,
     pub(super) result: Result<Decision, Error>,
+    /// For an issue without a reference, the record to delete once its outcome has been shown.
+    pub(super) unanswered: Option<Unanswered>,
 }
 
 impl Numbering {
@@ -86,7 +88,7 @@ impl Numbering {
 
     fn ended(&self, session: &Session, key: Key, result: Result<Decision, Error>) -> Submitted {
         let timeline = self.timeline.unwrap_or_else(|| session.client.timeline());
-        Submitted { key, timeline, result }
+        Submitted { key, timeline, result, unanswered: None }
     }
 
     /// What the given number was used for, if the command is being repeated. Whatever a command
@@ -141,13 +143,23 @@ impl Numbering {
         );
         let begin = async |key: Key| {
             session.catch_signals().context("nothing was sent")?;
+            let mut unanswered = Unanswered::of(session, &operation);
+            if let Some(unanswered) = unanswered.as_mut().filter(|_| self.given().is_none()) {
+                unanswered.record(key).context("nothing was sent")?;
+            }
             let result = send(session, self.timeline, key, operation.clone()).await;
-            anyhow::Ok(self.ended(session, key, result))
+            if let Err(Error::Conflict | Error::Invalid(_) | Error::Forbidden(_)) = result
+                && let Some(unanswered) = unanswered.take_if(|it| it.is_first_attempt())
+            {
+                unanswered.forget(key);
+            }
+            anyhow::Ok(Submitted { unanswered, ..self.ended(session, key, result) })
         };
         if let Some(key) = self.given() {
             return begin(key).await;
         }
         ensure!(self.timeline.is_none(), "--timeline needs --id, or --client and --seq");
+        Unanswered::of(session, &operation).map_or(Ok(()), |it| it.ensure_none())?;
         let id = operation.takes_id().then(|| PaymentId::from_random(rand::random()));
         loop {
             let lease = take_lease(session).context("no client number: give --client and --seq")?;
@@ -190,10 +202,14 @@ async fn send(
     session.wait(format!("the answer to {key}"), answer).await
 }
 
-fn take_lease(session: &Session) -> Result<Lease> {
+pub(super) fn state_directory() -> Result<PathBuf> {
     let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
     let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    let directory = state.context("there is no home directory")?.join("kestrel");
+    Ok(state.context("there is no home directory")?.join("kestrel"))
+}
+
+fn take_lease(session: &Session) -> Result<Lease> {
+    let directory = state_directory()?;
     Lease::take(&session.client, &directory).with_context(|| directory.display().to_string())
 }
 
@@ -276,7 +292,7 @@ impl Submitted {
 
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
-        let key = self.key;
+        let (key, is_decided) = (self.key, self.result.is_ok());
         let undecided =
             |outcome, error: &Error| json!({ "outcome": outcome, "detail": error.to_string() });
         let (code, (mut json, mut text)) = match self.result {
@@ -321,6 +337,9 @@ impl Submitted {
         // The exit code speaks of the request, whatever becomes of the output.
         if let Err(error) = session.show(&json, &text) {
             note(format_args!("cannot write the result ({error}): {text}"));
+        }
+        if let Some(unanswered) = self.unanswered.filter(|_| is_decided) {
+            unanswered.forget(key);
         }
         Ok(ExitCode::from(code))
     }

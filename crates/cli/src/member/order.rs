@@ -167,18 +167,18 @@ async fn submit(paths: &[PathBuf], session: &Session) -> Result<ExitCode> {
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
     let result = result.map(|all| all[nth]);
     let key = Key { client, seq: requests[nth].seq, id: requests[nth].operation.payment_id() };
-    Submitted { key, timeline, result }.report_order(session, earlier)
+    Submitted { key, timeline, result, unanswered: None }.report_order(session, earlier)
 }
 
-/// A note for an issue of money whose id is already used, since its answer will be that of the first.
-async fn earlier_funding(
+/// A note for an issue or a withdrawal whose id is already used, since its answer will be that of the first.
+pub(super) async fn earlier_funding(
     session: &Session,
     id: Option<PaymentId>,
 ) -> Option<(&'static str, String)> {
     let first = session.client.payment(id?, Freshness::Linearizable);
     let Place { height, index } = session.wait("the funding", first).await.ok()??.decision.place;
     let text = format!(
-        "this funding was already decided at {height}:{index}, so this issues no more money. \
+        "this funding was already decided at {height}:{index}, so this moves no more money. \
  Another funding needs its own --reference or --id"
     );
     Some(("note", text))
@@ -215,6 +215,10 @@ impl Proposal {
             let (command, id) =
                 (Operation::Admin(admin.into()), numbering.given().and_then(|it| it.id));
             ensure!(id.is_none() || command.takes_id(), "this command takes no --id");
+            ensure!(
+                id.is_some() || !command.takes_id(),
+                "give the issue a --reference or an --id, so that it is paid once however often it is proposed"
+            );
             return self
                 .write_operations(
                     session,

@@ -2,11 +2,12 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
-use kestrel_types::{AccountId, Amount, Operation, Withdrawal};
+use anyhow::{Result, ensure};
+use kestrel_types::{AccountId, Amount, Operation, PaymentId, Withdrawal};
 
 use super::{
     number::Numbering,
+    order::earlier_funding,
     session::{Connection, FIRST_MEMBER},
 };
 
@@ -17,7 +18,8 @@ pub(crate) struct Args {
     /// In minor units, such as cents.
     #[arg(long)]
     amount: Amount,
-    /// Your own reference, which the operator is shown.
+    /// Your own reference, which the operator is shown. The account is debited only once under it.
+    /// It is required, unless you give an --id or a number.
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     reference: Box<str>,
     #[command(flatten)]
@@ -28,7 +30,14 @@ pub(crate) struct Args {
 
 pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let Args { account, amount, reference, numbering, connection } = args;
+    let name = (!reference.is_empty()).then(|| format!("withdraw {account} {reference}"));
+    let numbering = numbering.or_id(name.as_deref().map(PaymentId::from_name));
+    ensure!(
+        numbering.given().is_some(),
+        "nothing was sent: give the withdrawal a --reference or an --id, so that it is safe to repeat"
+    );
     let session = connection.open(FIRST_MEMBER, json)?;
+    let earlier = earlier_funding(&session, numbering.given().and_then(|it| it.id)).await;
     let operation = Operation::Withdraw(Box::new(Withdrawal { account, amount, reference }));
-    numbering.submit(&session, operation).await?.report(&session, &[])
+    numbering.submit(&session, operation).await?.report(&session, earlier.as_slice())
 }

@@ -60,6 +60,44 @@ async fn a_command_that_is_stopped_while_it_waits_gives_unknown_and_its_number()
 }
 
 #[tokio::test]
+async fn an_issue_that_is_run_again_after_an_unknown_outcome_is_paid_once() {
+    const ISSUE: &str = "account issue 10 --amount 5";
+    for signal in [Signal::INT, Signal::KILL] {
+        // The command says what it waits for after two seconds, and the answer takes four.
+        let slow = spec(1).set("execution.slowdown_ns=4000000000");
+        let cluster = Cluster::launch(slow).await.unwrap();
+        let mut first = command(&cluster, ISSUE);
+        let mut first = first.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut notes = BufReader::new(first.stderr.take().unwrap()).lines().map(Result::unwrap);
+        notes.find(|line| line.contains("the answer to")).unwrap();
+        kill_process(Pid::from_child(&first), signal).unwrap();
+        assert!(!first.wait().unwrap().success());
+
+        let (exit, json) = kestrel(&cluster, ISSUE);
+        assert_eq!(exit, 1, "{json}");
+        let (_, options) = json["error"].as_str().unwrap().split_once("command with ").unwrap();
+        let (options, _) = options.split_once('.').unwrap();
+        assert_eq!(kestrel(&cluster, &format!("{ISSUE} {options}")).0, 0);
+        assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS + 5);
+
+        assert_eq!(kestrel(&cluster, ISSUE).0, 0, "after an outcome, it is a new issue");
+        assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS + 10);
+    }
+}
+
+#[tokio::test]
+async fn a_withdrawal_needs_a_name_and_is_paid_once_under_it() {
+    let cluster = launch(1).await;
+    assert_eq!(kestrel(&cluster, "withdraw 10 --amount 5").0, 1);
+    let [first, second] =
+        [(); 2].map(|()| kestrel(&cluster, "withdraw 10 --amount 5 --reference out").1);
+    assert_eq!((&second["outcome"], &second["height"]), (&first["outcome"], &first["height"]));
+    assert!(first["note"].is_null() && second["note"].to_string().contains("already decided"));
+    assert_eq!(kestrel(&cluster, "withdraw 10 --amount 6 --reference out").0, 4);
+    assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS - 5);
+}
+
+#[tokio::test]
 async fn a_command_of_several_requests_needs_no_number_but_its_own() {
     let cluster = launch(1).await;
     assert_eq!(kestrel(&cluster, "hold reserve 1 --from 10 --to 20 --amount 1").0, 0);

@@ -155,7 +155,7 @@ async fn commands_make_and_answer_offers_and_move_money_out() {
         (format!("{make} {}", id(3)), "too_many_offers"),
         ("account block 20 --credits".into(), ""),
         (format!("offer accept {} --payer 1 --as 2", id(2)), "offer_cancelled"),
-        ("withdraw 20 --amount 6 --as 2".into(), "insufficient_funds"),
+        ("withdraw 20 --amount 6 --reference large --as 2".into(), "insufficient_funds"),
         ("withdraw 20 --amount 5 --reference RTGS --as 2".into(), ""),
     ];
     for (words, refusal) in script {

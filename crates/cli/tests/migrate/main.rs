@@ -95,7 +95,9 @@ fn a_migrated_ledger_moves_to_signatures_and_orders() -> Result<()> {
     let pay = "transfer --from 10 --to 20 --amount 5";
     fixture.fail(&format!("{pay} --as 1"), "requires a signing key")?;
     settle(&format!("{pay} --key full.key"))?;
-    fixture.run("account issue 20 --amount 5 --propose order.json --key operator.key")?;
+    fixture.run(
+        "account issue 20 --amount 5 --reference in --propose order.json --key operator.key",
+    )?;
     fixture.run("order approve order.json --key approver.key")?;
     settle("order submit order.json --key operator.key")?;
     fixture.run("archive --once --to ../archive")?;

@@ -62,7 +62,10 @@ async fn money_is_issued_once_and_only_by_the_very_order_that_two_approvers_sign
     let alone = operator.submit(1, Seq(1), Operation::Admin(issue.into())).await;
     assert!(matches!(alone, Err(Error::Forbidden(_))), "{alone:?}");
 
-    run(&cluster, "account issue 20 --amount 5000 --propose a.json --key keys/daily.key")?;
+    run(
+        &cluster,
+        "account issue 20 --amount 5000 --reference in --propose a.json --key keys/daily.key",
+    )?;
     let shown = text(&kestrel(&cluster.dir(), "order show a.json")?);
     assert!(shown.contains("CREATE MONEY: 5,000 minor units in account 20."), "{shown}");
     fs::copy(cluster.dir().join("a.json"), cluster.dir().join("b.json"))?;
@@ -92,6 +95,7 @@ async fn money_is_issued_once_and_only_by_the_very_order_that_two_approvers_sign
 #[tokio::test(flavor = "multi_thread")]
 async fn a_funding_that_is_proposed_and_approved_twice_is_applied_once() -> Result<()> {
     let cluster = launch(1).await?;
+    assert_fails(&cluster, "account issue 20 --amount 500 --propose a.json", "--reference");
     for file in ["a.json", "b.json"] {
         approved(&cluster, "account issue 20 --amount 500 --reference RTGS-1", file)?;
     }
@@ -142,10 +146,11 @@ async fn a_full_key_can_withdraw_one_order_and_cannot_bar_them_all() -> Result<(
     let barred = thief.submit(1, Seq(1), Operation::Admin(all.into())).await;
     assert!(matches!(barred, Err(Error::Forbidden(_))), "{barred:?}");
 
-    let client = approved(&cluster, "account issue 20 --amount 5", "regretted.json")?;
+    let client =
+        approved(&cluster, "account issue 20 --amount 5 --reference in-1", "regretted.json")?;
     run(&cluster, &format!("member retire-clients 0 --first {client} --last {client}"))?;
     assert_fails(&cluster, "order submit regretted.json", "retired");
-    order(&cluster, "account issue 20 --amount 7")?;
+    order(&cluster, "account issue 20 --amount 7 --reference in-2")?;
     assert_eq!(received(&cluster, ReplicaId(0)).await?, 7);
     Ok(())
 }
@@ -282,7 +287,7 @@ async fn a_restore_takes_an_order_keeps_the_approvers_and_voids_their_old_orders
     run(&cluster, "backup --out older")?;
     run(&cluster, PAY)?;
     run(&cluster, "backup --out copy")?;
-    order(&cluster, "account issue 20 --amount 100")?;
+    order(&cluster, "account issue 20 --amount 100 --reference in-1")?;
     cluster.kill(ReplicaId(0));
 
     let at = cluster.addresses(ReplicaId(0));
@@ -313,7 +318,7 @@ async fn a_restore_takes_an_order_keeps_the_approvers_and_voids_their_old_orders
 
     assert_fails(&cluster, "order submit order.json", "another cluster");
     assert_fails(&cluster, "account issue 20 --amount 100", "takes 2 approvals");
-    order(&cluster, "account issue 20 --amount 10")?;
+    order(&cluster, "account issue 20 --amount 10 --reference in-2")?;
     run(&cluster, PAY)?;
     assert_eq!(received(&cluster, ReplicaId(0)).await?, 12);
     Ok(())
@@ -388,7 +393,7 @@ async fn a_cluster_runs_on_keys_that_init_never_saw_and_its_receipts_name_their_
     cluster.start(ReplicaId(0))?;
     kestrel_json(&dir, "bootstrap --dir .")?;
 
-    run(&cluster, "account issue 20 --amount 3 --propose order.json")?;
+    run(&cluster, "account issue 20 --amount 3 --reference in-3 --propose order.json")?;
     run(&cluster, "order approve order.json --key mine.key")?;
     let signed_by = |answer: Value| {
         let receipt =
