@@ -1,0 +1,92 @@
+"""The examples of clients/, against a cluster that requires signatures."""
+
+import signal
+import subprocess
+import threading
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from cluster import PATIENCE_S
+from kestrel import Transfer
+
+from live import FUNDS, GENERATED, PAYEE, PAYER, Live, founded
+
+JAVA = f"{GENERATED}/examples/java/target"
+EXAMPLES = {
+    "java": ["java", "-cp", f"{JAVA}/classes:{JAVA}/dependency/*", "Member"],
+    "go": [f"{GENERATED}/examples/go/member"],
+    "typescript": ["node", f"{GENERATED}/examples/typescript/target/member.js"],
+}
+pytestmark = pytest.mark.parametrize("language", EXAMPLES)
+
+
+@contextmanager
+def example(language: str, live: Live, key: Path, command: str) -> Iterator["subprocess.Popen[str]"]:
+    words, pipe = [*EXAMPLES[language], str(live.profile_path), str(key), command], subprocess.PIPE
+    with subprocess.Popen(words, stdin=pipe, stdout=pipe, stderr=pipe, encoding="utf-8", bufsize=1) as process:
+        watchdog = threading.Timer(PATIENCE_S, process.kill)
+        watchdog.start()
+        try:
+            yield process
+        finally:
+            watchdog.cancel()
+            process.kill()
+
+
+def next_words(process: "subprocess.Popen[str]") -> list[str]:
+    assert process.stdout and process.stderr
+    line = process.stdout.readline()
+    assert line, process.stderr.read()
+    return line.split()
+
+
+def test_it_pays_and_accepts_once_past_a_killed_and_a_paused_gateway(language: str, tmp_path: Path) -> None:
+    """Each fault comes while payments are being sent, and an offer is made while the payee changes its gateway."""
+    amounts = {str(uuid.uuid4()): amount for amount in range(1, 81)}
+    lines = [f"{id} {PAYER} {PAYEE} {amount}\n" for id, amount in amounts.items()]
+    offered, answers = 1_000_000, []
+    with (
+        founded(tmp_path, 5) as live,
+        live.client(1) as bank,
+        example(language, live, live.key_path(1), "pay") as payer,
+        example(language, live, live.key_path(2), "accept") as payee,
+    ):
+        assert payer.stdin and next_words(payee) == "waiting for offers".split()
+        for gateway, fault in enumerate([signal.SIGKILL, signal.SIGSTOP]):
+            payer.stdin.write("".join(lines[40 * gateway :][:40]))
+            answers += [next_words(payer) for _ in range(5)]
+            live.processes[gateway].send_signal(fault)
+            assert bank.offer(offer := str(uuid.uuid4()), Transfer(PAYER, PAYEE, offered), 1000 * PATIENCE_S).settled
+            answers += [next_words(payer) for _ in range(35)]
+            assert next_words(payee)[:2] == [offer, "settled"]
+        payee.terminate()
+        for process in payer, payee:
+            log = process.communicate()[1]
+            assert "leaving replica 0" in log and "leaving replica 1" in log
+        assert payer.returncode == 0
+        assert [words[:2] for words in answers] == [[id, "settled"] for id in amounts]
+        account = bank.balance(PAYER, "linearizable")
+        assert (account.balance, account.held) == (FUNDS - sum(amounts.values()) - 2 * offered, 0)
+
+
+def test_it_tells_the_outcomes_apart_and_stops_at_bad_input(language: str, tmp_path: Path) -> None:
+    def pay(*lines: str, key: Path | None = None) -> tuple[bool, list[str]]:
+        with example(language, live, key or live.key_path(1), "pay") as process:
+            output = process.communicate("\n".join(lines))[0]
+        return process.returncode == 0, [line.split(maxsplit=1)[1] for line in output.splitlines()]
+
+    first, second, amount, reference = uuid.uuid4(), uuid.uuid4(), 2**53 + 1, 'Zoë & "€"  1'
+    payment = f"{first} {PAYER} {PAYEE} {amount} {reference}"
+    with founded(tmp_path, 1) as live, live.client(1) as bank:
+        outcomes = pay(payment, "", f"{second} {PAYER} {PAYEE} {FUNDS}", f"{first} {PAYER} {PAYEE} 1")
+        recorded = bank.payment(first)
+        assert recorded and recorded.operation == Transfer(PAYER, PAYEE, amount, reference)
+        settled = "settled {}:{}".format(*recorded.decision.place)
+        assert outcomes == (True, [settled, "refused insufficient_funds", "conflict"])
+        for id, bad in (uuid.uuid4(), "1.50"), (uuid.uuid4(), 2**64), ("1-2-3-4-5", 1):
+            assert pay(payment, f"{id} {PAYER} {PAYEE} {bad}", payment) == (False, [settled])
+        assert pay(payment, key=live.dir / "keys/auditor.key") == (False, [])
+        assert bank.balance(PAYER, "linearizable").balance == FUNDS - amount

@@ -1,0 +1,101 @@
+// A member bank that speaks HTTP, with the types that openapi-typescript generates. See docs/languages.md.
+
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import createClient, { type Client } from "openapi-fetch";
+import { parse } from "smol-toml";
+import { Agent, setGlobalDispatcher } from "undici";
+
+import type { components, paths } from "./kestrel.js";
+import { type Request, Signer } from "./signer.js";
+
+type Schemas = components["schemas"];
+type Reply<T> = { data?: T; error?: Schemas["Problem"] };
+type Profile = { cluster: string; ca_certificate: string; replica: { address: string }[] };
+
+const ATTEMPT_TIMEOUT_MS = 3_000;
+const RETRY_PAUSE_MS = 200;
+/** The ledger records a payment only within 45 s of its `created_s`. */
+const CALL_TIMEOUT_MS = 40_000;
+
+const [profilePath, keyPath, command] = process.argv.slice(2);
+if (command !== "pay" && command !== "accept") throw new Error("usage: member PROFILE KEY_FILE pay|accept");
+const profile = parse(readFileSync(profilePath, "utf8"), { integersAsBigInt: true }) as Profile;
+const signer = new Signer(readFileSync(keyPath, "utf8"), profile.cluster);
+setGlobalDispatcher(new Agent({ connect: { ca: profile.ca_certificate } }));
+const replicas = profile.replica.map(({ address }) =>
+  createClient<paths>({
+    baseUrl: `https://${address}`,
+    headers: { Authorization: `Bearer ${signer.bearer}` },
+    fetch: (request) => fetch(request, { signal: AbortSignal.timeout(ATTEMPT_TIMEOUT_MS) }),
+  }),
+);
+let gateway = 0;
+
+/** Repeats an attempt at one replica after another, until one gives an answer. */
+async function call<T>(attempt: (api: Client<paths>) => Promise<Reply<T>>): Promise<T> {
+  const deadline = performance.now() + CALL_TIMEOUT_MS;
+  for (;;) {
+    const noReply = (error: Error) => ({ data: undefined, error: { status: 503, detail: `${error.cause ?? error}` } });
+    const { data, error } = await attempt(replicas[gateway]).catch(noReply);
+    if (data) return data;
+    const isRetryable = error?.status === 429 || error?.status === 503;
+    if (!isRetryable || performance.now() > deadline) throw new Error(error?.detail);
+    console.error(`leaving replica ${gateway}: ${error.detail}`);
+    gateway = (gateway + 1) % replicas.length;
+    await sleep(RETRY_PAUSE_MS);
+  }
+}
+
+/** Prints the request's verdict. Every attempt sends the same batch, so at most one is applied. */
+async function submit(id: string, request: Request): Promise<void> {
+  const unknown = (why: unknown): never => {
+    throw new Error(`${id} may or may not be paid: ${why}`);
+  };
+  const body = signer.batch(request, timeline);
+  const { answers } = await call(async (api) => {
+    const reply = await api.POST("/v1/batches", { body });
+    if (!reply.data?.retry) return reply;
+    await sleep(reply.data.retry.after_ms);
+    throw new Error("it asks for a retry");
+  }).catch(unknown);
+  const { verdict, refusal, height, index } = answers[0];
+  if (verdict === "settled") console.log(id, verdict, `${height}:${index}`);
+  else if (verdict === "refused") console.log(id, verdict, refusal);
+  else if (verdict === "conflict") console.log(id, verdict);
+  else unknown(verdict);
+}
+
+async function pay(): Promise<void> {
+  for await (const line of createInterface({ input: process.stdin })) {
+    if (!line.trim()) continue;
+    const words = /^(\S+) (\d+) (\d+) (\d+)(?: (.*))?$/s.exec(line.trim());
+    if (!words) throw new Error(`expected UUID FROM TO AMOUNT [REFERENCE]: ${line}`);
+    const [, payment_id, from, to, amount, reference] = words;
+    const created_s = Math.floor(Date.now() / 1000);
+    await submit(payment_id, { payment_id, created_s, transfer: { from, to, amount, reference } });
+  }
+}
+
+async function accept(): Promise<void> {
+  // A bank would save the cursor after each page, and resume from it. Without one the feed starts now.
+  let cursor: Schemas["Cursor"] | undefined;
+  for (;;) {
+    const query = { only_events: true, "cursor.height": cursor?.height, "cursor.index": cursor?.index };
+    const page: Schemas["FeedPage"] = await call((api) => api.GET("/v1/feed", { params: { query } }));
+    if (!cursor) console.log("waiting for offers");
+    for (const { event } of page.events ?? []) {
+      const { kind, payer, payment_id } = event;
+      if (kind === "offered" && payment_id) await submit(payment_id, { accept: { payer, payment_id } });
+    }
+    cursor = page.next;
+  }
+}
+
+const { timeline = "0" } = await call((api) =>
+  api.GET("/v1/clients/{client}", { params: { path: { client: "0" }, query: { even_if_retired: true } } }),
+);
+if (command === "pay") await pay();
+else await accept();
