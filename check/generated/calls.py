@@ -3,7 +3,7 @@
 import json
 import subprocess
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from typing import Any
 
@@ -95,20 +95,13 @@ def payments(live: Live, seq: int, amount: int, problem: str | None = None) -> l
     ]
 
 
-def unavailable(live: Live) -> Call:
-    """A call to the replica that was released, which serves no member."""
-    address = live.profile.replicas[0].address
-    reply = live.http("/v1/member", f"Bearer {live.key(1).bearer}", address=address)
-    assert reply.status == 503
-    return Call("GetMember", problem=json.loads(reply.body)["code"], address=address)
-
-
 def prepare(live: Live) -> list[Call]:
     places = make_history(live)
     replace_the_voter(live)
     account, start = {"account": str(PAYER)}, {"cursor": {"height": "1", "index": "0"}}
+    paid = payments(live, 1, PAYMENT.amount)
     calls = [
-        *payments(live, 1, PAYMENT.amount),
+        *paid,
         *payments(live, 2, FUNDS),
         *payments(live, 1, 7, problem="conflict"),
         *(Call("GetReceipt", {"height": str(height), "index": index}, 0) for height, index in places),
@@ -134,9 +127,10 @@ def prepare(live: Live) -> list[Call]:
         Call("GetStatus", {}, 0),
         Call("GetStatus", {}, 1, "forbidden"),
         Call("FindPayments", {}, 1, "invalid"),
-        unavailable(live),
-        # These take other keys than a member's.
-        *(Call(name, {}, 0, "unauthenticated") for name in ("Recover",)),
+        # The replica that was released.
+        replace(paid[0], problem="stalled", address=live.profile.replicas[0].address),
+        # It takes a replica's own key.
+        Call("Recover", {}, 0, "unauthenticated"),
     ]
     # The operator makes every other call with no arguments, so a new one is covered or fails here.
     return calls + [Call(name, {}, 0) for name in METHODS if not any(it.operation == name for it in calls)]

@@ -1,4 +1,4 @@
-"""A cluster that `kestrel init` made, with each replica as its own process. As a program, it prints the OpenAPI document."""
+"""A cluster from `kestrel init`, with a process for each replica. As a program, it prints the OpenAPI document."""
 
 import os
 import ssl

@@ -31,7 +31,7 @@ def describe(live: Live, call: Call) -> dict[str, str]:
 
 def first_response(channel: grpc.Channel, call: dict[str, str]) -> Any:
     """On the wire, every kind of call is a stream."""
-    start = channel.unary_stream("/kestrel.v1.{service}/{operation}".format(**call))
+    start: Any = channel.unary_stream("/kestrel.v1.{service}/{operation}".format(**call))
     stream = start(bytes.fromhex(call["request"]), PATIENCE_S, (("authorization", f"Bearer {call['key']}"),))
     return message_factory.GetMessageClass(METHODS[call["operation"]].output_type).FromString(next(stream))
 

@@ -49,7 +49,9 @@ class Proxy(HTTPServer):
     def describe(self, call: Call) -> dict[str, Any]:
         """What a reader needs to make the call. The arguments are in the generators' order, the required ones first."""
         operation, arguments = self.operations[call.operation], []
-        values = call.request | {f"cursor.{name}": it for name, it in call.request.get("cursor", {}).items()}
+        values = dict(call.request)
+        if isinstance(cursor := values.get("cursor"), dict):
+            values |= {f"cursor.{name}": it for name, it in cursor.items()}
         for it in sorted(operation.get("parameters", []), key=lambda it: not it["required"]):
             arguments.append(
                 it | {"identifier": re.sub("[._]", "", it["name"].title()), "value": values.get(it["name"])}

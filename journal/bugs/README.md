@@ -91,8 +91,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W6: `kestrel feed` missed a transfer that had just been acknowledged](command-line/W6-feed-command.md) | fixed |
 | [W8: a repeated command acted again](command-line/W8-repeated-commands.md) | fixed |
 | [W13: `kestrel request` called the operator's number unused](command-line/W13-request-of-the-operator.md) | fixed |
-| [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
+| [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
 
 ## Consensus
 

@@ -36,6 +36,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Payment files](files.md) | `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine. |
 | [How links, clients and proofs follow a change of the voters](following-handovers.md) | A handover is a public proof that needs no decoding of the state. Links, clients, backups and archives each verify the chain of handovers from the founding keys, so no settings file and no profile has to change when the voters do. |
 | [Fuzzing past the checksums](fuzzing.md) | Mutated recordings of a real cluster, with checksums mended so that they get past the door. |
+| [Definitions that the standard generators can use](generated-clients.md) | The OpenAPI document has strict schemas for requests and open ones for answers, in forms that generators get right at their default settings. Nothing changed on the wire. |
 | [Reading a genesis file](genesis-files.md) | `init` reads what spreadsheets save, refuses whatever is ambiguous, and prints each currency's total. |
 | [Hard bounds at the edge](hard-bounds.md) | What a library may be given is bounded outright, and a backstop acts on measured memory. What balance proofs still showed was [closed later](../bugs/security/S6-admitted-exposures.md). |
 | [The header keeps its form](header-keeps-its-form.md) | New values of the whole ledger go into `Globals`, under the header's `state`, so that existing verifiers keep working. |
