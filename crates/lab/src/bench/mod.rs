@@ -137,7 +137,7 @@ fn traffic(args: &Args, first_client: u64) -> Result<Arc<dyn Traffic>> {
     if let Some((genesis, trace)) = args.genesis.as_ref().zip(args.trace.as_ref()) {
         return Ok(Arc::new(Trace::load(genesis, trace)?));
     }
-    Ok(Arc::new(Drawn::new(args.load.plan(first_client)?)?))
+    Ok(Arc::new(Drawn::new(args.load.plan(args.cluster.replicas as u64, first_client)?)?))
 }
 
 /// A cluster that outlives a run remembers the numbers that its clients have used.
