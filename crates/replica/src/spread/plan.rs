@@ -16,6 +16,8 @@ pub(super) const FIRST_COPY_QUEUE_MAX: Duration = Duration::from_millis(24);
 /// Both are longer by this many copies of the message. Members whose credit has run out send full batches,
 /// so if those were not spread, a backlog on a thin link would never drain.
 const QUEUED_COPIES_MAX: u32 = 5;
+/// But by no more than this. Copies leave all at once, and a leader whose heartbeats waited longer would be unseated.
+const QUEUED_COPIES_TIME_MAX: Duration = Duration::from_millis(100);
 /// A gateway uses its own link until that has this much more queue than another's. A second hop can fail too.
 const HOP_PENALTY: Duration = Duration::from_millis(4);
 
@@ -104,7 +106,8 @@ impl Plan {
     /// What one more copy would wait on this way, if it may be sent.
     fn wait(&self, way: Way) -> Option<Duration> {
         let within = |queue: Queue, most: Duration| {
-            Some(queue.with_copy()).filter(|wait| *wait <= queue.step * QUEUED_COPIES_MAX + most)
+            let copies = (queue.step * QUEUED_COPIES_MAX).min(QUEUED_COPIES_TIME_MAX);
+            Some(queue.with_copy()).filter(|wait| *wait <= copies + most)
         };
         match way {
             Way::Direct if self.copies.ids().is_empty() => {
