@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use kestrel_types::ReplicaId;
 
-use super::copies::Copies;
+use super::{COPY_WAIT, copies::Copies};
 use crate::{
     config::Tuning,
     context::Context,
@@ -20,10 +20,7 @@ use crate::{
     message::{CompactAppend, ENVELOPE_BYTES_MAX, Envelope, Message, RaftKind},
 };
 
-/// A copy may be this much later than its gateway has planned. While every peer is heard it is most likely
-/// in a queue, and asking would load the leader's link just when links are full.
-const COPY_WAIT: Duration = Duration::from_millis(250);
-/// Or this much, if its gateway or a possible carrier seems to have failed.
+/// What takes the place of [`COPY_WAIT`] if a copy's gateway or a possible carrier seems to have failed.
 const COPY_WAIT_MIN: Duration = Duration::from_millis(20);
 /// A new leader's blocks may count on copies that a carrier took this long ago, just before it failed.
 const FAILURE_MATTERS_FOR: Duration = Duration::from_millis(1500);

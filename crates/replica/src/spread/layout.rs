@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use kestrel_types::{Block, Digest, Height, ReplicaId, ReplicaSet};
 
-use super::copies::USED_KEPT_FOR;
+use super::{COPY_WAIT, NEVER_MS, copies::USED_KEPT_FOR};
 use crate::{
     gaps::{self, Gap, Piece},
     message::{CompactAppend, Forward, Holders, Message, RaftKind, RaftMessage},
@@ -20,13 +20,18 @@ pub(crate) struct Source {
     name: Digest,
     gateway: ReplicaId,
     holders: Holders,
+    /// A copy that has not come by then is not worth waiting for.
+    overdue_at: Duration,
 }
 
 impl Source {
-    pub(crate) fn of(message: &Forward) -> Option<Arc<Self>> {
+    /// For a message that has just arrived.
+    pub(crate) fn of(message: &Forward, now: Duration) -> Option<Arc<Self>> {
         let (gateway, holders) = (message.first.replica, message.holders);
-        (!holders.replicas.is_empty())
-            .then(|| Arc::new(Self { name: super::name(&message.bytes), gateway, holders }))
+        let overdue_at = now + COPY_WAIT + Duration::from_millis(holders.late_ms.into());
+        (!holders.replicas.is_empty()).then(|| {
+            Arc::new(Self { name: super::name(&message.bytes), gateway, holders, overdue_at })
+        })
     }
 }
 
@@ -76,6 +81,7 @@ struct Span {
     piece: Piece,
     gateway: ReplicaId,
     holders: Holders,
+    overdue_at: Duration,
 }
 
 impl Span {
@@ -111,9 +117,9 @@ impl Layout {
     pub(crate) fn add<'a>(&mut self, mut at: usize, batches: impl Iterator<Item = &'a Stretch>) {
         for Stretch { bytes, source } in batches {
             if let Some((source, start)) = source.as_ref().filter(|_| !bytes.is_empty()) {
-                let Source { name, gateway, holders } = **source;
+                let Source { name, gateway, holders, overdue_at } = **source;
                 let piece = Piece { copy: name, start: *start, size: bytes.len() as u32 };
-                let span = Span { at, piece, gateway, holders };
+                let span = Span { at, piece, gateway, holders, overdue_at };
                 match self.spans.last_mut().filter(|last| last.is_continued_by(&span)) {
                     Some(last) => last.piece.size += piece.size,
                     None => self.spans.push(span),
@@ -161,6 +167,7 @@ impl Layouts {
         mut append: RaftMessage,
         to: ReplicaId,
         is_suspected: bool,
+        now: Duration,
     ) -> Message {
         let RaftKind::Append { blocks, .. } = &mut append.kind else {
             return Message::Raft(append);
@@ -175,7 +182,8 @@ impl Layouts {
                 rest.extend_from_slice(&block.bytes[from..span.at]);
                 let Span { piece, gateway, holders, .. } = *span;
                 gaps.push(Gap { height: block.id.height, at: rest.len() as u32, piece, gateway });
-                let late = if is_held(span) { holders.late_ms } else { super::NEVER_MS };
+                let may_come = is_held(span) && now < span.overdue_at;
+                let late = if may_come { holders.late_ms } else { NEVER_MS };
                 (from, late_ms) = (span.end(), late.max(late_ms));
             }
             if from > 0 {

@@ -26,6 +26,8 @@ mod spreader;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use kestrel_types::Digest;
 
 pub(crate) use self::{
@@ -34,7 +36,10 @@ pub(crate) use self::{
     spreader::Spreader,
 };
 
-/// The lateness of a copy that is not worth waiting for, as when nobody has sent it.
+/// A copy may be this much later than its gateway has planned. While every peer is heard it is most likely
+/// in a queue, and asking would load the leader's link just when links are full.
+const COPY_WAIT: Duration = Duration::from_millis(250);
+/// The lateness of a copy that is not worth waiting for, because nobody has sent it or it is long overdue.
 const NEVER_MS: u8 = u8::MAX;
 
 fn name(copy: &[u8]) -> Digest {

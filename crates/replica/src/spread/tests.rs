@@ -55,7 +55,7 @@ impl Pair {
         let (term, bytes) = (Term(1), Bytes::from(forwarded));
         let (date_min, batches) = Default::default();
         let message = Forward { term, after: 0, first: TICKET, date_min, batches, bytes, holders };
-        let source = Source::of(&message).map(|source| (source, 2));
+        let source = Source::of(&message, Duration::ZERO).map(|source| (source, 2));
         let batch = Stretch { bytes: message.bytes.slice(2..), source };
         let parcel = Parcel { ticket: TICKET, bytes: batch.bytes.clone() };
         let unspread = Parcel { ticket: TICKET, bytes: "not spread".into() };
@@ -68,7 +68,7 @@ impl Pair {
         let parent = BlockId { term, height: Height(height - 1) };
         let kind = RaftKind::Append { parent, blocks: vec![block], commit: Height(0) };
         let whole = RaftMessage { term, kind };
-        let compact = self.layouts.compact(whole.clone(), FOLLOWER.replica, false);
+        let compact = self.layouts.compact(whole.clone(), FOLLOWER.replica, false, Duration::ZERO);
         assert!(matches!(compact, Message::Compact(_)));
         (from_leader(Message::Raft(whole)), from_leader(compact))
     }
@@ -128,9 +128,23 @@ fn a_follower_that_was_wrongly_suspected_asks_at_once_for_copies_that_nobody_sen
     let mut pair = Pair::new();
     let Message::Raft(whole) = pair.cut(1, b"..one").0.message else { unreachable!() };
     let not_a_holder = ReplicaId(2);
-    pair.receive(from_leader(pair.layouts.compact(whole.clone(), FOLLOWER.replica, true)));
+    pair.receive(from_leader(pair.layouts.compact(
+        whole.clone(),
+        FOLLOWER.replica,
+        true,
+        Duration::ZERO,
+    )));
     assert!(pair.assembler.due() > Some(pair.now));
-    pair.receive(from_leader(pair.layouts.compact(whole, not_a_holder, true)));
+    pair.receive(from_leader(pair.layouts.compact(whole, not_a_holder, true, Duration::ZERO)));
+    assert_eq!(pair.assembler.due(), Some(pair.now));
+}
+
+#[test]
+fn a_follower_asks_at_once_for_copies_that_were_overdue_before_their_block_was_sent() {
+    let mut pair = Pair::new();
+    let Message::Raft(whole) = pair.cut(1, b"..one").0.message else { unreachable!() };
+    let late = pair.layouts.compact(whole, FOLLOWER.replica, false, super::COPY_WAIT);
+    pair.receive(from_leader(late));
     assert_eq!(pair.assembler.due(), Some(pair.now));
 }
 
