@@ -108,15 +108,31 @@ fn an_overload_of_all_executors_or_all_disks_moves_no_lead() {
     }
 }
 
+/// Every site has 10 Mbit/s for a minute.
+fn overload_all_links(setup: Setup, elections_max: u64) {
+    let mut cluster = Cluster::with(setup);
+    cluster.sites.iter_mut().for_each(|site| site.uplink = Some(10 * MBIT));
+    let count = elections(&mut cluster, 60, |_| {});
+    assert!(count <= elections_max, "too many elections: {count}");
+}
+
 /// If nobody has configured the links, only another leader can show that its link is no better.
 #[test]
 fn an_overload_of_all_links_moves_the_lead_once_at_most() {
-    for (mbit, most) in [(Some(10), 0), (None, 1)] {
-        let mut cluster = Cluster::with(told(mbit));
-        cluster.sites.iter_mut().for_each(|site| site.uplink = Some(10 * MBIT));
-        let count = elections(&mut cluster, 60, |_| {});
-        assert!(count <= most, "{count} elections with {mbit:?}");
-    }
+    overload_all_links(told(Some(10)), 0);
+    overload_all_links(told(None), 1);
+}
+
+#[test]
+fn an_overload_of_configured_links_moves_no_lead_although_heartbeats_queue() {
+    overload_all_links(in_packets(told(Some(10))), 0);
+}
+
+/// An open bug, which `docs/known-issues.md` lists.
+#[test]
+#[should_panic(expected = "too many elections")]
+fn an_overload_of_unconfigured_links_moves_the_lead_once_although_heartbeats_queue() {
+    overload_all_links(in_packets(told(None)), 1);
 }
 
 #[test]

@@ -112,7 +112,6 @@ fn a_file_that_outgrows_its_gateways_window_leaves_room_for_the_others() {
 }
 
 #[test]
-#[ignore = "a known issue, on about half of the seeds"]
 fn a_file_leaves_room_in_the_leaders_windows_too() {
     a_long_file_does_not_delay(|_| true);
 }
