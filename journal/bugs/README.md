@@ -92,6 +92,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W8: a repeated command acted again](command-line/W8-repeated-commands.md) | fixed |
 | [W13: `kestrel request` called the operator's number unused](command-line/W13-request-of-the-operator.md) | fixed |
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
+| [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
 
 ## Consensus
 
@@ -111,6 +112,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H13: Links never cross a narrow black hole again once all of them have been down](consensus/H13-black-hole-outlasts-a-restart.md) | fixed |
 | [H14: Two stale rejections stopped a leader's appends to a follower for good](consensus/H14-probe-below-what-matched.md) | fixed |
 | [H15: a site waits a round trip when every copy of a fragment is lost](consensus/H15-every-copy-is-lost.md) | fixed |
+| [H16: A recovery round lost its race with each election that it caused](consensus/H16-round-loses-to-elections.md) | fixed |
+| [H17: The pace of a backlog kept followers from new blocks long after they had caught up](consensus/H17-backlog-pace-starves-followers.md) | fixed |
+| [H18: Votes that wrong clocks had withheld stayed withheld once the clocks were right](consensus/H18-votes-withheld-after-clocks-are-right.md) | fixed |
 | [Q2: A dead replica and long round trips were taken for a full link](consensus/Q2-dead-replica-taken-for-a-full-link.md) | fixed |
 | [Q3: One faulty gateway unseated one leader after another](consensus/Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |

@@ -22,13 +22,15 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
 - [Tests that changed with the keyed sums](keyed-sums.md). The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
+- [The simulator's operator corrects the clocks, and its check of recency is exact](mistimed-blocks-and-recency.md). The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
 - [Tests that changed with offers, events and funding](offers.md). One refusal is gone by design, and four new ones are exempt from two lists of what traffic must show.
 - [Tests changed for the one floor](one-floor.md).
+- [Schemathesis and the open schemas of answers](open-answers.md).
 - [Changed tests: other tests](other-early-tests.md).
 - [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
-- [A return that is ordered before its payment](return-before-its-payment.md). The outside check's model now accepts `unknown_payment` for a return that was first ordered in an earlier block than its payment. It accepts no other such refusal.
+- [A return that is ordered before its payment](return-before-its-payment.md). For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).

@@ -878,3 +878,24 @@ fn a_rebooted_replica_becomes_trusted_between_two_that_disagree() {
     assert!(!cluster.machines[2].history.is_empty(), "{:?}", cluster.statuses()[0].standing);
     assert!(matches!(cluster.machines[1].halt, Some(Halt::Diverged(_))));
 }
+
+/// The leader has heard of a gateway's generation from others, while that gateway's own heartbeats lack it.
+#[test]
+fn a_batch_is_ordered_although_its_gateways_generation_has_overtaken_its_heartbeat() {
+    let mut cluster = Cluster::new([Current; 3].map(disk));
+    cluster.run(3 * SECOND);
+    let leader = cluster.statuses()[0].leader.expect("one is elected").index();
+    let (gateway, before) = ((leader + 1) % 3, cluster.statuses()[leader].ordered);
+    let late = |mut envelope: Envelope| {
+        if let Message::Heartbeat(heartbeat) = &mut envelope.message
+            && envelope.route.from.replica.index() == gateway
+        {
+            heartbeat.generations = Generations::default();
+        }
+        Some(envelope)
+    };
+    cluster.run_with(SECOND / 20, late);
+    cluster.tell(gateway, super::elapsed::empty_batch());
+    cluster.run_with(SECOND / 20, late);
+    assert!(cluster.statuses()[leader].ordered > before);
+}
