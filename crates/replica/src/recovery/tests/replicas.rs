@@ -861,7 +861,7 @@ fn a_batch_that_relies_on_a_block_goes_to_no_leader_from_before_the_newest_certi
 }
 
 /// H16: the other two certify nothing, because one miscomputes. And they elect a leader sooner than the
-/// third can copy their log, since only every third piece of it arrives.
+/// third can copy their log, which arrives as it was half a second before.
 #[test]
 fn a_rebooted_replica_becomes_trusted_between_two_that_disagree() {
     let mut cluster = Cluster::new([Unknown, Current, Current].map(disk));
@@ -870,10 +870,17 @@ fn a_rebooted_replica_becomes_trusted_between_two_that_disagree() {
     cluster.run_with(2 * SECOND, |it| (it.route.to.replica != ReplicaId(0)).then_some(it));
     assert!(cluster.statuses()[2].ordered > Height(0) && cluster.machines[2].history.is_empty());
 
-    let tails = std::cell::Cell::new(0);
-    cluster.run_with(10 * SECOND, |it| {
-        let is_tail = matches!(it.message, Message::RecoveryRound(RecoveryRound::Tail { .. }));
-        (!is_tail || tails.replace(tails.get() + 1) % 3 == 2).then_some(it)
+    let (tails, last_term) = (std::cell::Cell::new(0), std::cell::Cell::new(Term(0)));
+    cluster.run_with(10 * SECOND, |mut it| {
+        match &mut it.message {
+            Message::RecoveryRound(RecoveryRound::Raise { above, .. }) => last_term.set(*above),
+            Message::RecoveryRound(RecoveryRound::Tail { blocks, .. }) => {
+                blocks.retain(|block| block.id.term <= last_term.get());
+                return (tails.replace(tails.get() + 1) % 3 == 2).then_some(it);
+            }
+            _ => {}
+        }
+        Some(it)
     });
     assert!(!cluster.machines[2].history.is_empty(), "{:?}", cluster.statuses()[0].standing);
     assert!(matches!(cluster.machines[1].halt, Some(Halt::Diverged(_))));
