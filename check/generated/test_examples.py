@@ -1,16 +1,19 @@
 """The examples of clients/, against a cluster that requires signatures."""
 
+import select
 import signal
+import socket
+import socketserver
 import subprocess
 import threading
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from cluster import PATIENCE_S
-from kestrel import Transfer
+from kestrel import Offer, Transfer
 
 from live import FUNDS, GENERATED, PAYEE, PAYER, Live, founded
 
@@ -70,6 +73,44 @@ def test_it_pays_and_accepts_once_past_a_killed_and_a_paused_gateway(language: s
         assert [words[:2] for words in answers] == [[id, "settled"] for id in amounts]
         account = bank.balance(PAYER, "linearizable")
         assert (account.balance, account.held) == (FUNDS - sum(amounts.values()) - 2 * offered, 0)
+
+
+@contextmanager
+def relay(address: str, cut_after_bytes: int) -> Iterator[str]:
+    """Another address for a replica. Its first connection breaks once the replica has sent so many bytes."""
+    allowances = iter([cut_after_bytes])
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            left, (host, port) = next(allowances, 2**62), address.split(":")
+            with suppress(ConnectionError), socket.create_connection((host, int(port))) as replica:
+                while left:
+                    source = select.select([replica, self.request], [], [])[0][0]
+                    if not (data := source.recv(min(left, 65_536))):
+                        return
+                    (self.request if source is replica else replica).sendall(data)
+                    left -= len(data) if source is replica else 0
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+def test_it_reads_again_a_page_of_the_feed_that_was_cut_short(language: str, tmp_path: Path) -> None:
+    ids = [str(uuid.uuid4()) for _ in range(200)]
+    offer = Offer(Transfer(PAYER, PAYEE, 1, "r" * 64), 1000 * PATIENCE_S)
+    # The cut comes after the page's first TLS record, so its headers have arrived.
+    with founded(tmp_path, 1) as live, live.client(1) as bank, relay(live.address, 24_000) as address:
+        live.profile_path.write_text(live.profile_path.read_text().replace(live.address, address))
+        with example(language, live, live.key_path(2), "accept") as payee:
+            assert next_words(payee) == "waiting for offers".split()
+            bank.pay_batch([(id, offer) for id in ids])
+            assert [next_words(payee)[:2] for _ in ids] == [[id, "settled"] for id in ids]
+            payee.terminate()
+            assert "leaving replica 0" in payee.communicate()[1]
 
 
 def test_it_tells_the_outcomes_apart_and_stops_at_bad_input(language: str, tmp_path: Path) -> None:

@@ -30,7 +30,7 @@ import (
 
 const (
 	attemptTimeout = 3 * time.Second
-	retryPause     = 200 * time.Millisecond
+	pauseMax       = 2 * time.Second
 	// The ledger records a payment only within 45 s of its created_s.
 	callTimeout = 40 * time.Second
 )
@@ -45,7 +45,8 @@ type member struct {
 // call repeats an attempt at one replica after another, until one gives an answer.
 func call[T any](m *member, attempt func(context.Context, pb.LedgerClient) (T, error)) (T, error) {
 	authorized := metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+m.signer.bearer)
-	for deadline := time.Now().Add(callTimeout); ; time.Sleep(retryPause) {
+	deadline := time.Now().Add(callTimeout)
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, pauseMax) {
 		ctx, cancel := context.WithTimeout(authorized, attemptTimeout)
 		answer, err := attempt(ctx, m.replicas[m.gateway])
 		cancel()
@@ -54,6 +55,7 @@ func call[T any](m *member, attempt func(context.Context, pb.LedgerClient) (T, e
 			if time.Now().Before(deadline) {
 				log.Printf("leaving replica %d: %v", m.gateway, err)
 				m.gateway = (m.gateway + 1) % len(m.replicas)
+				time.Sleep(pause)
 				continue
 			}
 		}
@@ -143,8 +145,9 @@ func connect(profilePath, keyPath string) *member {
 	authority := x509.NewCertPool()
 	authority.AppendCertsFromPEM([]byte(profile.Authority))
 	tls := grpc.WithTransportCredentials(credentials.NewClientTLSFromCert(authority, ""))
+	largePages := grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(16 << 20))
 	for _, replica := range profile.Replica {
-		m.replicas = append(m.replicas, pb.NewLedgerClient(must(grpc.NewClient(replica.Address, tls))))
+		m.replicas = append(m.replicas, pb.NewLedgerClient(must(grpc.NewClient(replica.Address, tls, largePages))))
 	}
 	m.timeline = must(call(m, func(ctx context.Context, ledger pb.LedgerClient) (*pb.GetClientResponse, error) {
 		return ledger.GetClient(ctx, &pb.GetClientRequest{EvenIfRetired: proto.Bool(true)})

@@ -16,7 +16,7 @@ type Reply<T> = { data?: T; error?: Schemas["Problem"] };
 type Profile = { cluster: string; ca_certificate: string; replica: { address: string }[] };
 
 const ATTEMPT_TIMEOUT_MS = 3_000;
-const RETRY_PAUSE_MS = 200;
+const PAUSE_MS_MAX = 2_000;
 /** The ledger records a payment only within 45 s of its `created_s`. */
 const CALL_TIMEOUT_MS = 40_000;
 
@@ -37,7 +37,7 @@ let gateway = 0;
 /** Repeats an attempt at one replica after another, until one gives an answer. */
 async function call<T>(attempt: (api: Client<paths>) => Promise<Reply<T>>): Promise<T> {
   const deadline = performance.now() + CALL_TIMEOUT_MS;
-  for (;;) {
+  for (let pauseMs = 50; ; pauseMs = Math.min(2 * pauseMs, PAUSE_MS_MAX)) {
     const noReply = (error: Error) => ({ data: undefined, error: { status: 503, detail: `${error.cause ?? error}` } });
     const { data, error } = await attempt(replicas[gateway]).catch(noReply);
     if (data) return data;
@@ -45,7 +45,7 @@ async function call<T>(attempt: (api: Client<paths>) => Promise<Reply<T>>): Prom
     if (!isRetryable || performance.now() > deadline) throw new Error(error?.detail);
     console.error(`leaving replica ${gateway}: ${error.detail}`);
     gateway = (gateway + 1) % replicas.length;
-    await sleep(RETRY_PAUSE_MS);
+    await sleep(pauseMs);
   }
 }
 

@@ -1,5 +1,6 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.gson.JsonParseException;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
@@ -23,7 +24,7 @@ import org.tomlj.Toml;
 /** A member bank that speaks HTTP, through the client that OpenAPI Generator makes. See docs/languages.md. */
 public final class Member {
     private static final int ATTEMPT_TIMEOUT_MS = 3_000;
-    private static final int RETRY_PAUSE_MS = 200;
+    private static final int PAUSE_MS_MAX = 2_000;
     /** The ledger records a payment only within 45 s of its {@code created_s}. */
     private static final int CALL_TIMEOUT_S = 40;
 
@@ -58,18 +59,19 @@ public final class Member {
     /** Repeats an attempt at one replica after another, until one gives an answer. */
     private <T> T call(Attempt<T> attempt) throws ApiException, InterruptedException {
         var deadline = Instant.now().plusSeconds(CALL_TIMEOUT_S);
-        while (true) {
+        for (int pauseMs = 50; ; pauseMs = Math.min(2 * pauseMs, PAUSE_MS_MAX)) {
             try {
                 return attempt.at(replicas.get(gateway));
-            } catch (ApiException failure) {
-                // The code is 0 if no reply came.
-                if (!List.of(0, 429, 503).contains(failure.getCode()) || Instant.now().isAfter(deadline)) {
+            } catch (ApiException | JsonParseException failure) {
+                // The status is 0 if no reply came. One that is cut short fails in the parser.
+                int status = failure instanceof ApiException it ? it.getCode() : 0;
+                if (!List.of(0, 429, 503).contains(status) || Instant.now().isAfter(deadline)) {
                     throw failure;
                 }
-                Object why = failure.getCode() == 0 ? failure.getCause() : failure.getResponseBody();
+                Object why = status == 0 ? failure.getCause() : ((ApiException) failure).getResponseBody();
                 System.err.println("leaving replica " + gateway + ": " + why);
                 gateway = (gateway + 1) % replicas.size();
-                Thread.sleep(RETRY_PAUSE_MS);
+                Thread.sleep(pauseMs);
             }
         }
     }
