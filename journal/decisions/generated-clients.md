@@ -25,6 +25,9 @@ A generator's warning also showed that the bounds of a batch's `requests` had be
 from its generated model, and that must equal what the replica sent. A new call of the API joins the list by itself. Schemathesis closes the answers' schemas again when it loads the document,
 so an unlisted field or value still fails it.
 
+We put four of the old forms back into the document, one at a time, and generated the Go clients. With closed answers the reader failed at the new field.
+With `enum`, without `format` and without `x-go-name`, the generated code did not compile.
+
 **Wrong guesses.** We expected generators to ignore `if` and `then` everywhere. The untyped field showed only because its code needed a library that the example lacked, so the build now looks for such fields.
 We also expected the Java client to report every broken connection as an `ApiException`. It parses an answer as that arrives, so a gateway that dies in the middle of one gives a `JsonParseException`.
 Killing a gateway under load did not hit that, so a test now cuts a page of the feed short.
