@@ -133,6 +133,8 @@ impl Table<IdRow> {
 
 /// Enough that the largest is rebuilt in about a millisecond.
 const SHARDS: usize = 256;
+/// A smaller shard is at most half full, so that most probes end at their first entry. All of them take at most 256 MiB.
+const SPARSE_ENTRIES_MAX: usize = 1 << 16;
 
 /// Linear probing over entries of 8 bytes: 32 bits of the key's hash, and its slot.
 ///
@@ -205,8 +207,11 @@ impl Index<IdKey> for IdIndex {
         let (nth, tag) = self.locate(key);
         let shard = &mut self.shards[nth];
         shard.len += 1;
-        if 4 * shard.len > 3 * shard.entries.len() {
-            shard.resize((shard.entries.len() * 3 / 2).max(64 + 32 * nth / SHARDS));
+        let capacity = shard.entries.len();
+        if capacity < SPARSE_ENTRIES_MAX && 2 * shard.len > capacity {
+            shard.resize((2 * capacity).max(64 + 64 * nth / SHARDS));
+        } else if 4 * shard.len > 3 * capacity {
+            shard.resize(capacity * 3 / 2);
         }
         shard.place(Entry { tag, slot });
     }
