@@ -39,6 +39,17 @@ impl Engine {
         Self::available().last().unwrap_or(Self::PORTABLE)
     }
 
+    /// About how many times as long as the fastest engine it takes for a signature.
+    pub(crate) fn relative_cost(self) -> usize {
+        match self.0 {
+            Kind::Portable => 6,
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx2(_) => 3,
+            #[cfg(target_arch = "x86_64")]
+            Kind::Ifma(_) => 1,
+        }
+    }
+
     pub(crate) fn run<J: Job>(self, job: J) -> J::Output {
         match self.0 {
             Kind::Portable => job.run(Portable),

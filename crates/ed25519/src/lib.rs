@@ -68,6 +68,11 @@ impl Verifier {
         &SHARED
     }
 
+    /// About how many times as long it takes for a signature as it would with AVX-512 IFMA.
+    pub fn relative_cost(&self) -> usize {
+        self.engine.relative_cost()
+    }
+
     /// Builds the tables of these keys before they are needed, as far as there is room.
     pub fn prepare(&self, keys: impl IntoIterator<Item = [u8; 32]>) {
         for key in keys.into_iter().take_while(|_| !self.tables.is_full()) {

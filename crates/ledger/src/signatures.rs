@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 
 use crate::{parallelism::Pool, stages::Task, state::State};
 
-/// A signature costs about as much as hashing this many requests for one.
+/// With AVX-512 IFMA, a signature costs about as much as hashing this many requests for one.
 const SIGNATURE_REQUESTS: usize = 8;
 /// A thread is worth waking for this much work, in requests: about a third of a millisecond.
 const PIECE_REQUESTS_MIN: usize = 1280;
@@ -128,9 +128,9 @@ impl Signers {
 
 /// Cuts all the batches into runs of about equal work, or into none if no batch is signed.
 fn pieces(batches: &[Batch], threads: usize) -> Vec<Range<usize>> {
-    let work = |it: &Batch| {
-        it.annex.signature.as_ref().map_or(0, |_| SIGNATURE_REQUESTS + it.requests.len())
-    };
+    let signature = SIGNATURE_REQUESTS * Verifier::shared().relative_cost();
+    let work =
+        |it: &Batch| it.annex.signature.as_ref().map_or(0, |_| signature + it.requests.len());
     let total: usize = batches.iter().map(work).sum();
     if total == 0 {
         return Vec::new();
