@@ -74,8 +74,8 @@ pub fn run(args: &Args) -> Result<Comparison> {
             cases.push(compare(args, workload, block as usize, &mut source, &mut ledgers));
         }
     }
-    let (rollback_100_ms, restore_ms) = time_upkeep(args)?;
-    Ok(Comparison { accounts: args.accounts, cases, rollback_100_ms, restore_ms })
+    let (rollback_ms, restore_ms) = time_upkeep(args)?;
+    Ok(Comparison { accounts: args.accounts, cases, rollback_ms, restore_ms })
 }
 
 /// `ledgers` are for the sequential executor, the default, the default again, and perhaps the rivals.
@@ -167,16 +167,16 @@ fn take_turn(
     Turn { wall, cpu, tip: ledger.tip(), settled: settled as u64 }
 }
 
-/// How long it takes to undo 100 blocks of 300 transfers, and to restore from chunks in memory.
+/// How long it takes to undo 400 blocks of 2,000 transfers, and to restore from chunks in memory.
 fn time_upkeep(args: &Args) -> Result<(f64, f64)> {
     let milliseconds = |start: Instant| (start.elapsed().as_secs_f64() * 1e5).round() / 100.0;
     let options = Options { threads: args.threads };
-    let mut source = Source::new(Workload::Hot5, args.accounts, args.seed);
+    let mut source = Source::new(Workload::Uniform, args.accounts, args.seed);
     let mut ledger = Ledger::genesis(source.genesis(), options)?;
-    let blocks: Vec<_> = (0..200).map(|_| source.block(300)).collect();
+    let blocks: Vec<_> = (0..400).map(|_| source.block(2000)).collect();
     ledger.execute(&blocks);
     let start = Instant::now();
-    ledger.rollback(Height(100));
+    ledger.rollback(Height(0));
     let rollback_ms = milliseconds(start);
 
     let checkpoint = ledger.checkpoint();

@@ -13,7 +13,7 @@ use crate::Report;
 pub struct Comparison {
     pub(super) accounts: u64,
     pub(super) cases: Vec<Case>,
-    pub(super) rollback_100_ms: f64,
+    pub(super) rollback_ms: f64,
     pub(super) restore_ms: f64,
 }
 
@@ -62,7 +62,7 @@ impl fmt::Display for Comparison {
         let has_rivals = self.cases.iter().any(|case| case.rivals.is_some());
         writeln!(f, "{}", if has_rivals { " optimistic redone scheduler in order" } else { "" })?;
         self.cases.iter().try_for_each(|case| writeln!(f, "{case}"))?;
-        writeln!(f, "\nUndoing 100 blocks of 300 transfers took {} ms.", self.rollback_100_ms)?;
+        writeln!(f, "\nUndoing 400 blocks of 2,000 transfers took {} ms.", self.rollback_ms)?;
         writeln!(f, "Checking and restoring a checkpoint took {} ms.", self.restore_ms)
     }
 }
