@@ -45,7 +45,7 @@ class Live:
         return self.dir / "keys" / (f"member-{member}.key" if member else "operator.key")
 
     def key(self, member: int) -> MemberKey:
-        return MemberKey(self.key_path(member).read_text(), self.profile.cluster, lifetime_s=300)
+        return MemberKey(self.key_path(member).read_text(), self.profile.cluster, lifetime_s=3600)
 
     def client(self, member: int) -> Client:
         return Client(self.profile, self.key_path(member).read_text(), PATIENCE_S)
