@@ -19,3 +19,8 @@ The debt is at most 400 ms, which is less than a follower waits before it pulls.
 ## Test
 
 `a_backlog_keeps_no_follower_from_new_blocks_for_long_enough_to_leave_it_behind`, in `crates/replica/src/uplink.rs`.
+
+## A second form
+
+In seed 1001611 two followers were fed 13 small blocks a second at that pace, and were still hundreds of blocks behind after 40 s. Their logs kept growing, so they never counted as left behind.
+A follower that has lacked the same certified block for 5 s now pulls from its peers. The test is `a_follower_that_gets_only_a_trickle_of_blocks_pulls_the_rest`.

@@ -906,3 +906,25 @@ fn a_batch_is_ordered_although_its_gateways_generation_has_overtaken_its_heartbe
     cluster.run_with(SECOND / 20, late);
     assert!(cluster.statuses()[leader].ordered > before);
 }
+
+/// H17: of the ten blocks of each second, the leader gets five to this follower.
+#[test]
+fn a_follower_that_gets_only_a_trickle_of_blocks_pulls_the_rest() {
+    let mut cluster = Cluster::new([Current; 3].map(disk));
+    cluster.run(3 * SECOND);
+    let leader = cluster.statuses()[0].leader.expect("one is elected").index();
+    let (follower, first) = ((leader + 1) % 3, cluster.statuses()[leader].ordered);
+    for nth in 0..80 {
+        cluster.tell(leader, super::elapsed::empty_batch());
+        cluster.run_with(SECOND / 10, |mut it| {
+            if let Message::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. }) =
+                &mut it.message
+                && it.route.to.replica.index() == follower
+            {
+                blocks.retain(|block| block.id.height.0 <= first.0 + nth / 2);
+            }
+            Some(it)
+        });
+    }
+    assert!(cluster.statuses()[follower].ordered.above(first) > 45);
+}
