@@ -914,7 +914,7 @@ fn a_follower_that_gets_only_a_trickle_of_blocks_pulls_the_rest() {
     cluster.run(3 * SECOND);
     let leader = cluster.statuses()[0].leader.expect("one is elected").index();
     let (follower, first) = ((leader + 1) % 3, cluster.statuses()[leader].ordered);
-    for nth in 0..80 {
+    for nth in 0..160 {
         cluster.tell(leader, super::elapsed::empty_batch());
         cluster.run_with(SECOND / 10, |mut it| {
             if let Message::Raft(RaftMessage { kind: RaftKind::Append { blocks, .. }, .. }) =
@@ -926,5 +926,5 @@ fn a_follower_that_gets_only_a_trickle_of_blocks_pulls_the_rest() {
             Some(it)
         });
     }
-    assert!(cluster.statuses()[follower].ordered.above(first) > 45);
+    assert!(cluster.statuses()[follower].ordered.above(first) > 90);
 }
