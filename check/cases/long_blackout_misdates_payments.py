@@ -46,7 +46,7 @@ status = cluster.status()
 assert status["health"] == "stalled" and "kestrel date confirm" in " ".join(status["advice"]), status
 print(status["summary"], *status["advice"], cluster.cli("date", "show")[1], sep="\n")
 shown = json.loads(cluster.cli("date", "show", "--json")[1])
-assert not shown["is_known"] and round((shown["clocks_us"] - shown["ledger_us"]) / 1e6 / DAY) == 3, shown
+assert not shown["is_known"] and round((int(shown["clocks_us"]) - int(shown["ledger_us"])) / 1e6 / DAY) == 3, shown
 
 code, said = cluster.cli("date", "confirm", day(365))
 assert code == 1 and "nothing was sent" in said, said

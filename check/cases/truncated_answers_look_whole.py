@@ -44,4 +44,4 @@ opening = f"opening,{floor},,,,,,{OPENING - 1025},"
 assert opening in ledger.text(f"{STATEMENT}.csv")[1]
 assert opening in ledger.cli("statement", 101, "--csv", member=1)[1]
 assert f"before height {floor} is past retention" in ledger.cli("statement", 101, member=1)[1]
-assert json.loads(ledger.cli("statement", 101, "--json", member=1)[1])["truncated_before"] == int(floor)
+assert json.loads(ledger.cli("statement", 101, "--json", member=1)[1])["truncated_before"] == str(floor)

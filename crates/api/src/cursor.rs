@@ -1,13 +1,12 @@
 //! Where a feed or a statement goes on.
 
 use kestrel_types::{Height, Place};
-use serde::Serialize;
 
 use crate::pb;
 
 /// A [`Place`] in the log. After a recovery or a restore its index also names a timeline, which only
 /// replicas look at.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor {
     /// The block of the next request.
     pub height: Height,

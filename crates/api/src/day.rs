@@ -1,13 +1,19 @@
-//! Business days, to and from the wire.
+//! The date and business days, to and from the wire.
 
 use kestrel_types::{
-    Amount, Balance, ClosedDay, Day, DayPosition, DayStatement, Height, MemberId, PositionTotals,
-    Timestamp, Turnover,
+    Amount, Balance, ClosedDay, DateStatus, Day, DayPosition, DayStatement, Height, MemberId,
+    PositionTotals, Timestamp, Turnover,
 };
 
 use crate::{Invalid, business_date, currency, pb};
 
 const INCOMPLETE: Invalid = Invalid("a part of the day's statement is missing");
+
+impl From<DateStatus> for pb::DateStatus {
+    fn from(DateStatus { ledger, clocks, is_known }: DateStatus) -> Self {
+        Self { ledger_us: ledger.0, clocks_us: clocks.map(|date| date.0), is_known }
+    }
+}
 
 impl From<Day> for pb::Day {
     fn from(day: Day) -> Self {

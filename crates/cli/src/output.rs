@@ -1,4 +1,7 @@
 //! What a command writes when it is done: text for a person, or JSON for a script.
+//!
+//! An answer of the ledger is written by `kestrel_api::json::encode`, as the HTTP API writes it. A command
+//! may put fields of its own beside the answer's.
 
 use std::{
     fmt::Display,
@@ -16,6 +19,11 @@ pub(crate) fn show(as_json: bool, json: &Value, text: impl Display) -> Result<Ex
     let output = if as_json { json.to_string() } else { text.to_string() };
     writeln!(io::stdout(), "{}", escape_controls(&output))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// A 64-bit number as the HTTP API writes it: in a string, which no reader rounds.
+pub(crate) fn digits(number: impl Display) -> Value {
+    number.to_string().into()
 }
 
 /// Says why a command has failed.

@@ -50,7 +50,7 @@ impl WarrantOptions {
             in_words(&warrant),
             path = path.display()
         );
-        show(as_json, &json!({ "outcome": "proposed", "order_file": path }), text).map(Some)
+        show(as_json, &json!({ "verdict": "proposed", "order_file": path }), text).map(Some)
     }
 
     /// The order that --order names.

@@ -179,9 +179,10 @@ async fn after_a_restore_no_new_payment_gets_the_number_of_a_lost_one() -> Resul
     pay_invoices(&old, &["lost"]).await?;
 
     let new = restore(&old, backup).await?;
-    let repeat = format!("{pay} --client {} --seq {}", lost["client"], lost["seq"]);
+    let [client, seq] = ["client", "seq"].map(|name| lost[name].as_str().expect("it is text"));
+    let repeat = format!("{pay} --client {client} --seq {seq}");
     for words in [pay, &repeat, &repeat] {
-        assert_eq!(command(&new, &old, words)?["outcome"], "settled");
+        assert_eq!(command(&new, &old, words)?["verdict"], "settled");
     }
     pay_invoices(&new, &["new", "lost", "kept"]).await?;
     assert_eq!(balance(&new.client(BANK)?).await?, FUNDS - 303);

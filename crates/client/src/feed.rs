@@ -7,10 +7,9 @@ use kestrel_types::{
     AccountId, Amount, ClientId, Effect, Height, LedgerEvent, MemberId, Outcome, PaymentId, Place,
     Request, ReturnOf, Timestamp,
 };
-use serde::Serialize;
 use tonic::{Response, Status, Streaming};
 
-use crate::{Client, Error, call::ledger, read::id_as_text};
+use crate::{Client, Error, call::ledger};
 
 /// How long a replica waits for news before it sends an empty page.
 const WAIT_FOR_NEWS: Duration = Duration::from_secs(1);
@@ -33,6 +32,8 @@ pub struct FeedEntry {
 /// A request of the member's own.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sent {
+    /// The member that sent it, which is another only in the operator's search for a payment.
+    pub member: MemberId,
     /// The client number that sent it.
     pub client: u64,
     /// The operation and its number.
@@ -42,7 +43,7 @@ pub struct Sent {
 }
 
 /// Money that reached an account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Credit {
     /// Which of a linked request's transfers it is, from 0.
     pub leg: u32,
@@ -55,13 +56,10 @@ pub struct Credit {
     /// The payer's reference.
     pub reference: Option<String>,
     /// The payer's id for the payment.
-    #[serde(serialize_with = "id_as_text", skip_serializing_if = "Option::is_none")]
     pub payment_id: Option<PaymentId>,
     /// The member that paid, if the payment has an id.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub payer: Option<MemberId>,
     /// The payment that it gives back, if it is a return.
-    #[serde(serialize_with = "crate::returns::as_json", skip_serializing_if = "Option::is_none")]
     pub returns: Option<ReturnOf>,
 }
 
@@ -223,7 +221,7 @@ pub(crate) fn event(wire: &pb::FeedEvent) -> Result<FeedEvent, Invalid> {
 pub(crate) fn entry(entry: pb::FeedEntry) -> Result<FeedEntry, Invalid> {
     let sent = |sent: pb::LogEntry| match <(ClientId, Request, Effect)>::try_from(sent)? {
         (client, request, Effect::Recorded(outcome)) => {
-            Ok(Sent { client: client.number, request, outcome })
+            Ok(Sent { member: client.member, client: client.number, request, outcome })
         }
         _ => Err(Invalid("a feed holds only requests that were settled or refused")),
     };

@@ -3,7 +3,6 @@
 use futures_util::{Stream, stream};
 use kestrel_api::{Invalid, pb};
 use kestrel_types::{Account, Height, HoldId, MemberId, OpenOffer, Reference, Timestamp, Transfer};
-use serde::Serialize;
 
 use crate::{
     Client, Error, Freshness, OpenHold, Position,
@@ -21,7 +20,7 @@ pub struct Page<T> {
 }
 
 /// A member, as a listing shows it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ListedMember {
     /// The member.
     pub id: MemberId,

@@ -5,18 +5,16 @@ use std::ops::Deref;
 use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
     Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
-    MemberId, MemberLimits, OFFERS_MAX_DEFAULT, Operation, PaymentId, Policy, PublicKey, Reference,
-    Request, Role, Seq, TimelineId, Timestamp,
+    MemberId, MemberLimits, OFFERS_MAX_DEFAULT, Operation, Policy, PublicKey, Reference, Request,
+    Role, Seq, TimelineId, Timestamp,
 };
-use serde::{Serialize, Serializer};
 
 use crate::{Client, Decision, Error, Freshness, call::ledger};
 
 /// What a read found, and the final height that it is true of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Read<T> {
     /// What was found. A `Read` dereferences to it.
-    #[serde(flatten)]
     pub value: T,
     /// The height, which is also a token for later reads.
     pub height: Height,
@@ -31,7 +29,7 @@ impl<T> Deref for Read<T> {
 }
 
 /// A member bank, or the operator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     /// The member.
     pub id: MemberId,
@@ -62,7 +60,7 @@ pub struct Member {
 }
 
 /// One of a member's keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyDetails {
     /// Its id.
     pub key: KeyId,
@@ -73,10 +71,9 @@ pub struct KeyDetails {
 }
 
 /// Where a member stands with the other members in one currency.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
     /// The currency.
-    #[serde(serialize_with = "as_text")]
     pub currency: Currency,
     /// What it has paid them, net of what they have paid it and of its settlements.
     pub net_debit: Balance,
@@ -89,7 +86,7 @@ pub struct Position {
 }
 
 /// A reservation that has been neither confirmed nor released, and has not expired.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OpenHold {
     /// The member's name for it.
     pub id: HoldId,
@@ -100,10 +97,8 @@ pub struct OpenHold {
     /// What is reserved.
     pub amount: Amount,
     /// The block time at which it expires.
-    #[serde(rename = "expires_us")]
     pub expires: Timestamp,
     /// The reference that it was given, unless it was made by release 0.1.0, which did not keep that.
-    #[serde(serialize_with = "reference_as_text")]
     pub reference: Option<Reference>,
 }
 
@@ -124,18 +119,6 @@ pub(crate) fn position(position: pb::Position) -> Result<Position, Invalid> {
         cap: position.cap.map(Amount),
         balance: Balance(position.balance),
     })
-}
-
-pub(crate) fn as_text<S: Serializer>(currency: &Currency, to: S) -> Result<S::Ok, S::Error> {
-    to.collect_str(currency)
-}
-
-pub(crate) fn id_as_text<S: Serializer>(id: &Option<PaymentId>, to: S) -> Result<S::Ok, S::Error> {
-    id.map(|id| id.to_string()).serialize(to)
-}
-
-fn reference_as_text<S: Serializer>(it: &Option<Reference>, to: S) -> Result<S::Ok, S::Error> {
-    it.as_ref().and_then(Reference::text).serialize(to)
 }
 
 impl Client {

@@ -1,7 +1,6 @@
 //! Giving back payments that the member has received.
 
 use kestrel_types::{AccountId, Amount, MemberId, PaymentId, Reason, Return, ReturnOf, Transfer};
-use serde::Serializer;
 
 use crate::{Client, Credit, Decision, Error, Freshness, PaymentSearch};
 
@@ -74,11 +73,4 @@ impl Client {
             Ok(Received { amount: Amount(sum.amount.0.saturating_add(leg.amount.0)), ..sum })
         })
     }
-}
-
-pub(crate) fn as_json<S: Serializer>(of: &Option<ReturnOf>, to: S) -> Result<S::Ok, S::Error> {
-    let fields = |of: &ReturnOf| {
-        [("payment_id", of.payment_id.to_string()), ("reason", of.reason.to_string())]
-    };
-    to.collect_map(of.iter().flat_map(fields))
 }

@@ -2,13 +2,8 @@
 
 use kestrel_api::{Cursor, currency, pb};
 use kestrel_types::{AccountId, Balance, Currency, Height, PaymentId, Place, ReturnOf, Timestamp};
-use serde::Serialize;
 
-use crate::{
-    Client, Error, Freshness, Read,
-    call::ledger,
-    read::{as_text, id_as_text},
-};
+use crate::{Client, Error, Freshness, Read, call::ledger};
 
 /// Which entries a statement covers. The default is all that are retained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,10 +23,9 @@ pub struct Period {
 }
 
 /// One page. The opening balance and the changes add up to the closing balance.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Statement {
     /// What its sums are in.
-    #[serde(serialize_with = "as_text")]
     pub currency: Currency,
     /// The balance before the first entry.
     pub opening_balance: Balance,
@@ -42,24 +36,20 @@ pub struct Statement {
     /// Where the next page starts, or `None` on the last.
     pub next: Option<Cursor>,
     /// Whether the period had not ended, so that the same request may later give more entries.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub interim: bool,
     /// The first retained height, if the period names no start and older history is past retention.
     /// The statement lacks any entries before it.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub truncated_before: Option<Height>,
 }
 
 /// One change to an account's balance.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// The place of its request.
-    #[serde(flatten)]
     pub place: Place,
     /// Which of a linked request's transfers it is, from 0.
     pub leg: u32,
     /// The block's time.
-    #[serde(rename = "time_us")]
     pub time: Timestamp,
     /// The other account, or `None` for money that the operator issued.
     pub counterparty: Option<AccountId>,
@@ -70,10 +60,8 @@ pub struct Entry {
     /// The payer's reference.
     pub reference: Option<String>,
     /// The payer's id for the payment.
-    #[serde(serialize_with = "id_as_text", skip_serializing_if = "Option::is_none")]
     pub payment_id: Option<PaymentId>,
     /// The payment that it gives back, if it is a return.
-    #[serde(serialize_with = "crate::returns::as_json", skip_serializing_if = "Option::is_none")]
     pub returns: Option<ReturnOf>,
 }
 

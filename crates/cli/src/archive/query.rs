@@ -7,7 +7,6 @@ use kestrel_api::{StatementCsv, json, pb};
 use kestrel_archive::Reader;
 use kestrel_client::Period;
 use kestrel_types::{AccountId, BusinessDate, Height, MemberId, Place, Timestamp};
-use serde_json::json;
 
 use super::{Copies, TimelineChoice};
 use crate::{
@@ -15,7 +14,7 @@ use crate::{
         day::{show_statement, show_trial_balance},
         parse_time, place, write_proof,
     },
-    output::{note, show},
+    output::{digits, note, show},
 };
 
 #[derive(clap::Args)]
@@ -67,14 +66,16 @@ pub(super) fn statement(args: &StatementArgs, json: bool) -> Result<ExitCode> {
     let statement = read(&args.copies, &args.timeline)?.statement(args.account, period)?;
     let currency = statement.currency.to_string();
     if json {
-        let whole = json!({
-            "currency": currency,
-            "from_height": statement.from_height,
-            "to_height": statement.to_height,
-            "opening_balance": statement.opening_balance,
-            "entries": statement.entries,
-            "closing_balance": statement.closing_balance,
+        let mut whole = json::encode(&pb::GetStatementResponse {
+            currency,
+            opening_balance: statement.opening_balance.0,
+            entries: statement.entries.iter().map(Into::into).collect(),
+            closing_balance: statement.closing_balance.0,
+            height: statement.to_height.0,
+            ..Default::default()
         });
+        whole["from_height"] = digits(statement.from_height);
+        whole["to_height"] = digits(statement.to_height);
         return show(true, &whole, "");
     }
     note(format_args!("This covers blocks {} to {}.", statement.from_height, statement.to_height));

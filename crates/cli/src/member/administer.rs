@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
+use kestrel_api::{json::encode, pb};
 use kestrel_client::{Freshness, Member};
 use kestrel_types::{AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, PaymentId};
-use serde_json::json;
 
 use super::{
     add_key::{KeyFile, add_key, give_first_key, highest_key, next_identity, operation},
@@ -198,7 +198,8 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
         MemberCommand::Show { member } => {
             let member = session.client.member(member, Freshness::Linearizable);
             let member = session.wait("the member", member).await?;
-            return session.show(&json!(member), describe(&member));
+            let json = encode(&pb::GetMemberResponse::from(&member));
+            return session.show(&json, describe(&member));
         }
         MemberCommand::Keys(KeyCommand::Add { member, archiver, out }) => {
             ensure!(!archiver || member == MemberId::OPERATOR, "only member 0 has archiver keys");

@@ -4,8 +4,8 @@ use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
+use kestrel_api::{json::encode, pb};
 use kestrel_types::{Admin, DATE_JUMP_MAX, DateStatus, MemberId, Operation, Timestamp};
-use serde_json::json;
 
 use super::{
     describe::time,
@@ -74,5 +74,5 @@ fn show(session: &Session, status: DateStatus) -> Result<ExitCode> {
         text +=
             "\nThe date is in doubt, so payments are refused. `kestrel status` says what to do.";
     }
-    session.show(&json!(status), text)
+    session.show(&encode(&pb::DateStatus::from(status)), text)
 }

@@ -1,6 +1,6 @@
 //! Receipts, accounts, requests and a feed's entries, as JSON for programs and as text for people.
 
-use kestrel_api::pb;
+use kestrel_api::{json::encode, pb};
 use kestrel_client::{Cursor, Decision, FeedEntry, FeedEvent, Position};
 use kestrel_types::{
     Account, AccountStatus, Authorisation, Content, EventKind, Fact, Height, LedgerEvent, Leg,
@@ -10,12 +10,15 @@ use kestrel_types::{
 use serde_json::{Value, json};
 
 use super::number;
+use crate::output::digits;
 
 /// What a verified receipt proves. Only a whole payment is called "settled".
 pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String) {
     let place @ Place { height, index } = receipt.place();
     let (mut json, decision) = number::describe(Decision { outcome: receipt.outcome, place });
     let at = format!("at {height}:{index}");
+    // The verdict is `settled` for a hold or an offer too, which a reader must not take for a payment.
+    json.as_object_mut().expect("an answer is an object").remove("verdict");
     json["outcome"] = json!(fact.code());
     let mut lines = Vec::new();
     let mut paid: &[Payment] = &[];
@@ -37,15 +40,16 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
             lines.push(format!("held {at}, NOTHING PAID"));
             lines.push(format!("hold {id} reserved {} for {lifetime_ms} ms", in_words(at_most)));
             lines.push("It may have expired or been released at any time since.".into());
-            json["hold"] =
-                json!({ "id": id, "at_most": as_json(at_most), "lifetime_ms": lifetime_ms });
+            json["hold"] = json!({
+                "id": digits(id), "at_most": as_json(at_most), "lifetime_ms": digits(lifetime_ms),
+            });
         }
         Fact::Released(id) => {
             lines.push(format!("released hold {id} {at}, NOTHING PAID"));
-            json["hold"] = json!({ "id": id });
+            json["hold"] = json!({ "id": digits(id) });
         }
         Fact::Administered(admin, currency) => {
-            json["command"] = kestrel_api::json::encode(&pb::Admin::from(admin));
+            json["command"] = encode(&pb::Admin::from(admin));
             json["currency"] = json!(currency.map(|currency| currency.to_string()));
             let unit = currency.map(|currency| format!(", in minor units of {currency}"));
             lines.push(format!("administered {at}"));
@@ -55,7 +59,7 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
             lines.push(format!("withdrawn {at}"));
             lines.push(format!("{amount} minor units of {currency} from {account} {reference:?}"));
             json["withdrawal"] = json!({
-                "account": account, "amount": amount, "reference": reference,
+                "account": digits(account), "amount": digits(amount), "reference": reference,
                 "currency": currency.to_string(),
             });
         }
@@ -73,30 +77,30 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
         }
         Fact::Refused(_) => {
             let asked = pb::Receipt::from(receipt).request.expect("a receipt has a request");
-            json["refused_request"] = kestrel_api::json::encode(&asked);
+            json["refused_request"] = encode(&asked);
             lines.push(decision);
             lines.push(format!("NOTHING PAID. It had asked for {}", describe_content(receipt)));
         }
     }
     lines.extend(paid.iter().map(in_words));
     if let Content::Event(event) = &receipt.content {
-        json["event"] = kestrel_api::json::encode(&pb::Event::from(event));
+        json["event"] = encode(&pb::Event::from(event));
         lines.extend((!paid.is_empty()).then(|| describe_kind(event)));
     }
     if let Content::Whole(operation, _) = &receipt.content
         && let Some(returned) = operation.as_return().filter(|_| !paid.is_empty())
     {
-        json["returns"] = kestrel_api::json::encode(&pb::ReturnOf::from(returned.of));
+        json["returns"] = encode(&pb::ReturnOf::from(returned.of));
         lines.push(describe_return(Some(returned.of)).trim().into());
     }
     json["payments"] = paid.iter().map(as_json).collect();
 
-    json["member"] = json!(receipt.member);
+    json["member"] = digits(receipt.member);
     let mut sender = format!("sent by member {}", receipt.member);
     if let Numbers::Shown(client, seq, _) = receipt.numbers
         && (receipt.payment_id.is_none() || seq.0 != 0)
     {
-        (json["client"], json["seq"]) = (json!(client), json!(seq));
+        (json["client"], json["seq"]) = (digits(client), digits(seq));
         sender += &format!(", client {client}, seq {seq}");
     }
     if let Some((id, _)) = receipt.payment_id {
@@ -134,7 +138,7 @@ fn in_words(Payment { transfer, currency }: &Payment) -> String {
 }
 
 fn as_json(Payment { transfer, currency }: &Payment) -> Value {
-    let mut json = kestrel_api::json::encode(&pb::Transfer::from(transfer));
+    let mut json = encode(&pb::Transfer::from(transfer));
     json["currency"] = json!(currency.to_string());
     json
 }
@@ -142,18 +146,11 @@ fn as_json(Payment { transfer, currency }: &Payment) -> Value {
 /// An account for programs and for people.
 pub(super) fn describe_account(account: &Account, height: Height) -> (Value, String) {
     let Account { id, owner, currency, balance, held, overdraft, status } = *account;
-    let state = match status {
-        AccountStatus::Open => "open",
-        AccountStatus::Frozen => "frozen",
-        AccountStatus::Closed => "closed",
-        AccountStatus::DebitsBlocked => "debits_blocked",
-        AccountStatus::CreditsBlocked => "credits_blocked",
-    };
-    let available = account.available();
-    let json = json!({
-        "account": id, "owner": owner, "currency": currency.to_string(), "state": state,
-        "balance": balance, "held": held, "overdraft": overdraft, "available": available,
-        "height": height,
+    let (state, available) = (describe_status(status), account.available());
+    let json = encode(&pb::GetAccountResponse {
+        account: Some(account.into()),
+        height: height.0,
+        available: available.0,
     });
     let text = format!(
         "account {id} of member {owner}, {state}, in minor units of {currency} at height {height}\n  \
@@ -161,6 +158,16 @@ pub(super) fn describe_account(account: &Account, height: Height) -> (Value, Str
          available {available:>15}"
     );
     (json, text)
+}
+
+pub(super) fn describe_status(status: AccountStatus) -> &'static str {
+    match status {
+        AccountStatus::Open => "open",
+        AccountStatus::Frozen => "frozen",
+        AccountStatus::Closed => "closed",
+        AccountStatus::DebitsBlocked => "debits_blocked",
+        AccountStatus::CreditsBlocked => "credits_blocked",
+    }
 }
 
 pub(super) fn describe_position(position: &Position) -> String {
@@ -171,10 +178,10 @@ pub(super) fn describe_position(position: &Position) -> String {
 
 /// A request for programs, as the HTTP API writes it, and for people.
 pub(crate) fn describe_request(request: &Request) -> (Value, String) {
-    (kestrel_api::json::encode(&pb::Request::from(request)), describe_operation(&request.operation))
+    (encode(&pb::Request::from(request)), describe_operation(&request.operation))
 }
 
-fn describe_operation(operation: &Operation) -> String {
+pub(super) fn describe_operation(operation: &Operation) -> String {
     match operation {
         Operation::Transfer(transfer) => describe_transfer(transfer),
         Operation::Linked(link) => {
@@ -202,9 +209,7 @@ fn describe_operation(operation: &Operation) -> String {
             format!("reject offer {id} of member {payer} for {reason}")
         }
         Operation::Release(id) => format!("release hold {id}"),
-        Operation::Admin(admin) => {
-            kestrel_api::json::encode(&pb::Admin::from(&**admin)).to_string()
-        }
+        Operation::Admin(admin) => encode(&pb::Admin::from(&**admin)).to_string(),
     }
 }
 
@@ -223,16 +228,11 @@ fn describe_route(Transfer { from, to, reference, .. }: &Transfer) -> String {
     format!("from {from} to {to}{reference}")
 }
 
-pub(super) fn describe_entry(entry: &FeedEntry) -> (Value, String) {
+pub(super) fn describe_entry(entry: &FeedEntry) -> String {
     let FeedEntry { place, time: at, sent, received } = entry;
-    let mut json = json!({
-        "height": place.height, "index": place.index, "time_us": at, "received": received,
-    });
     let mut lines = Vec::new();
     if let Some(sent) = sent {
-        let (request, text) = describe_request(&sent.request);
-        json["sent"] = number::describe(Decision { outcome: sent.outcome, place: *place }).0;
-        (json["sent"]["client"], json["sent"]["request"]) = (json!(sent.client), request);
+        let text = describe_operation(&sent.request.operation);
         lines.push(format!("sent {text}: {}", sent.outcome));
     }
     lines.extend(received.iter().map(|credit| {
@@ -242,17 +242,12 @@ pub(super) fn describe_entry(entry: &FeedEntry) -> (Value, String) {
         let returns = describe_return(credit.returns);
         format!("received {} from {from} in {}{reference}{returns}", credit.amount, credit.to)
     }));
-    (json, format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; ")))
+    format!("{:<14} {} {}", place_text(*place), time(*at), lines.join("; "))
 }
 
-/// An event for programs, as the HTTP API writes it, and for people.
-pub(super) fn describe_event(FeedEvent { place, time: at, event }: &FeedEvent) -> (Value, String) {
-    let json = json!({
-        "height": place.height, "index": place.index, "time_us": at,
-        "event": kestrel_api::json::encode(&pb::Event::from(event)),
-    });
+pub(super) fn describe_event(FeedEvent { place, time: at, event }: &FeedEvent) -> String {
     let (kind, transfer) = (describe_kind(event), describe_transfer(&event.payment().transfer));
-    (json, format!("{:<14} {} {kind}: {transfer}", place_text(*place), time(*at)))
+    format!("{:<14} {} {kind}: {transfer}", place_text(*place), time(*at))
 }
 
 fn describe_kind(event: &LedgerEvent) -> String {

@@ -3,9 +3,9 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
+use kestrel_api::{json::encode, pb};
 use kestrel_client::{Freshness, PaymentSearch};
 use kestrel_types::{Height, MemberId, PaymentId};
-use serde_json::json;
 
 use super::{
     describe::{describe_entry, describe_event},
@@ -39,9 +39,8 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let found = session.client.find_payments(&search, Freshness::Linearizable);
     let found = session.wait("the payment", found).await?;
 
-    let (entries, mut lines): (Vec<_>, Vec<_>) = found.entries.iter().map(describe_entry).unzip();
-    let (events, more): (Vec<_>, Vec<_>) = found.events.iter().map(describe_event).unzip();
-    lines.extend(more);
+    let mut lines = Vec::from_iter(found.entries.iter().map(describe_entry));
+    lines.extend(found.events.iter().map(describe_event));
     if lines.is_empty() {
         lines.push("none so far among the payments that have an id. One that is still on its way may yet settle.".into());
     }
@@ -49,8 +48,12 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     lines.extend(first.map(|it| {
         format!("The history before height {it} is past retention, and was not searched.")
     }));
-    session.show(
-        &json!({ "entries": entries, "events": events, "truncated_before": first }),
-        lines.join("\n"),
-    )
+    let response = pb::FindPaymentsResponse {
+        entries: found.entries.iter().map(Into::into).collect(),
+        events: found.events.iter().map(Into::into).collect(),
+        next: None,
+        height: session.client.token().0,
+        truncated_before: first.map(|height| height.0),
+    };
+    session.show(&encode(&response), lines.join("\n"))
 }

@@ -3,16 +3,15 @@
 use std::{io, process::ExitCode};
 
 use anyhow::{Context, Result};
-use kestrel_api::{StatementCsv, StatementEnd};
+use kestrel_api::{StatementCsv, StatementEnd, json::encode, pb};
 use kestrel_client::{Cursor, Entry, FeedPage, Freshness, Period, Statement};
 use kestrel_types::{AccountId, Height, MemberId, Place, Timestamp};
-use serde_json::json;
 
 use super::{
     describe::{describe_entry, describe_event, describe_return, place_text, time},
     session::{Connection, FIRST_MEMBER},
 };
-use crate::output::note;
+use crate::output::{digits, note};
 
 pub(crate) fn place(text: &str) -> Result<Place> {
     let (height, index) = text.split_once(':').context("a place is HEIGHT:INDEX, such as 12:0")?;
@@ -73,7 +72,7 @@ pub(super) async fn statement(args: StatementArgs, json: bool) -> Result<ExitCod
     };
     let mut page = read(period).await?;
     if !args.csv {
-        return session.show(&json!(page), table(&page));
+        return session.show(&encode(&pb::GetStatementResponse::from(&page)), table(&page));
     }
     // A busy account would otherwise never reach its last page.
     period.to_height = Some(period.to_height.map_or(page.height, |end| end.min(page.height)));
@@ -178,29 +177,26 @@ pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
         if entries.is_empty() && events.is_empty() && args.follow {
             continue;
         }
-        let mut lines = Vec::new();
-        let mut add_line = |place: Place, (json, line)| {
-            lines.push((place, line));
-            json
-        };
-        let entries =
-            Vec::from_iter(entries.iter().map(|it| add_line(it.place, describe_entry(it))));
-        let events = Vec::from_iter(events.iter().map(|it| add_line(it.place, describe_event(it))));
+        let mut lines = Vec::from_iter(entries.iter().map(|it| (it.place, describe_entry(it))));
+        lines.extend(events.iter().map(|it| (it.place, describe_event(it))));
         lines.sort_by_key(|(place, _)| *place);
         let mut lines = Vec::from_iter(lines.into_iter().map(|(_, line)| line));
         let (cursor, more) = (place_text(feed.cursor()), feed.cursor() < now);
         let notice = if more { "more may follow: " } else { "" };
         lines.push(format!("  {notice}resume with --cursor {cursor}"));
-        let mut page = json!({ "entries": entries, "next": cursor, "more": more });
-        if !events.is_empty() {
-            page["events"] = events.into();
-        }
+        let mut page = encode(&pb::FeedPage {
+            entries: entries.iter().map(Into::into).collect(),
+            events: events.iter().map(Into::into).collect(),
+            next: Some(feed.cursor().into()),
+            ..Default::default()
+        });
+        page["more"] = more.into();
         if let Some(height) = begins_at.filter(|it| *it > Height(1)) {
             lines.insert(
                 0,
                 format!("  no replica in touch keeps the history before height {height}"),
             );
-            page["first_height"] = height.0.into();
+            page["first_height"] = digits(height);
         }
         let code = session.show(&page, lines.join("\n"))?;
         if !args.follow {

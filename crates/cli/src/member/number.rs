@@ -11,12 +11,13 @@
 use std::{env, fmt, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use kestrel_api::{json::encode, pb};
 use kestrel_client::{Decision, Error, Freshness, Lease, Recorded};
-use kestrel_types::{Operation, Outcome, PaymentId, Place, Seq, TimelineId};
+use kestrel_types::{Answer, Operation, Outcome, PaymentId, Place, Seq, TimelineId};
 use serde_json::{Value, json};
 
 use super::session::Session;
-use crate::output::note;
+use crate::output::{digits, note};
 
 /// The client numbers of later steps lie from here to twice this, as those of orders do.
 const STEP_CLIENTS: u64 = kestrel_types::ORDER_CLIENTS.start;
@@ -198,21 +199,31 @@ fn take_lease(session: &Session) -> Result<Lease> {
 }
 
 /// A decision for programs and for people.
-pub(super) fn describe(Decision { outcome, place }: Decision) -> (Value, String) {
-    let Place { height, index } = place;
-    match outcome {
-        Outcome::Settled => (
-            json!({ "outcome": "settled", "height": height, "index": index }),
-            format!("settled at {height}:{index}"),
-        ),
-        Outcome::Refused(why) => (
-            json!({
-                "outcome": "refused", "height": height, "index": index,
-                "refusal": why.code(), "iso20022": why.iso20022(), "detail": why.explanation(),
-            }),
-            format!("refused at {height}:{index}: {} ({})", why.explanation(), why.code()),
-        ),
-    }
+pub(super) fn describe(decision: Decision) -> (Value, String) {
+    let Place { height, index } = decision.place;
+    let text = match decision.outcome {
+        Outcome::Settled => format!("settled at {height}:{index}"),
+        Outcome::Refused(why) => {
+            format!("refused at {height}:{index}: {} ({})", why.explanation(), why.code())
+        }
+    };
+    (encode(&pb::Answer::from(decision)), text)
+}
+
+/// The end of a request that was neither settled nor refused, for programs.
+pub(super) fn undecided(error: &Error) -> Value {
+    let answer = |answer: Answer| encode(&pb::Answer::from(answer));
+    let mut json = match error {
+        Error::Conflict => answer(Answer::Conflict),
+        Error::Retired => answer(Answer::Retired),
+        Error::TooOld => answer(Answer::TooOld),
+        // No replica gives these verdicts. They are the client's, when it has no answer.
+        Error::Recovered => json!({ "verdict": "recovered" }),
+        Error::Forked(_) => json!({ "verdict": "forked" }),
+        _ => json!({ "verdict": "unknown" }),
+    };
+    json["detail"] = json!(error.to_string());
+    json
 }
 
 impl Submitted {
@@ -277,41 +288,39 @@ impl Submitted {
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
         let key = self.key;
-        let undecided =
-            |outcome, error: &Error| json!({ "outcome": outcome, "detail": error.to_string() });
         let (code, (mut json, mut text)) = match self.result {
             Ok(decision) => (if self.is_settled() { 0 } else { 3 }, describe(decision)),
-            Err(error @ Error::Conflict) => (4, (undecided("conflict", &error), error.to_string())),
-            Err(error @ Error::Retired) => (4, (undecided("retired", &error), error.to_string())),
+            Err(error @ Error::Conflict) => (4, (undecided(&error), error.to_string())),
+            Err(error @ Error::Retired) => (4, (undecided(&error), error.to_string())),
             Err(error @ (Error::Invalid(_) | Error::Forbidden(_))) => {
                 return Err(error).context(key.to_string());
             }
             Err(error @ Error::TooOld) => {
                 let advice = "It may have settled. Check your own records before you pay it again.";
-                (5, (undecided("too_old", &error), format!("{error}\n{advice}")))
+                (5, (undecided(&error), format!("{error}\n{advice}")))
             }
             Err(error @ Error::Recovered) => {
                 let advice = "It may have settled before that, even in this run. Look it up with `kestrel request`:";
-                (5, (undecided("recovered", &error), format!("{error}\n{advice}")))
+                (5, (undecided(&error), format!("{error}\n{advice}")))
             }
-            Err(error @ Error::Forked(_)) => (5, (undecided("forked", &error), error.to_string())),
+            Err(error @ Error::Forked(_)) => (5, (undecided(&error), error.to_string())),
             // The client may have sent it to several replicas, and this is the word of only one.
             Err(error) => {
                 let options = if key.has_number() { "these options" } else { "this option" };
                 let advice = format!("It may still settle. Repeat the command with {options}:");
-                (5, (undecided("unknown", &error), format!("{error}\n{advice}")))
+                (5, (undecided(&error), format!("{error}\n{advice}")))
             }
         };
         if key.has_number() {
-            (json["client"], json["seq"]) = (json!(key.client), json!(key.seq));
+            (json["client"], json["seq"]) = (digits(key.client), digits(key.seq));
         }
         if let Some(id) = key.id {
             json["payment_id"] = json!(id.to_string());
         }
-        json["timeline"] = json!(self.timeline.to_string());
+        json["timeline"] = digits(self.timeline);
         text += &format!("\n  {key}");
         // A repeat may be the attempt that is recorded, or may meet a clone's payment under the number.
-        if let Some(id) = key.id.filter(|_| key.has_number() && json["outcome"] == "unknown") {
+        if let Some(id) = key.id.filter(|_| key.has_number() && json["verdict"] == "unknown") {
             text += &format!(" --id {id}");
         }
         for (name, value) in more {

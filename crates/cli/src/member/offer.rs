@@ -6,11 +6,10 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use kestrel_client::Error;
 use kestrel_types::{Currency, MemberId, Operation, Outcome, PaymentId, Reason};
-use serde_json::json;
 
 use super::{
     list::{self, Whose},
-    number::{Numbering, describe},
+    number::{Numbering, describe, undecided},
     pay::{Payment, iso_4217},
     session::{Connection, FIRST_MEMBER, Session},
 };
@@ -93,9 +92,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
 async fn answer(session: &Session, answer: Operation, done: &str) -> Result<ExitCode> {
     session.catch_signals().context("nothing was sent")?;
     let sent = async { session.client.submit(0, Default::default(), answer).await };
-    let undecided = |outcome, error: Error, advice| {
-        (json!({ "outcome": outcome, "detail": error.to_string() }), format!("{error}\n{advice}"))
-    };
+    let advise = |error: Error, advice| (undecided(&error), format!("{error}\n{advice}"));
     let (code, (json, text)) = match session.wait("the end of the offer", sent).await {
         Ok(decision) if decision.outcome == Outcome::Settled => {
             let (json, text) = describe(decision);
@@ -103,17 +100,10 @@ async fn answer(session: &Session, answer: Operation, done: &str) -> Result<Exit
         }
         Ok(decision) => (3, describe(decision)),
         Err(error @ (Error::Invalid(_) | Error::Forbidden(_))) => return Err(error.into()),
-        Err(error @ Error::TooOld) => (
-            5,
-            undecided(
-                "too_old",
-                error,
-                "No such offer is open, or has ended in the retained history.",
-            ),
-        ),
-        Err(error) => {
-            (5, undecided("unknown", error, "It may still take effect. Repeat the command."))
+        Err(error @ Error::TooOld) => {
+            (5, advise(error, "No such offer is open, or has ended in the retained history."))
         }
+        Err(error) => (5, advise(error, "It may still take effect. Repeat the command.")),
     };
     // The exit code speaks of the request, whatever becomes of the output.
     if let Err(error) = session.show(&json, &text) {

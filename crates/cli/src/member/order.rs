@@ -270,7 +270,7 @@ impl Proposal {
             approval: Approval { expires: expiry(self.valid_hours), signatures: Vec::new() },
         };
         file.write(path)?;
-        let mut summary = json!({ "outcome": "proposed", "order_file": path, "approvals": needed });
+        let mut summary = json!({ "verdict": "proposed", "order_file": path, "approvals": needed });
         let mut text = format!(
             "{}\n\nNothing was sent. Have {needed} of the approvers run `kestrel order approve {path} --key KEY`, \
              and then run `kestrel order submit {path}`.",

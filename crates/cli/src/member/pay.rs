@@ -4,11 +4,11 @@ use std::{iter, process::ExitCode};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
+use kestrel_api::{json::encode, pb};
 use kestrel_client::{Error, Freshness, OpenHold, Read, Recorded};
 use kestrel_types::{
     AccountId, Amount, Confirm, Currency, Hold, HoldId, Operation, Outcome, Place, Transfer,
 };
-use serde_json::json;
 
 use super::{
     describe::{describe_transfer, time},
@@ -153,7 +153,7 @@ pub(super) async fn hold(args: HoldArgs, json: bool) -> Result<ExitCode> {
             let hold = session.wait("the hold", hold).await?;
             let (from, to, until) = (hold.from, hold.to, time(hold.expires));
             let text = format!("hold {id}: {} from {from} to {to}, until {until}", hold.amount);
-            return session.show(&json!(hold), text);
+            return session.show(&encode(&pb::GetHoldResponse::from(&hold)), text);
         }
     };
     args.numbering.submit(&session, operation).await?.report(&session, &[])

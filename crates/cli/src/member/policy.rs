@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
+use kestrel_api::{json::encode, pb};
 use kestrel_client::Freshness;
 use kestrel_types::{APPROVALS_MAX, Admin, MemberId, Policy};
-use serde_json::json;
 
 use super::{number::Numbering, order::Proposal, plain_words, session::Connection};
 
@@ -46,7 +46,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             let own =
                 session.client.member(session.client.identity().member, Freshness::Linearizable);
             let policy = session.wait("the policy", own).await?.value.policy;
-            return session.show(&json!(policy), plain_words::policy(policy));
+            return session.show(&encode(&pb::Policy::from(policy)), plain_words::policy(policy));
         }
     };
     args.proposal.or_submit(&session, &args.numbering, Admin::SetPolicy { policy }).await

@@ -20,7 +20,7 @@ use super::{
     history::place,
     session::{Connection, FIRST_MEMBER},
 };
-use crate::output::show;
+use crate::output::{digits, show};
 
 /// Far more than any proof needs.
 const PROOF_BYTES_MAX: u64 = 16 << 20;
@@ -98,7 +98,7 @@ pub(super) async fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode>
             let signed =
                 format!("in a block of {}, signed by replicas {signers:?}", time(header.time));
             (json["valid"], json["signers"]) = (json!(true), json!(signers));
-            json["time_us"] = json!(header.time);
+            json["time_us"] = digits(header.time.0);
             show(as_json, &json, format_args!("valid: {text}\n  {signed}"))
         }
         Err(error) => {

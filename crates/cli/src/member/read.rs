@@ -3,18 +3,17 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use kestrel_api::pb;
+use kestrel_api::{json::encode, pb};
 use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{AccountId, Height, MemberId, Request, Seq};
-use serde_json::json;
 
 use super::{
-    describe::{describe_account, describe_request},
+    describe::{describe_account, describe_operation},
     number,
     proof::write_proof,
     session::{Connection, FIRST_MEMBER},
 };
-use crate::output::show;
+use crate::output::{digits, show};
 
 #[derive(clap::Args)]
 pub(crate) struct BalanceArgs {
@@ -36,7 +35,7 @@ pub(super) async fn balance(args: BalanceArgs, json: bool) -> Result<ExitCode> {
     if args.proof {
         let proof = session.client.balance_proof(args.account, freshness);
         let proof = pb::BalanceProof::from(&session.wait("the proof", proof).await?);
-        return write_proof(&kestrel_api::json::encode(&proof));
+        return write_proof(&encode(&proof));
     }
     let read = session.wait("the balance", session.client.balance(args.account, freshness)).await?;
     let (json, text) = describe_account(&read, read.height);
@@ -63,32 +62,38 @@ pub(super) async fn request(args: RequestArgs, json: bool) -> Result<ExitCode> {
         let member = session.client.identity().member;
         let status = session.client.status(args.client, args.seq, Freshness::Linearizable);
         let recorded = session.wait("the request", status).await;
-        anyhow::Ok((member, recorded.with_context(|| format!("as {}", name(member)))?))
+        let recorded = recorded.with_context(|| format!("as {}", name(member)))?;
+        anyhow::Ok((member, session.client.token(), recorded))
     };
     let has_key = |member| args.connection.layout().key(member).exists();
     let may_be_the_operators = !args.connection.names_a_key() && has_key(MemberId::OPERATOR);
-    let (member, recorded) = match look_up(FIRST_MEMBER).await {
-        found if !may_be_the_operators || matches!(found, Ok((_, Some(_)))) => found?,
+    let (member, height, recorded) = match look_up(FIRST_MEMBER).await {
+        found if !may_be_the_operators || matches!(found, Ok((.., Some(_)))) => found?,
         found => match look_up(MemberId::OPERATOR).await {
             operators if !has_key(FIRST_MEMBER) => operators?,
-            Ok(used @ (_, Some(_))) => used,
+            Ok(used @ (.., Some(_))) => used,
             // Otherwise the operator may have used it, and "unused" would mislead.
             Err(error) if error.downcast_ref() != Some(&Error::Retired) => found.and(Err(error))?,
             _ => found?,
         },
     };
 
+    let mut response = pb::GetRequestResponse { height: height.0, ..Default::default() };
     let sender = name(member);
-    let Some(Recorded { operation, decision }) = recorded else {
-        let text = format!(
+    let text = match recorded {
+        None => format!(
             "unused so far by {sender}. An attempt that is still on its way may yet settle."
-        );
-        return show(json, &json!({ "outcome": "unused", "member": member }), text);
+        ),
+        Some(Recorded { operation, decision }) => {
+            let (outcome, text) = (number::describe(decision).1, describe_operation(&operation));
+            response.request = Some((&Request { seq: args.seq, operation }).into());
+            response.answer = Some(decision.into());
+            format!("{outcome}\n  {text}\n  sent by {sender}")
+        }
     };
-    let (mut fields, outcome) = number::describe(decision);
-    let (request, text) = describe_request(&Request { seq: args.seq, operation });
-    (fields["request"], fields["member"]) = (request, json!(member));
-    show(json, &fields, format_args!("{outcome}\n  {text}\n  sent by {sender}"))
+    let mut fields = encode(&response);
+    fields["member"] = digits(member);
+    show(json, &fields, text)
 }
 
 fn name(member: MemberId) -> String {

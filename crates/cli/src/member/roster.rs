@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, str::FromStr,
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use futures_util::future::join_all;
+use kestrel_api::{json::encode, pb};
 use kestrel_server::name_replicas;
 use kestrel_types::{
     Epoch, PublicKey, ReplicaId, ReplicaKey, ReplicaMap, ReplicaRole, Roster, RosterEntry,
@@ -170,7 +171,9 @@ async fn show(current: &Current) -> Result<ExitCode> {
         );
         text.extend(next_key.map(|key| format!(", and offers the key {key}")));
     }
-    current.session.show(&json!({ "epoch": roster.epoch, "replicas": entries }), text)
+    let mut json = encode(&pb::Roster::from(&roster));
+    json["replicas"] = entries.into();
+    current.session.show(&json, text)
 }
 
 fn admit(

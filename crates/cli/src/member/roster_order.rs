@@ -5,6 +5,7 @@ use std::{fs, io, process::ExitCode};
 
 use anyhow::{Context, Result};
 use kestrel_api::handover;
+use kestrel_api::{json::encode, pb};
 use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_server::HANDOVERS_FILE;
 use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster};
@@ -129,11 +130,6 @@ pub(super) fn list_in(profile: &mut Profile, roster: &Roster) {
 
 /// One replica of a roster, for programs.
 pub(super) fn entry_json(roster: &Roster, id: ReplicaId) -> Value {
-    let entry = &roster.replicas[id];
-    json!({
-        "id": id,
-        "public_key": hex::encode(entry.key.to_bytes()),
-        "peer_address": entry.peer_address,
-        "client_address": entry.client_address,
-    })
+    let mut entries = pb::Roster::from(roster).replicas.into_iter();
+    encode(&entries.find(|entry| entry.replica == u32::from(id.0)).expect("the roster lists it"))
 }

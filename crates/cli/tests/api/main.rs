@@ -4,6 +4,7 @@
 mod access;
 mod budgets;
 mod caller;
+mod command_line;
 mod history;
 mod hostile;
 mod http;

@@ -84,13 +84,14 @@ async fn listings_and_a_trial_balance_of_many_pages_are_whole() -> Result<()> {
     let balance = kestrel(&cluster, "day trial-balance").await?;
     assert_eq!(balance["positions"].as_array().map(Vec::len), Some(MEMBERS as usize));
     assert_eq!(balance["totals"][0]["closing_balance"], (6 * MEMBERS).to_string());
-    for (words, field) in [("member list", "id"), ("account list --as 1", "account")] {
+    for words in ["member list", "account list --as 1"] {
         let out = run(&cluster, &format!("{words} --json")).await?.out;
         let mut lines: Vec<Value> =
             out.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
         assert_eq!(lines.pop(), Some(json!({ "complete": true, "count": MEMBERS + 1 })));
         assert_eq!(lines.len() as u64, MEMBERS + 1);
-        assert!(lines.is_sorted_by(|a, b| a[field].as_u64() < b[field].as_u64()), "{words}");
+        let id = |line: &Value| line["id"].as_str().and_then(|digits| digits.parse::<u64>().ok());
+        assert!(lines.is_sorted_by(|a, b| id(a) < id(b)), "{words}");
     }
     Ok(())
 }

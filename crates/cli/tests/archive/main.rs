@@ -234,5 +234,5 @@ async fn assert_holds(cluster: &Cluster, copies: &[&str], last: i64) -> Result<(
 async fn changes(cluster: &Cluster, options: &str) -> Result<Vec<i64>> {
     let statement = kestrel(cluster, &format!("archive statement 20 {options}")).await?;
     let entries = statement["entries"].as_array().context("it has no entries")?;
-    Ok(entries.iter().filter_map(|it| it["change"].as_i64()).collect())
+    Ok(entries.iter().filter_map(|it| it["change"].as_str()?.parse().ok()).collect())
 }

@@ -98,7 +98,7 @@ async fn a_bucket_lets_the_floor_rise_and_serves_receipts_audits_and_a_restore()
     fs::write(cluster.dir().join("receipt.json"), receipt.to_string())?;
     run(&cluster, "verify receipt.json").await?.assert_says(0, "valid: ");
     let statement = kestrel(format!("archive statement 20 --from {ARCHIVE}")).await?;
-    assert_eq!(statement["closing_balance"], (1..=60).sum::<i64>());
+    assert_eq!(statement["closing_balance"], (1..=60).sum::<i64>().to_string());
     let audit = kestrel(format!("audit {ARCHIVE}")).await?;
     assert_eq!((&audit["first_height"], &audit["executed_after"]), (&json!(1), &json!(0)));
     assert_eq!(

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::{
     FUNDS,
-    commands::{command, kestrel},
+    commands::{command, kestrel, numbers},
     launch, spec,
 };
 
@@ -36,7 +36,7 @@ async fn the_exit_code_tells_of_the_request_even_if_no_output_can_be_written() {
         let status = command(&cluster, words).stdout(broken_pipe()).stderr(broken_pipe()).status();
         assert_eq!(status.unwrap().code(), Some(code), "{words}");
     }
-    assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS - 2);
+    assert_eq!(kestrel(&cluster, "balance 10").1["account"]["balance"], (FUNDS - 2).to_string());
 }
 
 #[tokio::test]
@@ -54,8 +54,8 @@ async fn a_command_that_is_stopped_while_it_waits_gives_unknown_and_its_number()
         let output = paying.wait_with_output().unwrap();
         assert_eq!(output.status.code(), Some(5), "{signals:?}");
         let json: Value = serde_json::from_slice(&output.stdout).unwrap();
-        assert_eq!(json["outcome"], "unknown");
-        assert!(note.contains(&format!("--client {} --seq {}", json["client"], json["seq"])));
+        assert_eq!(json["verdict"], "unknown");
+        assert!(note.contains(&numbers(&json)));
     }
 }
 
@@ -82,5 +82,5 @@ async fn a_command_that_fails_after_its_first_request_says_what_has_settled() {
     let (number, _) = number.split_once(',').unwrap();
 
     assert_eq!(kestrel(&cluster, &format!("{add} {number}")).0, 0);
-    assert_eq!(kestrel(&cluster, "member show 9").1["keys"], serde_json::json!([1]));
+    assert_eq!(kestrel(&cluster, "member show 9").1["member"]["keys"], serde_json::json!([1]));
 }

@@ -102,5 +102,6 @@ async fn a_backup_finds_the_replica_that_has_the_history() {
     let (out, deadline_ms) = (cluster.dir().join("backup"), DEADLINE.as_millis());
     let words = format!("backup --out {} --deadline-ms {deadline_ms}", out.display());
     let (exit, json) = tokio::task::block_in_place(|| kestrel(&cluster, &words));
-    assert!(exit == 0 && json["height"].as_u64() >= Some(paid.place.height.0), "{json}");
+    let height = json["height"].as_str().and_then(|digits| digits.parse().ok());
+    assert!(exit == 0 && height >= Some(paid.place.height.0), "{json}");
 }

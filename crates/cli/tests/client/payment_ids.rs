@@ -139,7 +139,8 @@ async fn commands_pay_by_id_and_leave_no_refusal_in_the_feed() {
     let fresh = [(); 3].map(|()| transfer("--amount 1").1);
     let (client, seq, id) =
         (&fresh[2]["client"], &fresh[2]["seq"], fresh[2]["payment_id"].as_str().unwrap());
-    assert_eq!((client, seq), (&fresh[0]["client"], &3.into()), "no number went to a claim");
+    assert_eq!((client, seq), (&fresh[0]["client"], &"3".into()), "no number went to a claim");
+    let [client, seq] = [client, seq].map(|number| number.as_str().unwrap());
     for again in [format!("--client {client} --seq {seq}"), format!("--id {id}")] {
         assert_eq!(transfer(&format!("--amount 1 {again}")).1["height"], fresh[2]["height"]);
     }

@@ -7,7 +7,11 @@ use kestrel_client::Options;
 use kestrel_lab::cluster::TIMEOUT;
 use kestrel_types::*;
 
-use crate::{BANK, commands::kestrel, launch, pay};
+use crate::{
+    BANK,
+    commands::{kestrel, numbers},
+    launch, pay,
+};
 
 #[tokio::test]
 async fn the_feed_command_shows_a_transfer_that_was_just_acknowledged() {
@@ -29,7 +33,7 @@ async fn a_page_of_the_feed_command_says_whether_more_follow() {
     let (mut words, mut sizes) = (Some("feed".to_owned()), Vec::new());
     while let Some((_, page)) = words.map(|words| kestrel(&cluster, &words)) {
         sizes.push(page["entries"].as_array().unwrap().len() as u64);
-        let next = page["next"].as_str().unwrap();
+        let next = ["height", "index"].map(|name| page["next"][name].as_str().unwrap()).join(":");
         words = (page["more"] == true).then(|| format!("feed --cursor {next}"));
     }
     assert!(sizes.len() > 1 && sizes.iter().sum::<u64>() == PAYMENTS, "{sizes:?}");
@@ -39,9 +43,10 @@ async fn a_page_of_the_feed_command_says_whether_more_follow() {
 async fn a_number_is_found_with_the_key_that_its_command_took_by_default() {
     let cluster = launch(1).await;
     let ask = |(_, sent): &(i32, serde_json::Value), more: &str| {
-        let words = format!("request --client {} --seq {}{more}", sent["client"], sent["seq"]);
+        let words = format!("request {}{more}", numbers(sent));
         let (_, json) = kestrel(&cluster, &words);
-        format!("{} {}", json["outcome"].as_str().unwrap(), json["member"])
+        let verdict = json["answer"]["verdict"].as_str().unwrap_or("unused");
+        format!("{verdict} {}", json["member"].as_str().unwrap())
     };
     let issued = kestrel(&cluster, "account issue 10 --amount 5");
     let paid = kestrel(&cluster, "transfer --from 10 --to 20 --amount 5");

@@ -7,7 +7,11 @@ use kestrel_lab::cluster::Cluster;
 use kestrel_types::*;
 use serde_json::{Value, json};
 
-use crate::{BANK, PAYER, commands::kestrel, launch, pay};
+use crate::{
+    BANK, PAYER,
+    commands::{kestrel, numbers},
+    launch, pay,
+};
 
 /// More than one request releases.
 const HOLDS: u64 = 600;
@@ -23,7 +27,7 @@ async fn reserve_many(cluster: &Cluster) {
 }
 
 fn repeat(cluster: &Cluster, words: &str, first: &Value) -> (i32, Value) {
-    kestrel(cluster, &format!("{words} --client {} --seq {}", first["client"], first["seq"]))
+    kestrel(cluster, &format!("{words} {}", numbers(first)))
 }
 
 #[tokio::test]
@@ -36,7 +40,7 @@ async fn a_repeated_release_spares_the_holds_that_were_made_since() {
     assert_eq!(kestrel(&cluster, "hold reserve 1 --from 10 --to 20 --amount 5").0, 0);
 
     let again = repeat(&cluster, release, &first.1);
-    assert_eq!(kestrel(&cluster, "member show 1").1["holds"], 1);
+    assert_eq!(kestrel(&cluster, "member show 1").1["member"]["holds"], 1);
     assert_eq!(again, first);
 }
 
@@ -49,9 +53,9 @@ async fn a_repeat_finishes_a_release_that_was_cut_short_and_reports_under_its_ow
     let begun = operator.submit(7, Seq(1), Operation::Admin(release.into())).await.unwrap();
 
     let (exit, json) = kestrel(&cluster, "member release-holds 1 --client 7 --seq 1");
-    assert_eq!((exit, &json["client"], &json["seq"]), (0, &json!(7), &json!(1)));
-    assert_eq!(json["height"], begun.place.height.0);
-    assert_eq!(kestrel(&cluster, "member show 1").1["holds"], 0);
+    assert_eq!((exit, &json["client"], &json["seq"]), (0, &json!("7"), &json!("1")));
+    assert_eq!(json["height"], begun.place.height.to_string());
+    assert_eq!(kestrel(&cluster, "member show 1").1["member"]["holds"], 0);
 }
 
 #[tokio::test]
@@ -80,7 +84,7 @@ async fn a_repeated_addition_of_a_key_makes_no_second_secret() {
     let (exit, again) = repeat(&cluster, add, &first.1);
     assert_eq!((exit, &again["height"]), (0, &first.1["height"]), "{again}");
     assert!(again["key_file"].is_null() && !fs::exists(file).unwrap());
-    assert_eq!(repeat(&cluster, "member keys add 2", &first.1).1["outcome"], "conflict");
+    assert_eq!(repeat(&cluster, "member keys add 2", &first.1).1["verdict"], "conflict");
 
     let forbidden = "member keys add 1 --as 1";
     let refused = kestrel(&cluster, forbidden);
@@ -147,5 +151,5 @@ async fn all_of_a_hold_is_a_repeat_of_just_those_confirmations_that_paid_all_of_
             assert_eq!(repeat(&cluster, whole, first).0, if *confirm == whole { 0 } else { 4 });
         }
     }
-    assert_eq!(kestrel(&cluster, "hold show 7").1["amount"], 5);
+    assert_eq!(kestrel(&cluster, "hold show 7").1["amount"], "5");
 }

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_lab::cluster::{Ports, kestrel_binary};
 use kestrel_types::ReplicaId;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 /// The first port in every fixture's settings.
@@ -142,7 +142,7 @@ impl Fixture {
         ensure!(recorded.len() > 20, "the fixture has lost its answers");
         for entry in recorded {
             let line = entry["command"].as_str().context("each answer has its command")?;
-            let (old, new) = (&entry["answer"], self.run(line)?);
+            let (old, new) = (&upgraded(line, entry["answer"].clone()), self.run(line)?);
             ensure!(is_within(old, &new), "`{line}` answered {old}, and now answers {new}");
         }
         Ok(())
@@ -163,13 +163,31 @@ pub(crate) fn start(id: u8) -> String {
     format!("start {}", config(id))
 }
 
-/// Whether the two are equal, apart from fields that `new` has gained.
+/// Moves the fields of an old answer to where the changelog says that they now are.
+fn upgraded(line: &str, mut old: Value) -> Value {
+    let fields = old.as_object_mut().expect("an answer is an object");
+    if let Some(outcome) = fields.remove("outcome") {
+        fields.insert("verdict".into(), outcome);
+        // This was the command line's own wording of `refusal`.
+        fields.remove("detail");
+    } else if line.starts_with("balance ") {
+        let (id, available) = (fields.remove("account"), fields.remove("available"));
+        old["id"] = json!(id);
+        return json!({ "account": old, "available": available });
+    } else if line.starts_with("member show ") {
+        return json!({ "member": old });
+    }
+    old
+}
+
+/// Whether the two are equal, apart from fields that `new` has gained, and numbers that it writes as strings.
 fn is_within(old: &Value, new: &Value) -> bool {
     match (old, new) {
         (Value::Object(old), _) => old.iter().all(|(name, old)| is_within(old, &new[name])),
         (Value::Array(old), Value::Array(new)) => {
             old.len() == new.len() && old.iter().zip(new).all(|(old, new)| is_within(old, new))
         }
+        (Value::Number(old), Value::String(new)) => old.to_string() == *new,
         _ => old == new,
     }
 }

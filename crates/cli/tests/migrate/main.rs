@@ -24,7 +24,7 @@ fn check_ledger(fixture: &Fixture) -> Result<()> {
     fixture.wait_until_healthy()?;
     fixture.check_answers()?;
     for line in ["hold confirm 1 --as 1", "transfer --from 10 --to 20 --amount 5 --as 1"] {
-        assert_eq!(fixture.run(line)?["outcome"], "settled", "{line}");
+        assert_eq!(fixture.run(line)?["verdict"], "settled", "{line}");
     }
     fixture.run("backup --out ../after --as 0")?;
     let audit = fixture.run("audit ../after")?;
@@ -33,7 +33,10 @@ fn check_ledger(fixture: &Fixture) -> Result<()> {
     fixture.run("archive --once --to ../archive")?;
     assert_eq!(fixture.run("audit ../archive")?["first_height"], 1);
     let archived = fixture.run("archive statement 20 --from ../archive")?;
-    assert_eq!(archived["closing_balance"], fixture.run("balance 20 --as 0")?["balance"]);
+    assert_eq!(
+        archived["closing_balance"],
+        fixture.run("balance 20 --as 0")?["account"]["balance"]
+    );
     Ok(())
 }
 
@@ -55,7 +58,7 @@ fn a_stopped_cluster_gives_the_same_answers_and_goes_on() -> Result<()> {
     fixture.run("backup --out ../next --after ../increment --as 0")?;
     assert_eq!(fixture.run("audit ../full ../increment ../next")?["executed_after"], 0);
 
-    let balance = fixture.run("balance 20 --as 2")?["balance"].clone();
+    let balance = fixture.run("balance 20 --as 2")?["account"]["balance"].clone();
     fixture.kill_all();
     let files = fixture.files()?;
     assert_eq!(fixture.run(MIGRATE)?["converted"], json!([]));
@@ -68,7 +71,7 @@ fn a_stopped_cluster_gives_the_same_answers_and_goes_on() -> Result<()> {
     fs::remove_dir_all(fixture.path("replica-2/data"))?;
     fixture.start(0..3)?;
     fixture.wait_until_healthy()?;
-    assert_eq!(fixture.run("balance 20 --as 2")?["balance"], balance);
+    assert_eq!(fixture.run("balance 20 --as 2")?["account"]["balance"], balance);
     Ok(())
 }
 
@@ -80,7 +83,7 @@ fn a_migrated_ledger_moves_to_signatures_and_orders() -> Result<()> {
     fixture.start(0..3)?;
     fixture.wait_until_healthy()?;
     let settle = |line: &str| {
-        fixture.run(line).map(|answer| assert_eq!(answer["outcome"], "settled", "{line}"))
+        fixture.run(line).map(|answer| assert_eq!(answer["verdict"], "settled", "{line}"))
     };
     settle("member keys add 0 --signing --out operator.key")?;
     for (member, role) in [(1, "full"), (0, "approver")] {
@@ -111,7 +114,7 @@ fn a_hold_lasts_for_all_the_time_that_it_had_left() -> Result<()> {
     let started = Instant::now();
     fixture.start(0..3)?;
     fixture.wait_until_healthy()?;
-    while fixture.run("balance 30 --as 3")?["held"] == 1 {
+    while fixture.run("balance 30 --as 3")?["account"]["held"] == "1" {
         assert!(started.elapsed() < Duration::from_secs(120), "the hold never ends");
         sleep(Duration::from_millis(100));
     }

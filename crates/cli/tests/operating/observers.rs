@@ -136,7 +136,7 @@ async fn an_observer_joins_above_the_floor_takes_no_payments_and_can_be_removed(
         &cluster,
         "statement 20 --from-height 30 --profile reads.toml --prefer-observers --deadline-ms 120000",
     )?;
-    assert_eq!(statement["closing_balance"], 40, "{statement}");
+    assert_eq!(statement["closing_balance"], "40", "{statement}");
     // Its newest snapshot is then above every seal, and it must ask for another.
     for seq in 41..=80 {
         assert_eq!(bank.submit(7, Seq(seq), one_cent()).await?.outcome, Outcome::Settled);

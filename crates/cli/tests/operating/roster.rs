@@ -136,11 +136,11 @@ async fn every_key_is_rotated_by_one_approved_order_and_the_old_ones_are_destroy
         )?;
     }
     assert_eq!(
-        run(&cluster, "order submit order.json --deadline-ms 120000")?["outcome"],
+        run(&cluster, "order submit order.json --deadline-ms 120000")?["verdict"],
         "settled"
     );
     cluster.roster(&rotate).await?;
-    assert_eq!(cluster.roster("show").await?["epoch"], 1);
+    assert_eq!(cluster.roster("show").await?["epoch"], "1");
 
     for id in cluster.ids() {
         kestrel_json(&cluster.dir(), &format!("certificate renew --replica {id}"))?;

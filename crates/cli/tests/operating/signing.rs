@@ -80,7 +80,7 @@ async fn money_is_issued_once_and_only_by_the_very_order_that_two_approvers_sign
     let settled = run(&cluster, "order submit a.json b.json --key keys/daily.key")?;
     assert_eq!(run(&cluster, "order submit a.json b.json")?, settled);
     assert_eq!(received(&cluster, ReplicaId(0)).await?, 5000);
-    let height = Height(settled["height"].as_u64().expect("it has a place"));
+    let height = Height(settled["height"].as_str().expect("it has a place").parse()?);
     let batch = operator.log(height, Some(height)).await?.blocks[0].batches[0].clone();
     assert_eq!((batch.key, batch.approvers), (KeyId(2), vec![KeyId(4), KeyId(6)]));
 
@@ -97,7 +97,7 @@ async fn a_funding_that_is_proposed_and_approved_twice_is_applied_once() -> Resu
     }
     let (first, second) =
         (run(&cluster, "order submit a.json")?, run(&cluster, "order submit b.json")?);
-    assert_eq!((&second["outcome"], &second["height"]), (&first["outcome"], &first["height"]));
+    assert_eq!((&second["verdict"], &second["height"]), (&first["verdict"], &first["height"]));
     assert!(first["note"].is_null() && second["note"].to_string().contains("already decided"));
     assert!(order(&cluster, "account issue 20 --amount 501 --reference RTGS-1").is_err());
     order(&cluster, "account issue 20 --amount 500 --reference RTGS-2")?;
@@ -391,8 +391,10 @@ async fn a_cluster_runs_on_keys_that_init_never_saw_and_its_receipts_name_their_
     run(&cluster, "account issue 20 --amount 3 --propose order.json")?;
     run(&cluster, "order approve order.json --key mine.key")?;
     let signed_by = |answer: Value| {
-        let receipt =
-            run(&cluster, &format!("receipt {}:{} --as 2", answer["height"], answer["index"]))?;
+        let receipt = run(
+            &cluster,
+            &format!("receipt {}:{} --as 2", answer["height"].as_str().unwrap(), answer["index"]),
+        )?;
         fs::write(dir.join("receipt.json"), receipt.to_string())?;
         anyhow::Ok(run(&cluster, "verify receipt.json")?["signed_by"].clone())
     };
@@ -437,7 +439,7 @@ async fn a_receipt_from_the_archive_bears_the_same_signature_as_one_from_a_repli
     for snapshot_seconds in [3600, 0] {
         run(&cluster, &format!("archive --once --to a --snapshot-seconds {snapshot_seconds}"))?;
         for answer in &paid {
-            let place = format!("{}:{}", answer["height"], answer["index"]);
+            let place = format!("{}:{}", answer["height"].as_str().unwrap(), answer["index"]);
             let archived = run(&cluster, &format!("archive receipt {place} --from a"))?;
             let live = run(&cluster, &format!("receipt {place} --key new.key"))?;
             assert!(archived["authorisation"].is_object(), "{archived}");

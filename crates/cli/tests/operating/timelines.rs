@@ -31,7 +31,7 @@ async fn a_refused_request_that_names_its_timeline_does_not_settle_after_a_recov
                    --client 1 --seq 1 --timeline";
     let repeat = kestrel(&cluster.dir(), &format!("{command} {timeline}"))?;
     let said: Value = serde_json::from_slice(&repeat.stdout)?;
-    assert_eq!((repeat.status.code(), &said["outcome"]), (Some(5), &"recovered".into()));
+    assert_eq!((repeat.status.code(), &said["verdict"]), (Some(5), &"recovered".into()));
     assert_eq!(bank.status(1, Seq(1), Freshness::Linearizable).await?, None);
     assert!(kestrel(&cluster.dir(), &format!("{command} {}", bank.timeline()))?.status.success());
     Ok(())

@@ -184,11 +184,7 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
         release,
         rules_max: supported_rules.newest.0,
         trial_rules: supported_rules.has_trial,
-        date: Some(pb::DateStatus {
-            ledger_us: status.date.ledger.0,
-            clocks_us: status.date.clocks.map(|date| date.0),
-            is_known: status.date.is_known,
-        }),
+        date: Some(status.date.into()),
         ..Default::default()
     }
 }
