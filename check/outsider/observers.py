@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import permutations, product
+from pathlib import Path
 from random import Random
 from threading import Event
 from time import monotonic, sleep
@@ -53,7 +54,7 @@ class Observers(Replicas):
         self.proxy = PROCESSES.Process(target=proxy.serve, args=(listeners, self.ports[::3], delays, self.links))
 
     def add(self, observer: int) -> None:
-        command = [self.binary, "observer", "add", "--profile", self.directory / "cluster.toml"]
+        command: list[str | Path] = [self.binary, "observer", "add", "--profile", self.directory / "cluster.toml"]
         command += ["--port", str(self.ports[3 * observer])]
         command += ["--source", str(FIRST_OBSERVER)] if observer > FIRST_OBSERVER else []
         steps, order = [command], self.out / f"observer-{observer}.order"

@@ -67,7 +67,8 @@ class Rotations:
             previous = proofs.roster_hash(roster)
             self.note("fault", f"the key of replica {replica} is rotated")
         # The judge is given the handovers as a member would be, and verifies them itself.
-        handovers, deadline = [], monotonic() + PATIENCE_S
+        handovers: list[str] = []
+        deadline = monotonic() + PATIENCE_S
         while len(handovers) < len(REPLICAS) and monotonic() < deadline:
             call = wire.open("unary_unary", "GetHandovers", 0, operator, pb.GetHandoversRequest(), 5)
             handovers = [it.SerializeToString().hex() for it in (await call).handovers]

@@ -34,11 +34,11 @@ class Signatories(Worker):
         bearer, reader, daily = Key.draw(full.member, FIRST_KEY), *(full.another(FIRST_KEY + n) for n in (1, 2))
         for addition in bearer.addition(), reader.addition(pb.ROLE_READ), daily.addition(pb.ROLE_DAILY):
             await self.command(addition)
-        first, second = operator.signer.approvers
+        first, second = operator.known_signer().approvers
         flawed = {
             "a bearer key's payment": bearer,
             "a payment that its signing key did not sign": full._replace(signer=None),
-            "a payment that another key signed": full.signing(private=daily.signer.private),
+            "a payment that another key signed": full.signing(private=daily.known_signer().private),
             "a payment that was signed for another cluster": full.signing(cluster=os.urandom(32)),
             "a payment whose signature has expired": full.signing(lifetime_s=EXPIRED_S),
             "a reading key's payment": reader,
@@ -47,7 +47,9 @@ class Signatories(Worker):
             "an issue with one approval": operator.signing(approvers=(first,)),
             "an issue that one approver signed twice": operator.signing(approvers=(first, first)),
             "an issue with a false approval": operator.signing(approvers=(first, (second[0], first[1]))),
-            "an issue that its sender approved": operator.signing(approvers=(first, (1, operator.signer.private))),
+            "an issue that its sender approved": operator.signing(
+                approvers=(first, (1, operator.known_signer().private))
+            ),
             "an issue whose order has expired": operator.signing(order_lifetime_s=EXPIRED_S),
         }
         ways, turns = [key._replace(flaw=flaw) for flaw, key in flawed.items()], count()

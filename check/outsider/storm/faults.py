@@ -18,7 +18,7 @@ from ..cluster import REPLICAS
 from ..faults import SLOWDOWN_NS, Faults, GaveUp, others
 from ..load import NO_FLOOD, PATIENCE_S
 from ..proxy import BROKEN, HELD, OPEN
-from .machines import frame_ends
+from .machines import Machines, frame_ends
 
 KINDS = """kill terminate reboot power_cut blackout go_back spoil move copy amnesia pause stutter cut split bridge flap
 lose_packets step_clock slow_disk stuck_disk failing_disk retune vouch upgrade""".split()
@@ -26,6 +26,8 @@ lose_packets step_clock slow_disk stuck_disk failing_disk retune vouch upgrade""
 
 class Storm(Faults):
     """A fault is a generator that yields how long to wait before its next step."""
+
+    cluster: Machines
 
     def run(self, seconds, kinds=KINDS, disasters=0.0):
         self.paused, self.may_fail, self.leaving, self.revive = set(), set(), set(), set()
