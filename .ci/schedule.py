@@ -15,7 +15,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 LOGS = Path("target/ci")
-TOOLS = ["target/venv", "target/tools/cargo-nextest", "target/tools/seaweedfs"]
+TOOLS = ["target/venv", "target/tools/cargo-nextest", "target/tools/seaweedfs", "target/tools/docker-compose"]
 # The closing line of nextest, pytest, node's test runner or check/cases/run.
 TALLY = re.compile(r"^ *Summary \[|^=+ .*\d+ (passed|failed)|^# pass \d|^\S+ \d+ passed, \d+ failed")
 FAILURE = re.compile(r"^ *(FAIL|TIMEOUT|SIG[A-Z]+) \[|FAILED|^error|: error:|panicked at|NOT AS EXPECTED|^not ok")

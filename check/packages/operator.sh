@@ -1,0 +1,80 @@
+# What test_debian.py does on its machine. deployment.sh and archive.sh are the manual's steps, word for word.
+set -eEuxo pipefail
+trap 'journalctl --no-pager --lines 60 --unit kestrel --unit kestrel-archive' ERR
+export KESTREL_PROFILE=$PWD/clearing/cluster.toml DEBIAN_FRONTEND=noninteractive SYSTEMD_PAGER=
+systemctl start dbus
+
+eventually() {
+    local deadline=$((SECONDS + 120))
+    until "$@"; do
+        ((SECONDS < deadline))
+        sleep 1
+    done
+}
+property() { systemctl show --value --property "$2" "$1"; }
+has_logged() { [[ $(journalctl "_SYSTEMD_INVOCATION_ID=$(property kestrel InvocationID)") == *"$1"* ]]; }
+pay_up_to() {
+    kestrel transfer --from 101 --to 201 --amount 1 --deadline-ms 120000
+    [ "$(kestrel balance 201 --json --deadline-ms 120000 | jq -r .account.balance)" = "$1" ]
+}
+has_archived() {
+    [ "$(kestrel archive statement 201 --from /srv/kestrel-archive/a/archive --json | jq -r .closing_balance)" = "$1" ]
+}
+files() {
+    find /var/lib/kestrel /var/lib/kestrel-archive /srv/kestrel-archive /etc/kestrel-archive.env \
+        -printf '%p %u %m %s %T@\n' | sort
+}
+
+: A replica settles a signed payment, as its own user and under the filters of its unit.
+printf 'account,member,balance\n101,1,1000\n201,2,0\n' >accounts.csv
+dpkg-deb --extract kestrel_*.deb desk
+desk/usr/bin/kestrel init --dir clearing --genesis accounts.csv --replicas 1
+source deployment.sh
+kestrel bootstrap --dir clearing
+pay_up_to 1
+kestrel status --config /var/lib/kestrel/replica.toml
+pid=$(property kestrel MainPID)
+[ "$(stat -c %U "/proc/$pid")" = kestrel ]
+grep -P '^Seccomp:\t2' "/proc/$pid/status"
+[ "$(stat -c %a /var/lib/kestrel)" = 700 ]
+
+: The archiver stores it.
+cp clearing/cluster.toml clearing/keys/archiver.key .
+source archive.sh
+eventually has_archived 1
+[ -z "$(systemd-analyze verify kestrel.service kestrel-archive.service 2>&1)" ]
+
+: The udev rule gives the replica a device. This machine has no VMClock, so another device stands in for one.
+sed 's/vmclock\[0-9\]\*/full/' /lib/udev/rules.d/60-kestrel-vmclock.rules >/etc/udev/rules.d/60-stand-in.rules
+udevadm control --reload
+udevadm trigger --settle /dev/full
+[ "$(stat -c '%G %a' /dev/full)" = "kestrel 440" ]
+
+: An upgrade restarts nothing, and leaves the archiver on its release.
+apt-get install ./later/kestrel_*.deb
+[ "$(property kestrel MainPID)" = "$pid" ]
+systemctl is-enabled kestrel
+[ "$(readlink "/proc/$(property kestrel-archive MainPID)/exe")" = /usr/bin/kestrel-archiver ]
+
+: The boot marker outlives a restart and a crash, and systemd starts a crashed replica again.
+systemctl restart kestrel
+pay_up_to 2
+eventually has_logged "trusted: its witness"
+systemctl kill --signal KILL kestrel
+pay_up_to 3
+eventually has_logged "trusted: its witness"
+
+: Removing the packages stops the services. Neither that nor a purge touches a key or the ledger.
+apt-get remove kestrel kestrel-archiver
+[ "$(property kestrel ActiveState) $(property kestrel-archive ActiveState)" = "inactive inactive" ]
+files >before
+apt-get purge kestrel kestrel-archiver
+files | diff before -
+apt-get install ./later/*.deb
+[ "$(property kestrel ActiveState) $(property kestrel UnitFileState)" = "inactive disabled" ]
+systemctl start kestrel
+pay_up_to 4
+systemctl start kestrel-archive
+eventually has_archived 4
+
+echo ALL CHECKS PASSED
