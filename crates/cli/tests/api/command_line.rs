@@ -101,9 +101,9 @@ async fn each_read_is_answered_as_over_http() {
         assert!(shown == items && !items.is_empty(), "{words}: {shown:?}\n{items:?}");
     }
 
-    for member in [1, 2] {
+    for (member, filled) in [(1, "entries"), (2, "events")] {
         let shown = without(kestrel(&cluster, &format!("feed --as {member}")), &["more"]);
-        assert!(shown["next"]["height"].is_string() && shown["events"][0].is_object(), "{shown}");
+        assert!(shown["next"]["height"].is_string() && shown[filled][0].is_object(), "{shown}");
         let page = get(member, "feed?cursor.height=1&cursor.index=0").await;
         assert_eq!(without(shown, &["next"]), without(page, &["next"]));
     }
