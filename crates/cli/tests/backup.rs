@@ -711,7 +711,8 @@ async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
 async fn the_feed_command_speaks_only_for_the_replicas_in_touch() -> Result<()> {
     let (old, _) = used_cluster().await?;
     let new = restore(&old, back_up(&old, &["--recent"]).await?).await?;
-    let first = &command(&new, &old, "feed")?["first_height"];
+    let page = command(&new, &old, "feed")?;
+    let first = page["first_height"].as_str().expect("it says where the history begins");
     let output = Command::new(kestrel_binary()?)
         .args(["feed", "--deadline-ms=120000"])
         .env("KESTREL_PROFILE", new.dir().join("cluster.toml"))
@@ -732,7 +733,8 @@ async fn the_feed_command_starts_where_the_history_does() {
     assert!(!is_too_old, "N3: the feed fails");
 
     // The first page says where it begins, and omits nothing from there on.
-    let first = page["first_height"].as_u64().expect("it says where the history begins");
+    let first = page["first_height"].as_str().expect("it says where the history begins");
+    let first: u64 = first.parse().unwrap();
     let bank = new.client(BANK).unwrap();
     let before = bank.feed(Place { height: Height(first - 1), index: 0 }).next().await;
     assert!(matches!(before, Err(Error::TooOld)), "{before:?}");
