@@ -1,4 +1,5 @@
 # What test_debian.py does on its machine. deployment.sh and archive.sh are the manual's steps, word for word.
+PS4='+ $SECONDS s: '
 set -eEuxo pipefail
 trap 'journalctl --no-pager --lines 60 --unit kestrel --unit kestrel-archive' ERR
 export KESTREL_PROFILE=$PWD/clearing/cluster.toml DEBIAN_FRONTEND=noninteractive SYSTEMD_PAGER=
@@ -53,7 +54,7 @@ udevadm trigger --settle /dev/full
 : An upgrade restarts nothing, and leaves the archiver on its release.
 apt-get install ./later/kestrel_*.deb
 [ "$(property kestrel MainPID)" = "$pid" ]
-systemctl is-enabled kestrel
+[ "$(property kestrel UnitFileState) $(property kestrel NeedDaemonReload)" = "enabled no" ]
 [ "$(readlink "/proc/$(property kestrel-archive MainPID)/exe")" = /usr/bin/kestrel-archiver ]
 
 : The boot marker outlives a restart and a crash, and systemd starts a crashed replica again.

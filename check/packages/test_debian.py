@@ -23,7 +23,7 @@ apt-get install --yes --no-install-recommends systemd-sysv udev dbus ca-certific
 cd /tmp
 apt-get download $(apt-cache depends linux-image-cloud-amd64 | awk '/Depends/ { print $2 }')
 dpkg-deb --fsys-tarfile linux-image-*.deb | tar -xO --wildcards './boot/vmlinuz-*' > /vmlinuz
-echo 'APT::Get::Assume-Yes "true";' > /etc/apt/apt.conf.d/yes
+echo 'APT::Get::Assume-Yes "true"; quiet "2"; Dpkg::Use-Pty "false";' > /etc/apt/apt.conf.d/yes
 """
 
 
@@ -59,4 +59,5 @@ def test_an_operator_installs_runs_upgrades_and_purges_them(packages: Path, tmp_
         *("-serial", "stdio", "-kernel", root / "vmlinuz", "-append"),
         "root=/dev/nvme0n1 rootwait rw console=ttyS0 quiet panic=-1 no_timer_check systemd.unit=operator.service",
     )
-    assert "ALL CHECKS PASSED" in console.splitlines(), console
+    print(console)
+    assert "ALL CHECKS PASSED" in console.splitlines()

@@ -24,6 +24,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
 - [Tests that changed with offers, events and funding](offers.md). One refusal is gone by design, and four new ones are exempt from two lists of what traffic must show.
 - [Tests changed for the one floor](one-floor.md).
+- [Tests that changed with the command line's JSON](one-json-form.md). Tests that read `--json` follow its new names and its numbers in strings. The migration test translates the answers that release 0.1.0 recorded.
 - [Schemathesis and the open schemas of answers](open-answers.md).
 - [Changed tests: other tests](other-early-tests.md).
 - [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
