@@ -23,9 +23,10 @@ def run(*command: object, cwd: Path | None = None, timeout_s: int = 900) -> str:
 
 def new_root(path: Path) -> Path:
     """A copy of the smallest Debian 12."""
-    base = TARGET / "debian-root"
+    base = TARGET / "debian.tar"
     assert base.exists(), "run `.ci/run packaging-tools` first"
-    run("cp", "-a", base.resolve(), path)
+    path.mkdir()
+    run("tar", "-C", path, "--numeric-owner", "-xf", base)
     return path
 
 
