@@ -12,6 +12,8 @@ use crate::clocks::LOST_TIME_MAX;
 
 /// A shorter gap is not doubted. A starved leader has one at most turns, and would seldom get to cut a block.
 const GAP_MAX: Duration = Duration::from_secs(1);
+/// A peer that was not heard before a gap cannot bear it out. Those that were get this long to speak first.
+const WITNESS_WAIT: Duration = Duration::from_secs(1);
 
 /// Every `now` is a reading of the raw monotonic clock.
 pub(super) struct Gaps {
@@ -24,6 +26,8 @@ pub(super) struct Gaps {
 }
 
 struct Gap {
+    /// When the first of the gaps in this run ended, and when the last did.
+    doubted_since: Duration,
     ended_at: Duration,
     /// Whether each peer's clock has advanced as far as this machine's.
     agrees: BTreeMap<ReplicaId, bool>,
@@ -47,7 +51,8 @@ impl Gaps {
     pub(super) fn read(&mut self, now: Duration, stretch: Duration) {
         let last_read = std::mem::replace(&mut self.last_read, now);
         if now > last_read + GAP_MAX + stretch && self.peers_needed > 0 {
-            self.open = Some(Gap { ended_at: now, agrees: BTreeMap::new() });
+            let doubted_since = self.open.as_ref().map_or(now, |gap| gap.doubted_since);
+            self.open = Some(Gap { doubted_since, ended_at: now, agrees: BTreeMap::new() });
         }
     }
 
@@ -75,11 +80,32 @@ impl Gaps {
             let slack = LOST_TIME_MAX + 2 * passed / DRIFT_DIVISOR;
             theirs + fresh_delay.unwrap_or_default() + slack >= their_start + passed
         });
+        let abstains = !self.readings.contains_key(&from)
+            && self.readings.len() >= self.peers_needed
+            && now < gap.doubted_since + WITNESS_WAIT;
         // An older report may have waited in a buffer while the process was stopped.
-        if agrees || fresh_delay.is_some() {
+        if agrees || fresh_delay.is_some() && !abstains {
             gap.agrees.entry(from).or_insert(agrees);
         }
         let closed = self.open.take_if(|gap| gap.agrees.len() >= self.peers_needed);
         closed.is_some_and(|gap| gap.agrees.values().any(|agrees| !agrees))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_peer_voids_a_pause_only_if_no_earlier_one_speaks_within_a_second() {
+        let (ms, [old, new]) = (Duration::from_millis, [1, 2].map(ReplicaId));
+        for (speaker, at_ms, is_void) in [(old, 12_500, false), (new, 13_100, true)] {
+            let mut gaps = Gaps::new(2, ms(0));
+            gaps.note((old, ms(0)), ms(0));
+            gaps.read(ms(12_000), ms(0));
+            assert!(!gaps.hear((new, ms(5)), Some(ms(80)), ms(12_100)) && gaps.is_open());
+            assert_eq!(gaps.hear((speaker, ms(at_ms)), Some(ms(80)), ms(at_ms)), is_void);
+            assert!(!gaps.is_open());
+        }
     }
 }
