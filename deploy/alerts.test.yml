@@ -52,6 +52,19 @@ tests:
           - { labels: '{alertname="KestrelStalled"}', value: 1 }
           - { labels: '{alertname="KestrelReplicaNotServing"}', value: 2 }
 
+  - name: only a follower doubts the date
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_leader{job="kestrel", instance="a"}', values: 1x9 }
+      - { series: 'kestrel_date_known{job="kestrel", instance="a"}', values: 1x9 }
+      - { series: 'kestrel_serving{job="kestrel", instance="b"}', values: 1x9 }
+      - { series: 'kestrel_date_known{job="kestrel", instance="b"}', values: 0x9 }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelDateInDoubt"}', value: 1 }
+
   - name: the date is in doubt until 10m, and afterwards the clock of b is a minute behind
     interval: 1m
     input_series:

@@ -38,7 +38,7 @@ groups:
           summary: "{{ $labels.instance }} runs, but serves no members."
 
       - alert: KestrelDateInDoubt
-        expr: max by (job) (kestrel_date_known and kestrel_leader == 1) == 0
+        expr: max by (job) (kestrel_date_known and kestrel_leader == 1) == 0 or min by (job) (kestrel_date_known and kestrel_serving == 1) == 0
         for: 15s
         labels: { severity: page }
         annotations:

@@ -16,6 +16,12 @@ The operator in `crates/sim/src/nemesis/mistimed.rs` acts only if all of these h
 
 It corrects the clocks, and 4 s later sets them apart, as the runbook says. The limits of 15 and 30 s are unchanged, and include that time. No other seed changes its course.
 
+## Doubt about the date at followers
+
+The operator corrected the clocks only if the leader doubted the date. In a run with many more clock faults, two of three clocks agreed on a date over a day ahead, and the leader was cut off from one of the two.
+Only the followers refused payments, as the guarantees say they must. The operator now also acts on a follower's doubt, if the clocks that it hears agree on such a date.
+A real operator would not have been told, so KestrelDateInDoubt and `kestrel status` now cover followers too.
+
 ## Recency
 
 A replica that claimed to be current as of some moment had to hold what clients had been told by the last review before it, up to 100 ms earlier.

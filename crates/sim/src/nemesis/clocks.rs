@@ -56,13 +56,16 @@ impl World {
         }
     }
 
-    /// Follows the runbook if this replica leads and doubts the date: corrects the clocks, and confirms
+    /// Follows the runbook if this replica doubts the date: corrects the clocks, and confirms
     /// the date if that was not enough. The ledger has no reason for doubt while all clocks are right.
     pub(crate) fn end_doubt_about_the_date(&mut self, replica: ReplicaId) {
         let Some(status) = self.status(replica) else { return };
         let has_reason = self.machines.iter().any(|machine| machine.wall.was_ever_wrong());
-        if status.date.is_known || !status.serving || status.leader != Some(replica) || !has_reason
-        {
+        // A follower may hear a majority of clocks that are far ahead, while its leader hears only some.
+        let date_max = self.true_time() + DATE_JUMP_MAX;
+        let counts = status.leader == Some(replica)
+            || status.date.clocks.is_some_and(|it| us(it.0) > date_max);
+        if status.date.is_known || !status.serving || !counts || !has_reason {
             return;
         }
         self.trace.note(self.now(), format_args!("the operator sees {:?}", status.date));

@@ -115,7 +115,15 @@ impl Diagnosis {
         let Some(status) = leader.and_then(|id| cluster.0.get(id)?.as_ref()?.date) else {
             return;
         };
-        let Some(advice) = date::advice(status, cluster.0) else { return };
+        // A follower may hear wrong clocks that the leader does not.
+        let of_follower = |it: &Report| {
+            let advice =
+                date::advice(it.date.filter(|date| it.serving && !date.is_known)?, cluster.0)?;
+            Some(format!("Replica {} refuses payments. {advice}", it.id))
+        };
+        let advice =
+            date::advice(status, cluster.0).or_else(|| cluster.reached().find_map(of_follower));
+        let Some(advice) = advice else { return };
         self.advice.push(advice);
         if !status.is_known {
             self.health = Health::Stalled;

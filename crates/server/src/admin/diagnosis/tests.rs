@@ -279,3 +279,15 @@ fn voters_are_copying_the_history_that_only_a_released_voter_holds() {
         assert_eq!((replaceable.is_empty(), erasable), (is_released, Vec::new()));
     }
 }
+
+#[test]
+fn a_followers_doubt_about_the_date_is_named() {
+    let (mut reports, day) =
+        (cluster("LFF"), |nth: u64| kestrel_types::Timestamp(nth * 86_400_000_000));
+    for (id, clocks, is_known) in [(0, 10, true), (2, 20, false)] {
+        let date = DateStatus { ledger: day(10), clocks: Some(day(clocks)), is_known };
+        reports[ReplicaId(id)].as_mut().unwrap().date = Some(date);
+    }
+    let Diagnosis { health, advice, .. } = Diagnosis::of(&reports, &[]);
+    assert!(health == Health::Degraded && advice.concat().contains("Replica 2 refuses payments"));
+}
