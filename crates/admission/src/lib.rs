@@ -5,6 +5,7 @@
 //! state machines, which the server runs over sockets and the simulator in virtual time. Times are on
 //! the clock of the replica's [`Status`](kestrel_replica::Status).
 
+mod backoff;
 mod control;
 mod demand;
 mod member;

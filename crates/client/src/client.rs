@@ -54,6 +54,8 @@ pub struct Stats {
     pub failovers: u64,
     /// The longest that a busy replica has asked it to leave between sends.
     pub send_interval_max: Duration,
+    /// The longest time from losing its last usable replica to having one again.
+    pub unconnected_max: Duration,
 }
 
 impl Client {
@@ -190,8 +192,10 @@ impl Client {
 
     /// What the client has met so far.
     pub fn stats(&self) -> Stats {
+        let routes = self.0.routes.borrow();
         Stats {
-            replica: self.0.routes.borrow().view.usable.first().copied(),
+            unconnected_max: routes.unconnected_max,
+            replica: routes.view.usable.first().copied(),
             overloads: self.0.shared.overloads.load(Ordering::Relaxed),
             failovers: self.0.shared.failovers(),
             send_interval_max: Duration::from_micros(

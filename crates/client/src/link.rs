@@ -20,6 +20,7 @@ use crate::{
     directory::Directory,
     error::Trouble,
     protocol::{BATCHES_MAX, Event},
+    tcp::Answered,
     tls::{Endpoint, WrongKey},
 };
 
@@ -94,7 +95,9 @@ enum State {
 /// Starts a stream, which takes messages before the replica has accepted it.
 fn submit(channel: &Channel, bearer: &Bearer) -> (Requests, Pending<Responses>) {
     let (requests, unsent) = mpsc::channel(2 * BATCHES_MAX);
-    let (mut ledger, request) = (ledger(channel.clone()), bearer.sign(ReceiverStream::new(unsent)));
+    let (mut ledger, mut request) =
+        (ledger(channel.clone()), bearer.sign(ReceiverStream::new(unsent)));
+    request.metadata_mut().insert(kestrel_api::KEEP_ALIVE_HEADER, 1.into());
     let call = async move { Ok(ledger.submit(request).await.map_err(trouble)?.into_inner()) };
     (requests, Box::pin(call))
 }
@@ -106,7 +109,8 @@ impl Link {
     /// A replica that has another key, or takes no stream, may know that the voters have changed. So it is asked.
     pub(crate) fn dial(endpoint: Endpoint, bearer: Bearer, directory: Arc<Directory>) -> Self {
         Self(State::Opening(Box::pin(async move {
-            let channel = match endpoint.clone().connect().await {
+            let answered = Answered::default();
+            let channel = match endpoint.clone().connect_to_stay(answered.clone()).await {
                 Ok(channel) => channel,
                 Err(error) => {
                     if has_wrong_key(&error) {
@@ -117,6 +121,7 @@ impl Link {
             };
             let (requests, responses) = submit(&channel, &bearer);
             let responses = responses.await;
+            answered.set();
             if matches!(responses, Err(Trouble::NotServing)) {
                 tokio::spawn(directory.ask(std::future::ready(Some(channel.clone()))));
             }

@@ -44,7 +44,7 @@ impl Client {
     {
         let Some(observers) = &self.0.observers else { return Ok(None) };
         let (mut round, mut routes) = (Round::default(), observers.0.routes.clone());
-        let is_known = |Routes { view, channels }: &Routes| {
+        let is_known = |Routes { view, channels, .. }: &Routes| {
             let is_dialing = view.troubles.0.iter().any(|(_, it)| *it == Trouble::Connecting);
             !channels.is_empty() || !(view.troubles.0.is_empty() || is_dialing)
         };

@@ -10,7 +10,7 @@ pub struct Options {
     pub deadline: Duration,
     /// The least time between two sends while requests keep coming faster than this, so that they
     /// share batches. Sparser requests leave at once. A replica that is busy with many members asks
-    /// for up to 30 ms, and gets it.
+    /// for up to 30 ms, or 500 ms under overload, and gets it.
     pub linger: Duration,
     /// The most transfers that are sent and unanswered at once. The gateway's credit bounds them too.
     pub in_flight_max: usize,

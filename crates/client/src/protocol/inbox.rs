@@ -109,6 +109,8 @@ pub(crate) struct Inbox {
     requests: usize,
     /// The driver lingers, and will look when it has done, so it need not be told of a request.
     pub(crate) watched: bool,
+    /// The driver lingers only until a message is full, and must be told of that.
+    pub(crate) is_filling: bool,
     /// The size of the last draft to leave, as a guess at the next one's.
     usual_requests: usize,
 }
@@ -116,7 +118,14 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub(crate) fn new(deadline: Duration) -> Self {
         let (draft_open_for, drafts) = (deadline / DRAFT_OPEN_DIVISOR, VecDeque::new());
-        Self { draft_open_for, drafts, requests: 0, watched: false, usual_requests: 0 }
+        Self {
+            draft_open_for,
+            drafts,
+            requests: 0,
+            watched: false,
+            is_filling: false,
+            usual_requests: 0,
+        }
     }
 
     /// How many requests wait.

@@ -8,6 +8,8 @@
 
 use std::time::{Duration, Instant};
 
+use kestrel_api::ORDINARY_INTERVAL_MAX;
+
 /// How many requests may come too closely together before that is taken for more than chance.
 const CHANCE_REQUESTS: u32 = 8;
 /// An answer that takes longer than this has waited in a queue, on any network.
@@ -24,8 +26,9 @@ pub(crate) struct Linger {
     /// When the recent requests would all have left, at one for each `length`.
     caught_up_at: Instant,
     until: Instant,
-    /// When the last message left, if it was small.
-    small_sent_at: Option<Instant>,
+    /// When the last message left, and whether it was small.
+    sent_at: Option<Instant>,
+    was_small: bool,
     /// How long the last reply took.
     pub(crate) last_wait: Duration,
 }
@@ -37,7 +40,8 @@ impl Linger {
             send_interval: Duration::ZERO,
             caught_up_at: now,
             until: now,
-            small_sent_at: None,
+            sent_at: None,
+            was_small: false,
             last_wait: Duration::ZERO,
         }
     }
@@ -47,23 +51,27 @@ impl Linger {
     /// Only a queue makes both that batch and the last reply late. In an outage the last reply was prompt,
     /// and after one the oldest batch is young.
     pub(crate) fn until(&self, oldest: Option<Instant>) -> Instant {
-        let Some((sent_at, oldest)) = self.small_sent_at.zip(oldest) else { return self.until };
+        let Some((sent_at, oldest)) = self.sent_at.filter(|_| self.was_small).zip(oldest) else {
+            return self.until;
+        };
         let wait = sent_at.saturating_duration_since(oldest).min(self.last_wait);
         self.until.max(sent_at + (wait.saturating_sub(LATE_AFTER) / 2).min(BACKOFF_MAX))
     }
 
+    /// No message leaves before this unless it is full, if the replica asks for more than the ordinary interval.
+    pub(crate) fn overloaded_until(&self) -> Option<Instant> {
+        let sent_at = self.sent_at.filter(|_| self.send_interval > ORDINARY_INTERVAL_MAX)?;
+        Some(sent_at + self.send_interval)
+    }
+
     pub(crate) fn sent(&mut self, now: Instant, requests: usize) {
-        self.small_sent_at = (requests < AMPLE_REQUESTS).then_some(now);
+        (self.sent_at, self.was_small) = (Some(now), requests < AMPLE_REQUESTS);
         let chance = self.length * CHANCE_REQUESTS;
         let added = self.length.saturating_mul(requests.try_into().unwrap_or(u32::MAX));
         let behind = self.caught_up_at.saturating_duration_since(now).saturating_add(added);
         self.caught_up_at = now + behind.min(2 * chance);
-        self.until = now
-            + if behind > chance {
-                self.length.max(self.send_interval)
-            } else {
-                self.send_interval
-            };
+        let asked = self.send_interval.min(ORDINARY_INTERVAL_MAX);
+        self.until = now + if behind > chance { self.length.max(asked) } else { asked };
     }
 }
 

@@ -131,6 +131,7 @@ impl Route {
     pub(crate) fn heard(&mut self, now: Instant, id: ReplicaId, response: &pb::SubmitResponse) {
         let replica = self.replicas[id.index()].as_mut().expect("only allowed replicas speak");
         replica.heard(now, !response.not_serving, &mut self.detector);
+        replica.announced(now, Duration::from_millis(response.keep_alive_ms.into()));
         replica.credit = (response.credit as usize).max(1);
         if response.pong.is_some() {
             replica.ponged(now);
@@ -184,6 +185,10 @@ impl Route {
         let needed = needed.filter(|(_, until)| now < *until).max();
         wake = wake.into_iter().chain(needed.map(|(_, until)| until)).min();
         let reach = self.reach(now, needed.map_or(KEPT, |(count, _)| count.max(KEPT)));
+        let is_in_crowd = self.short_since.is_some() && self.all().any(|(_, it)| it.is_crowded());
+        let usual_reach = if is_in_crowd { self.nth_nearest(KEPT, |_| true) } else { FARTHEST };
+        let is_nearer_connecting = is_in_crowd
+            && self.all().any(|(id, it)| it.is_connecting() && (it.cost(), id) <= usual_reach);
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
             if self.current.is_some() && replica.abandon_if_unusable(now) {
@@ -191,8 +196,11 @@ impl Route {
             }
             let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
             let is_near = (replica.cost(), id) <= reach;
-            let need = match (is_near && !can_wait) || self.current == Some(id) {
-                _ if is_stranded => Need::Urgent,
+            let need = match is_stranded || (is_near && !can_wait) || self.current == Some(id) {
+                true if (replica.cost(), id) > usual_reach => {
+                    Need::Fallback { is_nearer_connecting }
+                }
+                true if is_stranded => Need::Urgent,
                 true => Need::Wanted,
                 false => Need::None,
             };
@@ -219,14 +227,17 @@ impl Route {
     /// The distance of the last replica that is `kept`. Those beyond it are not worth a connection:
     /// when a replica fails, its clients should not all shake hands with every other.
     fn reach(&self, now: Instant, kept: usize) -> Distance {
-        let nearest = &mut [FARTHEST; REPLICAS_MAX][..kept];
-        for (id, replica) in self.all().filter(|(_, replica)| replica.is_promising(now)) {
-            if !replica.is_on_probation() {
-                nearest[kept - 1] = nearest[kept - 1].min((replica.cost(), id));
-                nearest.sort_unstable();
-            }
+        self.nth_nearest(kept, |replica| replica.is_promising(now) && !replica.is_on_probation())
+    }
+
+    /// The distance of the `nth` nearest replica that `counts`, from one.
+    fn nth_nearest(&self, nth: usize, counts: impl Fn(&Replica) -> bool) -> Distance {
+        let nearest = &mut [FARTHEST; REPLICAS_MAX][..nth];
+        for (id, replica) in self.all().filter(|(_, replica)| counts(replica)) {
+            nearest[nth - 1] = nearest[nth - 1].min((replica.cost(), id));
+            nearest.sort_unstable();
         }
-        nearest[kept - 1]
+        nearest[nth - 1]
     }
 
     /// Moves to the best replica if the current one is unusable or clearly worse.

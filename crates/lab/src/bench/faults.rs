@@ -35,6 +35,8 @@ pub(super) struct Fault {
 enum Kind {
     One(Action, Target),
     RollingRestart,
+    /// Every replica reboots at once.
+    Blackout,
     /// Each by a spare at its site, in one change of the roster.
     Replace(ReplicaSet),
     Heal,
@@ -70,6 +72,7 @@ impl FromStr for Fault {
         let kind = match (name, name.strip_suffix("-leader"), name.split_once(':')) {
             ("heal", ..) => Kind::Heal,
             ("rolling-restart", ..) => Kind::RollingRestart,
+            ("blackout", ..) => Kind::Blackout,
             ("handover", ..) => Kind::One(Action::Cycle, Target::Leader),
             (_, _, Some(("replace", ids))) => {
                 let id = |text: &str| {
@@ -199,6 +202,14 @@ impl Striker {
             }
             Kind::RollingRestart => {
                 return Ok(Some(tokio::spawn(rolling_restart(self.cluster.clone()))));
+            }
+            Kind::Blackout => {
+                let cluster = self.cluster.clone();
+                cluster.ids().for_each(|id| cluster.pause(id));
+                cluster.ids().try_for_each(|id| cluster.reboot(id))?;
+                cluster.start_all()?;
+                let first = cluster.ids().next().context("the cluster has no replica")?;
+                return Ok(Some(tokio::spawn(time_to_serve(cluster, first))));
             }
             Kind::Replace(ids) => {
                 let cluster = self.cluster.clone();

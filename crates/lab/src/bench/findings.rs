@@ -204,6 +204,8 @@ impl<'a> Findings<'a> {
             repeats: audit.repeats,
             overloads: observed.stats.values().map(|stats| stats.overloads).sum(),
             failovers: observed.stats.values().map(|stats| stats.failovers).sum(),
+            unconnected_ms_max: (observed.stats.values().map(|it| it.unconnected_max).max())
+                .map_or(0, |longest| longest.as_millis() as u64),
             rate_best: self.timeline.chunks(10).map(answers_in).max().unwrap_or(0),
             pacing_late_ms_max: observed.tally.late_us_max.load(Relaxed) as f64 / 1e3,
             history_bytes_per_transfer: (observed.history_bytes)

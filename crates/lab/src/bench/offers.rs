@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use kestrel_client::{Client, Completion, Error, Feed, FeedEvent};
+use kestrel_client::{Completion, Error, Feed, FeedEvent, Submitter};
 use kestrel_types::{
     ClientId, Effect, EventKind, MemberId, OFFER_LIFETIME_MS_MAX, OfferEnd, Operation, Outcome,
     PaymentId, Place, Request, Seq,
@@ -81,13 +81,11 @@ impl Offers {
     /// Follows one member's events for as long as the load runs, and accepts every offer.
     pub(super) async fn follow(
         self,
-        client: Client,
+        (member, submitter): (MemberId, Submitter),
         mut feed: Feed,
         traffic: Arc<dyn Traffic>,
         tally: Arc<Tally>,
     ) {
-        let (member, completing) = (client.identity().member, tally.clone());
-        let submitter = client.submitter(move |completions| completing.complete(completions));
         loop {
             let events = match feed.next_page().await {
                 Ok(page) => page.events,

@@ -389,7 +389,8 @@ impl Stream {
             client,
             id,
             delay,
-            session: Session::new(Identity { member: id.member, key: KeyId(1) }, timeline),
+            session: Session::new(Identity { member: id.member, key: KeyId(1) }, timeline)
+                .obeying_keep_alive(true),
             unread: VecDeque::new(),
             finished: VecDeque::new(),
             has_news: false,

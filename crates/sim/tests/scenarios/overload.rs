@@ -78,3 +78,15 @@ fn a_member_that_comes_back_does_not_wait_behind_the_batches_that_it_abandoned()
     cluster.run(122 * MS + costs.lookup, |_| {});
     assert_eq!(cluster.unanswered(), 0);
 }
+
+/// Batches of one would need twice the executor. At a longer interval the same load needs half of it.
+#[test]
+fn a_crowd_whose_small_batches_overload_the_cluster_sends_larger_ones() {
+    const RATE: u64 = 500_000;
+    let costs = Costs { handshake: MS / 20, execute_batch: MS / 80, ..Costs::RELEASE };
+    let mut cluster = Cluster::with(Setup { costs, cores: 8, members: 10_000, ..seed::setup() });
+    cluster.run(4000 * MS, |it| it.offer(RATE));
+    let goodput = cluster.goodput(2000 * MS, |_| true);
+    assert!(goodput >= RATE * 9 / 10, "{goodput} a second");
+    assert_eq!(cluster.failovers(), 0);
+}

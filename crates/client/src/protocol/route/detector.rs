@@ -7,7 +7,10 @@
 
 use std::time::{Duration, Instant};
 
-/// A replica sends a keep-alive every 50 ms while it owes an answer. This allows for losing two.
+use kestrel_api::KEEP_ALIVE;
+
+/// A replica sends a keep-alive every 50 ms while it owes an answer. This allows for losing two, and grows
+/// likewise if the replica announces a longer pause.
 const TIMEOUT_MIN: Duration = Duration::from_millis(170);
 const TIMEOUT_MAX: Duration = Duration::from_secs(4);
 /// How fast a long silence is forgotten.
@@ -39,10 +42,11 @@ impl Detector {
     }
 
     /// When to give up on a replica whose next message could have come from `since` on.
-    pub(super) fn deadline(&self, since: Instant) -> Instant {
+    pub(super) fn deadline(&self, since: Instant, keep_alive: Duration) -> Instant {
+        let least = TIMEOUT_MIN + 3 * (keep_alive - KEEP_ALIVE);
         let reserve = DEPARTURE_INTERVAL * (DEPARTURES_IN_A_ROW - 1);
         let affordable = self.rested_at.saturating_duration_since(since).saturating_sub(reserve);
-        since + (2 * self.peak(since)).max(TIMEOUT_MIN).max(affordable)
+        since + (2 * self.peak(since)).max(least).max(affordable)
     }
 
     /// The client has given up on a replica for its silence.

@@ -27,6 +27,11 @@ const PROBATION: Duration = Duration::from_secs(1);
 /// A stranded client's pause after a failed dial doubles from this. Any other takes the longest.
 const REDIAL_MIN: Duration = Duration::from_millis(50);
 const REDIAL_MAX: Duration = Duration::from_secs(2);
+/// After a blackout, a crowd that dialled every replica that often would make seven handshakes each, and keep two.
+const FALLBACK_REDIAL: Duration = Duration::from_secs(6);
+/// A replica that has restarted is at its slowest before it has counted its crowd again.
+const CROWD_RETURNS_WITHIN: Duration = Duration::from_secs(15);
+const KEEP_ALIVE_MAX: Duration = Duration::from_secs(1);
 /// A round trip is the least of this many pings, since a queue only ever adds to one.
 const SAMPLES: usize = 5;
 /// The pause after a survey's first ping. It doubles after each.
@@ -62,6 +67,10 @@ pub(super) enum Need {
     Wanted,
     /// The client may have nowhere else to send.
     Urgent,
+    /// It is wanted only because the nearest are unusable, and the client is one of a crowd.
+    Fallback {
+        is_nearer_connecting: bool,
+    },
 }
 
 /// What the client knows of one replica.
@@ -71,6 +80,8 @@ pub(crate) struct Replica {
     /// `None` while it is usable, or is closed only for being far.
     pub(super) trouble: Option<Trouble>,
     round_trips: VecDeque<Duration>,
+    /// The least of those. Every poll reads it.
+    round_trip: Duration,
     /// The pings of its present survey that have been answered.
     surveyed: usize,
     /// When its last ping was answered.
@@ -87,6 +98,9 @@ pub(crate) struct Replica {
     pub(super) is_reported_down: bool,
     /// How many transfers it last said may be unanswered there.
     pub(crate) credit: usize,
+    /// The longest silence that it last announced.
+    keep_alive: Duration,
+    keep_alive_at_failure: Duration,
     second_look_at: Option<Instant>,
     redial_pause: Duration,
     hang_up_after: Duration,
@@ -104,6 +118,7 @@ impl Replica {
             dialled_at: now,
             trouble: Some(Trouble::Connecting),
             round_trips: VecDeque::new(),
+            round_trip: Duration::ZERO,
             surveyed: 0,
             measured_at: now,
             pinged_at: None,
@@ -113,6 +128,8 @@ impl Replica {
             latency: Duration::ZERO,
             is_reported_down: false,
             credit: 1,
+            keep_alive: KEEP_ALIVE,
+            keep_alive_at_failure: KEEP_ALIVE,
             second_look_at: None,
             redial_pause: Duration::ZERO,
             hang_up_after: HANG_UP_MIN,
@@ -162,7 +179,7 @@ impl Replica {
 
     /// Zero until it is measured: for all that the client knows, it is the nearest.
     pub(super) fn round_trip(&self) -> Duration {
-        self.round_trips.iter().min().copied().unwrap_or_default()
+        self.round_trip
     }
 
     /// How long a transfer takes through it. A near one wins a tie, since reads go there too.
@@ -177,7 +194,7 @@ impl Replica {
 
     /// When it will have missed a keep-alive, if it owes any.
     pub(super) fn misses_at(&self) -> Option<Instant> {
-        self.owes().then(|| self.quiet_since + self.round_trip() + KEEP_ALIVE * 3 / 2)
+        self.owes().then(|| self.quiet_since + self.round_trip() + self.keep_alive + KEEP_ALIVE / 2)
     }
 
     fn ping_at(&self) -> Instant {
@@ -239,12 +256,29 @@ impl Replica {
         }
     }
 
+    pub(super) fn announced(&mut self, now: Instant, keep_alive: Duration) {
+        let is_back = now < self.dialled_at + CROWD_RETURNS_WITHIN;
+        let least = if is_back { self.keep_alive_at_failure } else { KEEP_ALIVE };
+        self.keep_alive = keep_alive.clamp(least, KEEP_ALIVE_MAX);
+    }
+
+    /// Whether it has been dialled, and has not been heard since.
+    pub(super) fn is_connecting(&self) -> bool {
+        !matches!(self.connection, Connection::Closed { .. }) && self.heard_at <= self.dialled_at
+    }
+
+    /// Whether it had a crowd of members when it last spoke.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.keep_alive > KEEP_ALIVE
+    }
+
     pub(crate) fn ponged(&mut self, now: Instant) {
         let Some(pinged_at) = self.pinged_at.take() else { return };
         if self.round_trips.len() == SAMPLES {
             self.round_trips.pop_front();
         }
         self.round_trips.push_back(now - pinged_at);
+        self.round_trip = self.round_trips.iter().min().copied().unwrap_or_default();
         self.surveyed = (self.surveyed + 1).min(SAMPLES);
         self.measured_at = now;
         (self.redial_pause, self.hang_up_after) = (Duration::ZERO, HANG_UP_MIN);
@@ -274,7 +308,7 @@ impl Replica {
     pub(crate) fn fail(&mut self, now: Instant, trouble: Trouble) {
         self.close(now);
         self.redial_pause = (self.redial_pause * 2).clamp(REDIAL_MIN, REDIAL_MAX);
-        self.trouble = Some(trouble);
+        (self.trouble, self.keep_alive_at_failure) = (Some(trouble), self.keep_alive);
     }
 
     fn close(&mut self, now: Instant) {
@@ -300,7 +334,7 @@ impl Replica {
             self.trouble = Some(Trouble::Silent);
             return None;
         }
-        let mut look_at = detector.deadline(self.quiet_since + self.round_trip());
+        let mut look_at = detector.deadline(self.quiet_since + self.round_trip(), self.keep_alive);
         if look_at <= now {
             look_at = *self.second_look_at.get_or_insert(now + SECOND_LOOK);
         }
@@ -332,8 +366,13 @@ impl Replica {
                     due(self.measured_at + SURVEY_INTERVAL.mul_f64(1.0 + spread))?;
                     self.surveyed = 0;
                 }
-                let can_wait = need != Need::Urgent && !self.redial_pause.is_zero();
-                let pause = if can_wait { REDIAL_MAX } else { self.redial_pause };
+                let pause = match need {
+                    _ if self.redial_pause.is_zero() => Duration::ZERO,
+                    Need::Urgent => self.redial_pause,
+                    Need::Fallback { is_nearer_connecting: true } => 2 * FALLBACK_REDIAL,
+                    Need::Fallback { .. } => FALLBACK_REDIAL,
+                    Need::Wanted | Need::None => REDIAL_MAX,
+                };
                 due(since + pause.mul_f64(0.5 + spread / 2.0))?;
                 (self.connection, self.dialled_at) = (Connection::Opening, now);
                 return Ok(Action::Dial);

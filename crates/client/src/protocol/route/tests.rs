@@ -31,6 +31,7 @@ struct World {
     wake_at: Option<Instant>,
     pings: usize,
     reconnect_spread_ms: u32,
+    keep_alive_ms: u32,
 }
 
 impl World {
@@ -47,6 +48,7 @@ impl World {
             wake_at: Some(now),
             pings: 0,
             reconnect_spread_ms: 0,
+            keep_alive_ms: 0,
         }
     }
 
@@ -64,7 +66,11 @@ impl World {
     }
 
     fn response(&self) -> pb::SubmitResponse {
-        pb::SubmitResponse { reconnect_spread_ms: self.reconnect_spread_ms, ..Default::default() }
+        pb::SubmitResponse {
+            reconnect_spread_ms: self.reconnect_spread_ms,
+            keep_alive_ms: self.keep_alive_ms,
+            ..Default::default()
+        }
     }
 
     fn note_crowd(&mut self) {
@@ -291,6 +297,49 @@ fn however_patient_it_has_grown_it_leaves_a_silent_replica_that_the_spare_report
     world.report([Some(0), None, Some(0), Some(0)]);
     world.run(1);
     assert_eq!(world.route.current(), Some(SPARE));
+}
+
+#[test]
+fn it_outwaits_a_lost_packet_at_a_crowded_gateway_unless_the_spare_reports_that_down() {
+    for (is_reported, stays_ms, left_ms) in [(false, 450, 500), (true, 160, 180)] {
+        let mut world = World { keep_alive_ms: 150, ..World::new() };
+        world.run(3_000);
+        world.health[NEAREST.index()] = Health::Paused;
+        world.send();
+        world.report([Some(0), (!is_reported).then_some(0), Some(0), Some(0)]);
+        world.run(stays_ms);
+        assert_eq!(world.route.current(), Some(NEAREST));
+        world.run(left_ms - stays_ms);
+        assert_eq!(world.route.current(), Some(SPARE));
+    }
+}
+
+#[test]
+fn after_a_blackout_one_of_a_crowd_finds_a_far_replica_too() {
+    for (back, within_ms) in [(NEAREST, 2_100), (ReplicaId(3), 6_200)] {
+        let mut world = World { keep_alive_ms: 150, ..World::new() };
+        world.run(3_000);
+        world.health = [Health::Dead; 4];
+        world.run(30_000);
+        world.health[back.index()] = Health::Well;
+        world.run(within_ms);
+        assert_eq!(world.route.current(), Some(back));
+    }
+}
+
+#[test]
+fn after_a_short_blackout_one_of_a_crowd_shakes_hands_only_with_the_two_that_it_keeps() {
+    let mut world = World { keep_alive_ms: 150, ..World::new() };
+    world.run(3_000);
+    world.health = [Health::Dead; 4];
+    world.run(1_500);
+    (world.health, world.keep_alive_ms) = ([Health::Well; 4], 0);
+    for _ in 0..10_000 {
+        world.run(1);
+        assert!(world.links[0].is_none() && world.links[3].is_none());
+    }
+    assert_eq!(world.route.usable(), [NEAREST, SPARE]);
+    assert!(stays_through(&mut world, 450), "the rest of the crowd may still be connecting");
 }
 
 #[test]

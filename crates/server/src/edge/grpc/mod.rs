@@ -234,12 +234,13 @@ serve! {
         request: Request<Streaming<pb::SubmitRequest>>,
     ) -> Reply<Self::SubmitStream> {
         let meter = request.extensions().get().cloned();
+        let obeys_keep_alive = request.metadata().contains_key(kestrel_api::KEEP_ALIVE_HEADER);
         let (key, inbound) = open(request)?;
         let inbound = inbound.map_err(|error| {
             let invalid = || Problem::new(ProblemCode::Invalid, error.message());
             Problem::from_status(&error).unwrap_or_else(invalid)
         });
-        let session = self.0.submit(&key, inbound, meter).await?;
+        let session = self.0.submit(&key, inbound, meter, obeys_keep_alive).await?;
         let responses = stream::unfold(Box::new(session), |mut session| async {
             Some((session.next().await?.map_err(Status::from), session))
         });

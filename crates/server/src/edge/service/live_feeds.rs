@@ -3,7 +3,8 @@
 //!
 //! Entries wait for the stream watcher's tick. An event may need an answer, so it wakes its members'
 //! feeds sooner, and no others. A page costs as much as a hundred events in it, so those members take turns,
-//! at a steady pace. That also spreads their answers evenly over time.
+//! at a steady pace. That also spreads their answers evenly over time. Under overload the pace slows with the
+//! gateway's backoff, so pages grow as batches do.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -31,6 +32,8 @@ const UNUSED_MAX: Duration = Duration::from_millis(8);
 /// A member goes out of turn once it has waited this long, or has this many events.
 const WAIT_MAX: Duration = Duration::from_millis(100);
 const EVENTS_WAITING_MAX: u32 = 128;
+/// Beyond this backoff, turns and full pages grow in proportion to it.
+const SLOWER_FROM: Duration = Duration::from_millis(160);
 /// How often turns are given while no block comes.
 const ROUND_MAX: Duration = Duration::from_millis(4);
 /// A member is followed for at least this long after a reader has come, since a reader that
@@ -63,6 +66,7 @@ struct Followers {
     turns_until: Option<Instant>,
     /// All news up to this height has been taken, and feeds may read that far.
     cleared: Height,
+    backoff: Duration,
 }
 
 struct Follower {
@@ -125,8 +129,10 @@ impl LiveFeeds {
                 () = sleep(ROUND_MAX), if has_queue => {}
             }
             let (now, tick) = (Instant::now(), *ticks.borrow_and_update());
+            let backoff = gateway.admission().backoff();
             let (has_events, is_followed) = {
                 let mut followers = self.followers.lock();
+                followers.backoff = backoff;
                 if now >= pruned_at + LINGER {
                     pruned_at = now;
                     followers.prune();
@@ -164,9 +170,14 @@ impl Follower {
 }
 
 impl Followers {
+    fn slowdown(&self) -> f64 {
+        self.backoff.div_duration_f64(SLOWER_FROM).max(1.0)
+    }
+
     fn take(&mut self, news: &FeedNews, now: Instant) {
         self.cleared = self.cleared.max(news.newest);
         let all = Vec::from_iter(self.members.keys().take_while(|_| news.is_partial).copied());
+        let events_max = (f64::from(EVENTS_WAITING_MAX) * self.slowdown()) as u32;
         let mut full = Vec::new();
         for member in news.readers.iter().chain(&all) {
             let Some(follower) = self.members.get_mut(member) else { continue };
@@ -174,7 +185,7 @@ impl Followers {
             if !mem::replace(&mut follower.is_queued, true) {
                 self.queue.push_back((*member, now));
             }
-            if follower.events_waiting == EVENTS_WAITING_MAX {
+            if follower.events_waiting.is_multiple_of(events_max) {
                 full.push(*member);
             }
         }
@@ -185,17 +196,18 @@ impl Followers {
 
     /// Wakes the members whose turn has come, and says whether any others wait.
     fn give_turns(&mut self, now: Instant) -> bool {
+        let (turn, wait_max) = (TURN.mul_f64(self.slowdown()), WAIT_MAX + self.backoff);
         let earliest = now.checked_sub(UNUSED_MAX).unwrap_or(now);
         let until =
             self.turns_until.insert(self.turns_until.map_or(earliest, |it| it.max(earliest)));
         while let Some((member, _)) =
-            self.queue.pop_front_if(|(_, since)| *until < now || *since + WAIT_MAX <= now)
+            self.queue.pop_front_if(|(_, since)| *until < now || *since + wait_max <= now)
         {
             let Some(follower) = self.members.get_mut(&member) else { continue };
             follower.is_queued = false;
             if follower.events_waiting > 0 {
                 follower.wake(self.cleared);
-                *until = now.min(*until + TURN);
+                *until = now.min(*until + turn);
             }
         }
         !self.queue.is_empty()
@@ -253,5 +265,21 @@ mod tests {
 
         followers.take(&FeedNews { is_partial: true, ..FeedNews::default() }, now);
         assert_eq!((followers.give_turns(now + WAIT_MAX), woken()), (false, 2001));
+    }
+
+    #[test]
+    fn turns_are_fewer_while_the_gateway_backs_off() {
+        let feeds = LiveFeeds { followers: Arc::default(), ticked: watch::Sender::new(Height(0)) };
+        let readers = Vec::from_iter((0..2000).map(|it| feeds.follow(MemberId(it), false)));
+        let woken = || readers.iter().filter(|it| *it.events.borrow() == Height(5)).count();
+        let told = (0..2000).map(MemberId).collect();
+        let (followers, now) = (&mut *feeds.followers.lock(), Instant::now() + LINGER);
+        followers.backoff = 2 * SLOWER_FROM;
+        followers.take(&FeedNews { newest: Height(5), readers: told, ..FeedNews::default() }, now);
+        assert_eq!((followers.give_turns(now + WAIT_MAX), woken()), (true, 25));
+        assert_eq!(
+            (followers.give_turns(now + WAIT_MAX + 2 * SLOWER_FROM), woken()),
+            (false, 2000)
+        );
     }
 }

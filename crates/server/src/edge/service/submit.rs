@@ -27,6 +27,9 @@ use crate::{
 
 /// How long a batch outside a stream waits for its answers.
 const BATCH_WAIT_MAX: Duration = Duration::from_secs(10);
+/// Keep-alives leave up to this early, so that those of many streams share one wake-up of the thread. A busy
+/// stream also sets its timer only so often.
+const KEEP_ALIVE_GRID_MS: u64 = 8;
 
 impl Service {
     /// Settles one batch. The transport holds a [place](Self::reserve_batch) for it.
@@ -159,6 +162,7 @@ impl Service {
         key: &MemberKey,
         inbound: I,
         meter: Option<Arc<Meter>>,
+        obeys_keep_alive: bool,
     ) -> Result<SubmitStream<I>, Problem> {
         let pass = self.issue_pass(key).await?;
         let check = self.keys_in_use.signature_check(key.identity).ok_or_else(bad_key)?;
@@ -169,7 +173,9 @@ impl Service {
         }
         Ok(SubmitStream {
             sender: key.identity,
-            session: Session::new(key.identity, self.timeline()).checking(check),
+            session: Session::new(key.identity, self.timeline())
+                .checking(check)
+                .obeying_keep_alive(obeys_keep_alive),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
             arrived_at: arrival::current(),
@@ -229,6 +235,8 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
             let keep_alive_at = self
                 .session
                 .keep_alive_at()
+                .map(|at| at.as_millis() as u64)
+                .map(|ms| Duration::from_millis(ms - ms % KEEP_ALIVE_GRID_MS))
                 .and_then(|at| self.service.gateway.instant(at))
                 .map(Instant::from_std);
             if let Some(at) = keep_alive_at.filter(|at| *at != self.keep_alive.deadline()) {

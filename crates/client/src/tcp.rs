@@ -1,0 +1,129 @@
+//! A TCP connection whose keep-alive probes are frequent only until the replica has answered.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::{TcpStream, lookup_host},
+    time::timeout,
+};
+
+/// The kernel repeats a SYN ever more rarely, so after this long a new dial finds a machine sooner.
+const SYN_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A client that waits for a handshake sends nothing. Only a TCP keep-alive then draws the reset from a
+/// machine that has lost power and come back. The kernel of a replica that is merely slow answers it.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Together they outlast the longest that the client waits for a handshake.
+const PROBES_MAX: u32 = 15;
+/// A replica pings an open connection every 10 s, so a healthy one is never probed. At the shorter interval,
+/// the spare connections of 10,000 members would cost one replica 7,000 packets a second.
+const OPEN_IDLE_MAX: Duration = Duration::from_secs(12);
+
+/// Tells a [`Tcp`] that the replica has answered on it. From then on the client's own timeouts watch it.
+#[derive(Clone, Default)]
+pub(crate) struct Answered(Arc<AtomicBool>);
+
+impl Answered {
+    pub(crate) fn set(&self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+pub(crate) struct Tcp {
+    stream: TcpStream,
+    /// `None` once the probes have been relaxed.
+    answered: Option<Answered>,
+}
+
+impl Tcp {
+    pub(crate) async fn connect(address: &str, answered: Answered) -> io::Result<Self> {
+        let addresses = Vec::from_iter(lookup_host(address).await?);
+        let stream = timeout(SYN_WAIT_MAX, TcpStream::connect(&addresses[..])).await;
+        let stream = stream.map_err(|_| io::ErrorKind::TimedOut)??;
+        stream.set_nodelay(true)?;
+        probe_after(&stream, PROBE_INTERVAL)?;
+        Ok(Self { stream, answered: Some(answered) })
+    }
+}
+
+fn probe_after(stream: &TcpStream, idle: Duration) -> io::Result<()> {
+    let probes = TcpKeepalive::new().with_time(idle).with_interval(PROBE_INTERVAL);
+    SockRef::from(stream).set_tcp_keepalive(&probes.with_retries(PROBES_MAX))
+}
+
+impl AsyncRead for Tcp {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.answered.take_if(|it| it.0.load(Relaxed)).is_some() {
+            probe_after(&self.stream, OPEN_IDLE_MAX)?;
+        }
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Tcp {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn probes_are_frequent_until_the_replica_has_answered() -> io::Result<()> {
+        let (listener, answered) = (TcpListener::bind("127.0.0.1:0").await?, Answered::default());
+        let mut tcp = Tcp::connect(&listener.local_addr()?.to_string(), answered.clone()).await?;
+        let (mut replica, _) = listener.accept().await?;
+        replica.write_all(b"ab").await?;
+        for idle in [PROBE_INTERVAL, OPEN_IDLE_MAX] {
+            tcp.read_u8().await?;
+            assert_eq!(SockRef::from(&tcp.stream).tcp_keepalive_time()?, idle);
+            answered.set();
+        }
+        Ok(())
+    }
+}
