@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use kestrel_api::SEND_INTERVAL_MAX;
+use kestrel_api::{ORDINARY_INTERVAL_MAX, SEND_INTERVAL_MAX};
 
 /// The rates of change are for a period of this length.
 const STEP: Duration = Duration::from_millis(50);
@@ -16,7 +16,7 @@ const INITIAL: Duration = Duration::from_millis(8);
 const GROWTH: f64 = 1.5;
 /// While the load lasts, each member may send this many more messages a second.
 const RATE_INCREASE: f64 = 0.08;
-/// Once it has gone, the backoff shrinks by this factor and this time.
+/// Once it has gone, or the interval is ordinary, the backoff shrinks by this factor and this time.
 const DECAY: f64 = 0.97;
 const DECAY_MIN: Duration = Duration::from_millis(2);
 /// A batch that takes this much longer than the network's floor has queued.
@@ -68,7 +68,7 @@ pub(crate) fn next(backoff: Duration, ordinary: Duration, period: Period) -> Dur
         _ => Duration::ZERO,
     };
     let highest = backoff.max(INITIAL).mul_f64(GROWTH.powf(steps.min(3.0)));
-    let lowest = if ordinary.is_zero() || backoff <= ordinary {
+    let lowest = if ordinary.is_zero() || backoff <= ORDINARY_INTERVAL_MAX {
         backoff.mul_f64(DECAY.powf(steps)).saturating_sub(DECAY_MIN.mul_f64(steps))
     } else {
         backoff.div_f64(1.0 + RATE_INCREASE * steps * backoff.as_secs_f64())
