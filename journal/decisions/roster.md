@@ -84,10 +84,14 @@ Three seeds in ten add long pauses, a lost majority or restored memory. The orac
 
 [The model](../../experiments/epochs/README.md) checks the rules within small bounds, without keys, receipts and `recover`. Its 15 errors are also [planted in the real code](../../check/planted/README.md#epochs).
 
+### The planted `keep-survey`
+
+Its stale read takes a race that few runs meet, so the oracle checks the cause: no voter becomes more current after a handover, until a majority is trusted in the new epoch.
+A first version demanded that of observers too, and failed 49 of 1,200 seeds without the bug. We rebuilt it and ran it after every step, and it objected in 88 of 1,200 seeds.
+Each time an observer had taken an old voter's word for a moment before the closing block was final anywhere, which is right. In the same runs, no claim to be current missed a block that was final at that moment.
+
 ## Not covered
 
-- No test catches the planted `keep-survey`. A trial oracle demanded that no replica becomes more current after a handover until a majority is trusted in the new epoch.
-  It failed 25 of 60 seeds with the bug, but also 49 of 1,200 without, and was left out. The one seed that was traced concerns an observer, which may rightly take a voter's older word. The other 48 are unexamined.
 - The simulator's voters are subsets of the ids 0 to 6, and the founders' ids are dense. Only the ledger's tests use ids up to 31.
 - The real client does not run in these seeds.
 - A timeline has room for about 4,000 epochs. After that the leader names nobody, so a change is refused.

@@ -859,3 +859,50 @@ fn a_batch_that_relies_on_a_block_goes_to_no_leader_from_before_the_newest_certi
         assert_eq!(is_forwarded.get(), !is_deposed, "deposed: {is_deposed}");
     }
 }
+
+/// H16: the other two certify nothing, because one miscomputes. And they elect a leader sooner than the
+/// third can copy their log, which arrives as it was half a second before.
+#[test]
+fn a_rebooted_replica_becomes_trusted_between_two_that_disagree() {
+    let mut cluster = Cluster::new([Unknown, Current, Current].map(disk));
+    let wrong = |block: &mut Block| block.bytes = Block::pack(Timestamp(1), &[0; 32], &[]);
+    cluster.machines[1].alter = Some(Box::new(wrong));
+    cluster.run_with(2 * SECOND, |it| (it.route.to.replica != ReplicaId(0)).then_some(it));
+    assert!(cluster.statuses()[2].ordered > Height(0) && cluster.machines[2].history.is_empty());
+
+    let (tails, last_term) = (std::cell::Cell::new(0), std::cell::Cell::new(Term(0)));
+    cluster.run_with(10 * SECOND, |mut it| {
+        match &mut it.message {
+            Message::RecoveryRound(RecoveryRound::Raise { above, .. }) => last_term.set(*above),
+            Message::RecoveryRound(RecoveryRound::Tail { blocks, .. }) => {
+                blocks.retain(|block| block.id.term <= last_term.get());
+                return (tails.replace(tails.get() + 1) % 3 == 2).then_some(it);
+            }
+            _ => {}
+        }
+        Some(it)
+    });
+    assert!(!cluster.machines[2].history.is_empty(), "{:?}", cluster.statuses()[0].standing);
+    assert!(matches!(cluster.machines[1].halt, Some(Halt::Diverged(_))));
+}
+
+/// The leader has heard of a gateway's generation from others, while that gateway's own heartbeats lack it.
+#[test]
+fn a_batch_is_ordered_although_its_gateways_generation_has_overtaken_its_heartbeat() {
+    let mut cluster = Cluster::new([Current; 3].map(disk));
+    cluster.run(3 * SECOND);
+    let leader = cluster.statuses()[0].leader.expect("one is elected").index();
+    let (gateway, before) = ((leader + 1) % 3, cluster.statuses()[leader].ordered);
+    let late = |mut envelope: Envelope| {
+        if let Message::Heartbeat(heartbeat) = &mut envelope.message
+            && envelope.route.from.replica.index() == gateway
+        {
+            heartbeat.generations = Generations::default();
+        }
+        Some(envelope)
+    };
+    cluster.run_with(SECOND / 20, late);
+    cluster.tell(gateway, super::elapsed::empty_batch());
+    cluster.run_with(SECOND / 20, late);
+    assert!(cluster.statuses()[leader].ordered > before);
+}
