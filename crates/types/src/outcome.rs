@@ -131,7 +131,7 @@ refusals! {
     SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow, or its money would go below zero.";
     OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that. Only the first rules refuse this.";
     InvalidName "invalid_name" None, "The member's name is too long.";
-    LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys.";
+    LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys, or has the 100,000 positions that a day can be closed with. Each member has one for each currency.";
     RulesNotNewer "rules_not_newer" None, "Those rules, or newer ones, are already in force.";
     RulesUnsupported "rules_unsupported" None, "A replica is down, or cannot run those rules.";
     InvalidClients "invalid_clients" None, "The span of clients is empty, or would leave the member none.";

@@ -14,6 +14,7 @@ use crate::{
     ledger::Loaded,
     parallelism::{Parallelism, Pool},
     rows::AccountRow,
+    rules::CLOSE_POSITIONS_MAX,
     state::{ROWS_MAX, State},
     storage::{AnyTable, Slot},
 };
@@ -79,6 +80,12 @@ pub enum GenesisError {
     /// A member or one of its keys breaks a rule.
     #[error("member {0}: {rule}", rule = .1.explanation())]
     Member(MemberId, Refusal),
+    /// No business day could ever be closed.
+    #[error(
+        "the accounts make {0} positions, one for each member and currency, but a business day can be closed with at \
+         most {CLOSE_POSITIONS_MAX}: have fewer members, or give some currencies a ledger of their own"
+    )]
+    Positions(usize),
     /// An account breaks a rule.
     #[error("account {0}: {rule}", rule = .1.explanation())]
     Account(AccountId, Refusal),
@@ -111,6 +118,9 @@ impl Ledger {
         state.accounts.unopened(accounts.len());
         for account in accounts {
             endow(&mut state, account).map_err(|rule| GenesisError::Account(account.id, rule))?;
+        }
+        if state.positions.rows().len() > CLOSE_POSITIONS_MAX {
+            return Err(GenesisError::Positions(state.positions.rows().len()));
         }
         let header = Header { cluster, time, ..Header::default() };
         Self::from_rows(

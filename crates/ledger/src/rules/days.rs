@@ -12,7 +12,7 @@ use crate::{position_tables::BookRow, state::State};
 
 /// The most positions that a close records. They then take at most 11 MB, so their block still fits the
 /// 16 MiB in which it is sent to a backup or an archive.
-const CLOSE_POSITIONS_MAX: usize = 100_000;
+pub(crate) const CLOSE_POSITIONS_MAX: usize = 100_000;
 
 impl Rules<'_> {
     /// Dates only rise, so one far ahead would bar every close until then.
@@ -27,12 +27,13 @@ impl Rules<'_> {
         Ok(())
     }
 
-    /// A ledger that closes its days must not grow until it no longer can.
+    /// Positions are never removed, so a ledger must not grow until it cannot close. One that was migrated with too
+    /// many has nothing left to lose.
     pub(super) fn require_closable(&self, member: MemberId, currency: Currency) -> Verdict {
         let positions = &self.state.positions;
-        let fits = positions.rows().len() < CLOSE_POSITIONS_MAX
+        let fits = positions.rows().len() != CLOSE_POSITIONS_MAX
             || positions.slots().contains_key(&(member, currency));
-        require(fits || self.globals.last_close.number == 0, Refusal::LedgerFull)
+        require(fits, Refusal::LedgerFull)
     }
 
     fn is_closing(&self) -> bool {

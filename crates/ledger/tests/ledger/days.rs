@@ -49,25 +49,31 @@ fn days_follow_each_other_through_rollbacks_and_restores() {
 }
 
 #[test]
-fn a_ledger_that_closes_its_days_keeps_to_as_many_positions_as_a_block_can_hold() {
+fn a_ledger_keeps_to_as_many_positions_as_a_close_can_hold() {
     let (currency, keys) = (Currency::EUR, vec![(KeyId(0), Digest::default())]);
     let member = |id| GenesisMember { id: MemberId(id), name: "".into(), keys: keys.clone() };
-    let account = |id| GenesisAccount {
-        id: AccountId(id),
-        owner: MemberId(id),
-        currency,
+    let codes = ["EUR", "USD", "GBP", "CHF", "JPY", "SEK", "NOK", "DKK", "PLN", "CZK", "HUF"];
+    let account = |nth: u64| GenesisAccount {
+        id: AccountId(nth + 1),
+        owner: MemberId(nth % 10_000 + 1),
+        currency: Currency::from_iso_4217(codes[nth as usize / 10_000]).unwrap(),
         balance: Amount(1),
     };
-    let genesis = Genesis {
-        members: (0..=100_000).map(member).collect(),
-        accounts: (1..=100_000).map(account).collect(),
-        ..Genesis::default()
+    let with_positions = |count| {
+        let genesis = Genesis {
+            members: (0..=10_000).map(member).collect(),
+            accounts: (0..count).map(account).collect(),
+            ..Genesis::default()
+        };
+        Ledger::genesis(genesis, Options::default())
     };
-    let mut ledger = Ledger::genesis(genesis, Options::default()).unwrap();
+    assert!(with_positions(100_001).err().unwrap().to_string().contains("100001 positions"));
+
+    let mut ledger = with_positions(100_000).unwrap();
     let open =
         |id| Admin::OpenAccount { account: AccountId(1 << 20 | id), owner: MemberId(id), currency };
     let close = || Admin::CloseDay { date: BusinessDate(0) };
-    for commands in [[close(), open(1), open(0)], [open(1), open(0), close()]] {
+    for commands in [[close(), open(0), open(1)], [open(1), open(0), close()]] {
         let requests = (1..)
             .zip(commands)
             .map(|(seq, it)| Request { seq: Seq(seq), operation: Operation::Admin(it.into()) });
@@ -78,9 +84,10 @@ fn a_ledger_that_closes_its_days_keeps_to_as_many_positions_as_a_block_can_hold(
             requests: requests.collect(),
             annex: Default::default(),
         };
-        let expected = [Outcome::Settled, Outcome::Settled, Outcome::Refused(Refusal::LedgerFull)];
+        let expected = [Outcome::Settled, Outcome::Refused(Refusal::LedgerFull), Outcome::Settled];
         let executed = ledger.execute(&[block(Height(1), Timestamp(0), &[batch])]);
         assert_eq!(executed[0].effects, expected.map(Effect::Recorded));
+        assert_eq!(executed[0].close.as_ref().unwrap().positions.len(), 100_000);
         ledger.rollback(Height(0));
     }
 }
