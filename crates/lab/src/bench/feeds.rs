@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use super::{
-    load::Load,
     quantiles::{Recorded, summarize},
+    reading_clients::ReadingClients,
 };
 
 /// How the feeds went.
@@ -60,15 +60,12 @@ pub(super) struct Feeds {
 
 impl Feeds {
     /// Opens the feeds of members 1 to `count`, who are the busiest, from the block after `height`.
-    pub(super) fn start(count: u64, height: Height, load: &Load) -> Self {
+    pub(super) fn start(count: u64, height: Height, reading: &ReadingClients) -> Self {
         let (through, mut readers) = (Arc::new(AtomicU64::new(u64::MAX)), JoinSet::new());
-        for (&member, client) in load.clients.iter().filter(|(member, _)| member.0 <= count) {
+        for (&member, client) in reading.clients.iter().filter(|(member, _)| member.0 <= count) {
             let feed = client.feed(Place { height: height.next(), index: 0 });
             let through = through.clone();
-            readers.spawn_on(
-                async move { (member, read(feed, &through).await) },
-                load.runtime().handle(),
-            );
+            readers.spawn_on(async move { (member, read(feed, &through).await) }, &reading.runtime);
         }
         Self { through, readers }
     }

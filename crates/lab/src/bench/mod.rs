@@ -25,6 +25,7 @@ mod processes;
 mod quantiles;
 mod read_flood;
 mod readers;
+mod reading_clients;
 pub mod rebuild;
 mod record;
 mod replay;
@@ -42,7 +43,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 pub use self::{args::Args, report::Report};
 use self::{
@@ -56,7 +57,10 @@ use self::{
     traffic::Traffic,
     venue::Venue,
 };
-use crate::{cluster::Cluster, progress::Progress};
+use crate::{
+    cluster::{Cluster, confine_this_thread, is_allowed},
+    progress::Progress,
+};
 
 /// Runs the benchmark. There is no report if it was only asked to write a genesis.
 pub fn run(args: &Args) -> Result<Option<Report>> {
@@ -69,6 +73,11 @@ pub fn run(args: &Args) -> Result<Option<Report>> {
     ensure!(is_measured, "--measure-from is later than --seconds");
     args.faults.iter().try_for_each(|fault| fault.validate(args.cluster.replicas))?;
     args.cluster.prepare_network()?;
+    if let Some(theirs) = &args.cluster.reader_cores {
+        // Every later thread and process inherits this.
+        confine_this_thread(|core| is_allowed(core) && !theirs.contains(&core), usize::MAX)
+            .context("--reader-cores must leave some cores for the voters")?;
+    }
     let (findings, ()) = crate::block_on(measure(args, async |_, _| Ok(())))?;
     findings.report().map(Some)
 }

@@ -33,6 +33,8 @@ pub(super) struct Costs {
     pub(super) replica_cores_max: f64,
     pub(super) leader_cores: f64,
     pub(super) follower_cores_max: f64,
+    /// Of all observers together.
+    pub(super) observers_cores: f64,
     pub(super) load_cores: f64,
     pub(super) proxy_cores: f64,
     /// The first leader, and each that followed.
@@ -96,6 +98,7 @@ pub(super) struct Monitor<'a> {
     replicas: Vec<Watched>,
     leading: Usage,
     own_cpu_s_at_start: (f64, f64),
+    observers_cpu_s_at_start: f64,
     costs: Costs,
 }
 
@@ -108,6 +111,7 @@ impl<'a> Monitor<'a> {
             replicas: vec![Watched::default(); cluster.ids().len()],
             leading: Usage::default(),
             own_cpu_s_at_start: own_cpu_s(),
+            observers_cpu_s_at_start: observers_cpu_s(cluster),
             costs: Costs::default(),
         }
     }
@@ -140,7 +144,9 @@ impl<'a> Monitor<'a> {
                 self.replicas.iter().map(usage).filter(|one| one.wall_s >= wall_s.min(2.0) / 2.0);
             long.map(Usage::cores).fold(0.0, f64::max)
         };
+        let cpu_s = (observers_cpu_s(self.cluster) - self.observers_cpu_s_at_start).max(0.0);
         Costs {
+            observers_cores: Usage { cpu_s, wall_s }.cores(),
             replica_cores_max: most(|replica| replica.always),
             follower_cores_max: most(|replica| replica.following),
             leader_cores: self.leading.cores(),
@@ -189,6 +195,11 @@ impl<'a> Monitor<'a> {
         let seconds = (now - self.start).as_secs() as usize + 1;
         costs.rss_mb_by_second.resize(seconds, costs.replica_rss_mb_end);
     }
+}
+
+fn observers_cpu_s(cluster: &Cluster) -> f64 {
+    let pids = cluster.observers().filter_map(|id| cluster.pid(id));
+    pids.filter_map(|pid| Some(name_and_cpu_s(&Path::new("/proc").join(pid.to_string()))?.1)).sum()
 }
 
 /// The CPU time of each replica's threads, by their name.

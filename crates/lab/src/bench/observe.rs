@@ -22,6 +22,7 @@ use super::{
     processes::{Counts, Processes},
     read_flood::{Flooded, ReadFlood},
     readers::{Readers, Reads},
+    reading_clients::ReadingClients,
     venue::Venue,
 };
 use crate::{cluster::Cluster, progress::Progress};
@@ -49,22 +50,30 @@ pub(super) struct Observed {
 pub(super) struct Reading {
     feeds: Option<Feeds>,
     readers: Option<Readers>,
+    clients: ReadingClients,
 }
 
 impl Reading {
     pub(super) async fn open(args: &Args, venue: &Venue, load: &Load) -> Result<Self> {
+        let clients = ReadingClients::connect(args, venue, load).await?;
         let feeds = match args.load.feeds {
             0 => None,
             count => {
-                Some(Feeds::start(count, venue.operator()?.header(None).await?.0.height, load))
+                Some(Feeds::start(count, venue.operator()?.header(None).await?.0.height, &clients))
             }
         };
-        Ok(Self { feeds, readers: None })
+        Ok(Self { feeds, readers: None, clients })
     }
 
     pub(super) fn start(&mut self, args: &Args, load: &Load, start: Instant) -> Result<()> {
         if args.load.reads_per_second > 0 {
-            self.readers = Some(Readers::start(&args.load, args.load.population()?, load, start));
+            self.readers = Some(Readers::start(
+                &args.load,
+                args.load.population()?,
+                &self.clients,
+                &load.tally,
+                start,
+            ));
         }
         Ok(())
     }

@@ -7,16 +7,20 @@ use std::{
 
 use hdrhistogram::Histogram;
 use kestrel_client::{Client, Freshness};
-use kestrel_types::AccountId;
+use kestrel_types::{AccountId, MemberId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{
     args::LoadArgs,
     drawn::{Population, Rng},
-    load::Load,
+    load::Tally,
     quantiles::{Recorded, summarize},
+    reading_clients::ReadingClients,
 };
+
+/// A read that finds so many of its process waiting is offered but never sent, so that an overload ends with the run.
+const IN_FLIGHT_MAX: usize = 20_000;
 
 /// How the balance reads went. Their values are checked by `chaos`, not here.
 #[derive(Clone, Debug, Serialize)]
@@ -46,32 +50,36 @@ struct Counts {
     waits_us: Histogram<u64>,
 }
 
-/// An open loop of balance reads, on accounts as hot as those of the transfers.
+/// An open loop of balance reads by all members alike, on accounts as hot as those of the transfers.
 pub(super) struct Readers(Arc<Mutex<Counts>>);
 
 impl Readers {
     pub(super) fn start(
         args: &LoadArgs,
         population: Population,
-        load: &Load,
+        reading: &ReadingClients,
+        tally: &Arc<Tally>,
         start: Instant,
     ) -> Self {
         let waits_us = Histogram::new(3).expect("three digits are allowed");
         let counts = Arc::new(Mutex::new(Counts { offered: 0, waits_us }));
-        let (clients, tally, shared) = (load.clients.clone(), load.tally.clone(), counts.clone());
+        let (clients, tally, shared) = (reading.clients.clone(), tally.clone(), counts.clone());
         let (rate, mut rng) = (args.reads_per_second, Rng::new(args.seed, u64::MAX));
         let freshness =
             if args.linearizable_reads { Freshness::Linearizable } else { Freshness::Session };
-        load.runtime().spawn(async move {
+        reading.runtime.spawn(async move {
             let times_us = (0..).map(|nth| nth * 1_000_000 / rate);
             for due_us in times_us.take_while(|&due_us| due_us < tally.end_us()) {
                 let due = start + Duration::from_micros(due_us);
                 if due > Instant::now() {
                     tokio::time::sleep_until(due.into()).await;
                 }
-                let member = population.member(&mut rng);
+                // By Zipf's law, the first member would soon be over its share of a replica.
+                let member = MemberId(rng.roll() % population.members + 1);
                 let account = population.account_of(member, &mut rng);
-                if let Some(client) = clients.get(&member) {
+                let Some(client) = clients.get(&member) else { continue };
+                shared.lock().offered += 1;
+                if Arc::strong_count(&shared) < IN_FLIGHT_MAX {
                     tokio::spawn(read(client.clone(), account, freshness, due, shared.clone()));
                 }
             }
@@ -97,7 +105,6 @@ async fn read(
     due: Instant,
     counts: Arc<Mutex<Counts>>,
 ) {
-    counts.lock().offered += 1;
     if client.balance(account, freshness).await.is_ok() {
         let wait_us = due.elapsed().as_micros() as u64;
         counts.lock().waits_us.record(wait_us).expect("the histogram grows as needed");

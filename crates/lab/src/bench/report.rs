@@ -208,6 +208,9 @@ impl Report {
         let Some(costs) = &self.costs else { return Ok(()) };
         let Costs { leader_cores, follower_cores_max, load_cores, proxy_cores, .. } = costs;
         write!(f, "cores    leader {leader_cores:.2}, busiest follower {follower_cores_max:.2}; ")?;
+        if costs.observers_cores > 0.0 {
+            write!(f, "all observers {:.2}; ", costs.observers_cores)?;
+        }
         writeln!(f, "load {load_cores:.2}, proxy {proxy_cores:.2}")?;
         let Costs { replica_rss_mb_max: most, replica_rss_mb_end: end, .. } = costs;
         writeln!(f, "memory   {most:.0} MiB a replica at most, {end:.0} at the end")?;

@@ -59,6 +59,7 @@ impl Venue {
         }
         let replaced = ReplicaSet::from_iter(args.faults.iter().flat_map(|it| it.replaced()));
         cluster.plan_spares(replaced.iter())?;
+        cluster.observer_cores = args.cluster.reader_cores.clone();
         cluster.start_all()?;
         cluster.ready().await?;
         for voter in replaced.iter() {

@@ -38,7 +38,6 @@ use kestrel_types::{Height, MemberId, MemberKey, Outcome, ReplicaId, ReplicaMap,
 use kestrel_wan::Site;
 use parking_lot::Mutex;
 
-pub(crate) use self::network::delays;
 pub use self::{
     direct::Direct,
     network::{NO_NAMESPACE, Network},
@@ -47,6 +46,10 @@ pub use self::{
     process::{kestrel_binary, raise_open_files_limit},
     spec::{Genesis, Spec, WriteCsv},
     status::{Counters, ReplicaView, Status, StorageView, eventually},
+};
+pub(crate) use self::{
+    network::delays,
+    process::{confine_this_thread, is_allowed},
 };
 use self::{
     observers::Placement, process::Process, sandbox::Sandbox, spec::run_init, status::Admin,
@@ -75,6 +78,8 @@ pub struct Cluster {
     profile: Profile,
     admin: Admin,
     cores: Option<usize>,
+    /// The cores of the observers that start from now on, if they have their own.
+    pub(crate) observer_cores: Option<std::ops::Range<usize>>,
     /// Those of earlier lives.
     crashes: Mutex<Vec<String>>,
     sandbox: Sandbox,
@@ -133,6 +138,7 @@ impl Cluster {
             profile: Profile::load(dir.join("cluster.toml"))?,
             admin: Admin::new(),
             cores: spec.cores,
+            observer_cores: None,
             crashes: Mutex::default(),
             sandbox,
             ports,
@@ -256,7 +262,13 @@ impl Cluster {
         self.sandbox.adopt(command.stdout(log.try_clone()?).stderr(log));
         let process = &mut self.replicas[id].lock().process;
         if process.is_none() {
-            *process = Some(Process::spawn(&mut command, self.cores)?);
+            let own = self.observer_cores.as_ref().filter(|_| self.observers.get(id).is_some());
+            let confine = || match (own, self.cores) {
+                (Some(own), _) => confine_this_thread(|core| own.contains(&core), usize::MAX),
+                (None, Some(count)) => confine_this_thread(is_allowed, count),
+                (None, None) => Ok(()),
+            };
+            *process = Some(Process::spawn(&mut command, confine)?);
         }
         Ok(())
     }

@@ -36,11 +36,14 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub(super) fn spawn(command: &mut Command, cores: Option<usize>) -> Result<Self> {
+    pub(super) fn spawn(
+        command: &mut Command,
+        confine: impl FnOnce() -> Result<()> + Send,
+    ) -> Result<Self> {
         // A child inherits the cores of the thread that spawns it.
         let child = std::thread::scope(|scope| {
             let spawner = scope.spawn(|| {
-                cores.map(confine_this_thread).transpose()?;
+                confine()?;
                 command.spawn().context("starting kestrel")
             });
             spawner.join().expect("spawning does not panic")
@@ -101,18 +104,29 @@ impl Drop for Process {
     }
 }
 
+/// Whether this thread may run on a core.
 #[cfg(target_os = "linux")]
-fn confine_this_thread(cores: usize) -> Result<()> {
-    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+pub(crate) fn is_allowed(core: usize) -> bool {
+    rustix::thread::sched_getaffinity(None).is_ok_and(|allowed| allowed.is_set(core))
+}
 
-    let allowed = sched_getaffinity(None)?;
+/// Moves this thread to the first `count` of the cores that are wanted.
+#[cfg(target_os = "linux")]
+pub(crate) fn confine_this_thread(is_wanted: impl Fn(usize) -> bool, count: usize) -> Result<()> {
+    use rustix::thread::{CpuSet, sched_setaffinity};
+
     let mut chosen = CpuSet::new();
-    let candidates = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu));
-    candidates.take(cores).for_each(|cpu| chosen.set(cpu));
+    let wanted = (0..CpuSet::MAX_CPU).filter(|&core| is_wanted(core));
+    wanted.take(count).for_each(|core| chosen.set(core));
     Ok(sched_setaffinity(None, &chosen)?)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn confine_this_thread(_: usize) -> Result<()> {
+pub(crate) fn is_allowed(_: usize) -> bool {
+    true
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn confine_this_thread(_: impl Fn(usize) -> bool, _: usize) -> Result<()> {
     anyhow::bail!("only Linux can confine a process to some cores")
 }
