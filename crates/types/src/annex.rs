@@ -18,7 +18,9 @@ use serde::{
     ser::{self, SerializeTuple},
 };
 
-use crate::{Batch, Height, KeyId, Original, Query, Signature, TimelineId, Timestamp};
+use crate::{
+    Batch, ClientId, Height, KeyId, Original, Query, Signature, TimelineId, Timestamp, codec,
+};
 
 const COUNT_BITS: u32 = 20;
 const COUNT_MAX: u32 = (1 << COUNT_BITS) - 1;
@@ -138,14 +140,57 @@ impl<'de> de::Visitor<'de> for BatchVisitor {
 
     #[inline]
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Batch, A::Error> {
-        let (client, packed, counted): (_, u128, u32) = next(&mut parts)?;
-        let timeline = u64::try_from(packed >> u32::BITS).map_err(de::Error::custom)?;
-        let (flags, count) = (counted >> COUNT_BITS, (counted & COUNT_MAX) as usize);
-        let mut requests = Vec::with_capacity(count.min(crate::BATCH_REQUESTS_MAX));
+        let (mut batch, flags, count) = Batch::begin(next(&mut parts)?)?;
+        batch.requests.reserve_exact(count.min(crate::BATCH_REQUESTS_MAX));
         for _ in 0..count {
-            requests.push(next(&mut parts)?);
+            batch.requests.push(next(&mut parts)?);
         }
-        let has = |flag| flags & flag != 0;
+        batch.annex = AnnexVisitor(flags).visit_seq(parts)?;
+        Ok(batch)
+    }
+}
+
+impl Batch {
+    /// The batch that begins so, with no requests and no annex yet. Then its flags, and its number of requests.
+    #[inline]
+    fn begin<E: de::Error>(
+        (client, packed, counted): (ClientId, u128, u32),
+    ) -> Result<(Self, u32, usize), E> {
+        let timeline = u64::try_from(packed >> u32::BITS).map_err(E::custom)?;
+        let (key, timeline) = (KeyId(packed as u32), TimelineId(timeline));
+        let batch = Self { client, key, timeline, requests: Vec::new(), annex: Annex::default() };
+        Ok((batch, counted >> COUNT_BITS, (counted & COUNT_MAX) as usize))
+    }
+
+    /// Takes a batch from the front of `bytes`, but leaves each of its requests for `take_request` to take.
+    #[inline]
+    pub(crate) fn decode_around<'a>(
+        bytes: &mut &'a [u8],
+        mut take_request: impl FnMut(ClientId, &mut &'a [u8]) -> Option<()>,
+    ) -> Option<Self> {
+        let (mut batch, flags, count) =
+            Self::begin::<postcard::Error>(codec::take(bytes).ok()?).ok()?;
+        (0..count).try_for_each(|_| take_request(batch.client, bytes))?;
+        let mut rest = postcard::Deserializer::from_bytes(bytes);
+        batch.annex = rest.deserialize_tuple(usize::MAX, AnnexVisitor(flags)).ok()?;
+        *bytes = rest.finalize().ok()?;
+        Some(batch)
+    }
+}
+
+/// Reads the parts that these flags name.
+struct AnnexVisitor(u32);
+
+impl<'de> de::Visitor<'de> for AnnexVisitor {
+    type Value = Annex;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an annex")
+    }
+
+    #[inline]
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Annex, A::Error> {
+        let has = |flag| self.0 & flag != 0;
         let annex = Annex {
             signature: has(HAS_SIGNATURE).then(|| next(&mut parts)).transpose()?,
             absent_through: if has(HAS_ABSENT_THROUGH) { next(&mut parts)? } else { Height(0) },
@@ -154,11 +199,10 @@ impl<'de> de::Visitor<'de> for BatchVisitor {
             query: has(HAS_QUERY).then(|| next(&mut parts)).transpose()?,
             originals: if has(HAS_ORIGINALS) { next(&mut parts)? } else { BTreeMap::new() },
         };
-        if annex.flags() != flags {
+        if annex.flags() != self.0 {
             return Err(de::Error::custom("the annex has an unknown part"));
         }
-        let (key, timeline) = (KeyId(packed as u32), TimelineId(timeline));
-        Ok(Batch { client, key, timeline, requests, annex })
+        Ok(annex)
     }
 }
 
@@ -170,7 +214,7 @@ fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(parts: &mut A) -> Result<T,
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClientId, HoldId, MemberId, Operation, Request, Seq, codec};
+    use crate::{HoldId, MemberId, Operation, Request, Seq};
 
     const CLIENT: ClientId = ClientId { member: MemberId(3), number: 4 };
 

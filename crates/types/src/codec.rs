@@ -61,3 +61,34 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
 pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(|_| Malformed)
 }
+
+/// Decodes one value from the front of `bytes`, and leaves what follows.
+#[inline]
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
+    let value;
+    (value, *bytes) = decode_prefix(bytes)?;
+    Ok(value)
+}
+
+/// As [`take`] for a number. Lengths alternate unpredictably, so up to eight bytes are read with no branch on theirs.
+#[inline(always)]
+pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let word = bytes.first_chunk().map_or(u64::MAX, |first| u64::from_le_bytes(*first));
+    let ends = !word & 0x8080_8080_8080_8080;
+    if ends == 0 {
+        let number;
+        (number, *bytes) = take_long_number(bytes)?;
+        return Some(number);
+    }
+    *bytes = &bytes[ends.trailing_zeros() as usize / 8 + 1..];
+    // Drops what follows the number, and closes the gaps between its groups of seven bits.
+    let word = word & (ends ^ (ends - 1));
+    let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+    Some(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
+}
+
+#[cold]
+fn take_long_number(bytes: &[u8]) -> Option<(u64, &[u8])> {
+    decode_prefix(bytes).ok()
+}

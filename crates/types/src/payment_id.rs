@@ -224,9 +224,9 @@ impl Request {
 }
 
 /// The position of [`Operation::Identified`] among the variants.
-const IDENTIFIED_VARIANT: u32 = 6;
+pub(crate) const IDENTIFIED_VARIANT: u32 = 6;
 /// That of [`Operation::InCurrency`].
-const IN_CURRENCY_VARIANT: u32 = 12;
+pub(crate) const IN_CURRENCY_VARIANT: u32 = 12;
 
 fn decode_inner<'de, D: Deserializer<'de>>(from: D) -> Result<Operation, D::Error> {
     decode_wrapped(from, &[IDENTIFIED_VARIANT], Operation::takes_id)

@@ -32,6 +32,8 @@ pub(super) struct Shared<D> {
     pub(super) cache: RwLock<Cache<Decoded>>,
     /// For the feeds that are catching up.
     pub(super) feed_cache: RwLock<Cache<FeedBlock>>,
+    /// How often each block has lately been skimmed.
+    pub(super) skims: Mutex<Cache<usize>>,
     pub(super) live: Live,
     pub(super) newest_event: Mutex<Height>,
     pub(super) copy_progress: Mutex<CopyProgress>,
@@ -45,6 +47,7 @@ impl<D> Shared<D> {
             disk,
             id_filter: RwLock::default(),
             feed_cache: RwLock::default(),
+            skims: Mutex::default(),
             options,
             live,
             newest_event,

@@ -1,6 +1,8 @@
 //! LEB128, as the [codec](kestrel_types::codec) writes numbers, for the loops that cannot afford
 //! to go through serde.
 
+pub(super) use kestrel_types::codec::take_number as take;
+
 /// Lengths alternate unpredictably, so all but the largest numbers are written with no branch.
 #[inline(always)]
 pub(super) fn put(number: u64, bytes: &mut Vec<u8>) {
@@ -26,19 +28,6 @@ pub(super) fn put_word(word: u64, length: u32, bytes: &mut Vec<u8>) {
     let end = bytes.len() + length as usize;
     bytes.extend_from_slice(&word.to_le_bytes());
     bytes.truncate(end);
-}
-
-#[inline]
-pub(super) fn take(bytes: &mut &[u8]) -> Option<u64> {
-    let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        number |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
 }
 
 /// Zigzag encoding, which keeps small negative numbers short.

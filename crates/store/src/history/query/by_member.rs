@@ -82,7 +82,7 @@ impl FeedBlock {
             events.listed.reserve(2 * all_events.len());
         }
         for event in all_events {
-            events.push(event.readers().filter(|it| scope.events.has(*it)), event);
+            events.push(event.readers().filter(|it| scope.events.has(*it)), &decoded.placed(event));
         }
         let (entries, events) = (entries.grouped(), events.grouped());
         Self { height: header.height, time: header.time, scope, entries, events }

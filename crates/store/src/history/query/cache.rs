@@ -3,6 +3,7 @@
 //! Appending puts nothing here, so a replica that nobody reads pays nothing.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, VecDeque},
     sync::{Arc, OnceLock},
 };
@@ -13,15 +14,22 @@ use kestrel_types::{
     Place, Request,
 };
 
-use crate::history::Movement;
+use crate::history::{Movement, segment::excerpt::Excerpt};
 
 /// About what a decoded block takes in memory, and each request in it, with all tables built.
 const BLOCK_BYTES: usize = 1024;
 const REQUEST_BYTES: usize = 320;
 
-/// A block, with tables that are built when they are first needed.
+/// About how many requests can be skimmed in the time that it takes to decode one.
+pub(super) const SKIMS_PER_DECODE: usize = 6;
+
+/// A block or an excerpt of one, with tables that are built when they are first needed. An excerpt has indexes
+/// of its own, so a reader is told only what [`Self::place`] makes of them.
 pub(in crate::history) struct Decoded {
     pub(in crate::history) block: FinalBlock,
+    /// If it is an excerpt: see [`Excerpt`].
+    indexes: Option<Vec<u32>>,
+    skimmed: usize,
     /// The index of each batch's first request.
     batch_starts: Vec<u32>,
     /// The owner of each account whose balance changed.
@@ -31,6 +39,7 @@ pub(in crate::history) struct Decoded {
 /// A request that used up its number.
 pub(in crate::history) struct Recorded<'a> {
     block: &'a Executed,
+    index: u32,
     pub(in crate::history) place: Place,
     pub(in crate::history) client: ClientId,
     pub(in crate::history) request: &'a Request,
@@ -41,7 +50,7 @@ impl Recorded<'_> {
     /// The money that it moved.
     pub(in crate::history) fn movements(&self) -> impl Iterator<Item = Movement<&str>> {
         let settled = (self.outcome == Outcome::Settled).then_some(&self.request.operation);
-        settled.into_iter().flat_map(|it| Movement::at(self.block, self.place.index, it))
+        settled.into_iter().flat_map(|it| Movement::at(self.block, self.index, it))
     }
 }
 
@@ -49,7 +58,39 @@ impl Decoded {
     pub(in crate::history) fn new(block: FinalBlock) -> Self {
         let sizes = block.executed.body.batches.iter().map(|batch| batch.requests.len() as u32);
         let batch_starts = sizes.scan(0, |next, size| Some(std::mem::replace(next, *next + size)));
-        Self { batch_starts: batch_starts.collect(), block, owners: OnceLock::new() }
+        Self {
+            batch_starts: batch_starts.collect(),
+            block,
+            indexes: None,
+            skimmed: 0,
+            owners: OnceLock::new(),
+        }
+    }
+
+    pub(super) fn of_excerpt(Excerpt { executed, indexes, skimmed }: Excerpt) -> Self {
+        let block = FinalBlock { executed: Arc::new(executed), certificate: None };
+        Self { indexes: Some(indexes), skimmed, ..Self::new(block) }
+    }
+
+    /// Where the request or the event at this index stands in the log.
+    #[inline]
+    pub(super) fn place(&self, index: u32) -> Place {
+        let index = self.indexes.as_ref().map_or(index, |indexes| indexes[index as usize]);
+        Place { height: self.block.executed.header.height, index }
+    }
+
+    /// One of its events, with the index that it has in the log.
+    #[inline]
+    pub(super) fn placed<'a>(&self, event: &'a LedgerEvent) -> Cow<'a, LedgerEvent> {
+        match self.indexes {
+            Some(_) => Cow::Owned(LedgerEvent { index: self.place(event.index).index, ..*event }),
+            None => Cow::Borrowed(event),
+        }
+    }
+
+    /// The work of making it, in requests decoded.
+    pub(super) fn cost(&self) -> usize {
+        self.requests() + self.skimmed.div_ceil(SKIMS_PER_DECODE)
     }
 
     /// About how much memory it takes.
@@ -128,8 +169,14 @@ impl Decoded {
     ) -> Option<Recorded<'a>> {
         let executed = &self.block.executed;
         let Effect::Recorded(outcome) = executed.effects[index as usize] else { return None };
-        let place = Place { height: executed.header.height, index };
-        Some(Recorded { block: executed, place, client, request, outcome })
+        Some(Recorded {
+            block: executed,
+            index,
+            place: self.place(index),
+            client,
+            request,
+            outcome,
+        })
     }
 }
 

@@ -134,8 +134,8 @@ impl PageBuilder {
         let Header { height, time, .. } = decoded.block.executed.header;
         FeedEntry::at(member, decoded, index).into_iter().for_each(|entry| self.add_entry(entry));
         let event = decoded.block.executed.event(index);
-        if let Some(&event) = event.filter(|it| it.readers().any(|it| it == member)) {
-            self.add_event(FeedEvent { height, time, event });
+        if let Some(event) = event.filter(|it| it.readers().any(|it| it == member)) {
+            self.add_event(FeedEvent { height, time, event: *decoded.placed(event) });
         }
     }
 

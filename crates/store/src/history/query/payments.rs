@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use hashbrown::{HashMap, HashSet};
 use kestrel_types::{EventKind, Height, MemberId, OfferEnd, PaymentId, Place};
+use memchr::memmem;
 use rangemap::RangeInclusiveSet;
 
 use super::{
@@ -17,6 +18,7 @@ use crate::{
     history::{
         Attempt, HistoryReader, Unavailable,
         index::ids::{PaymentName, ids_of, keys_of, postings_of, postings_of_any_payer},
+        segment::excerpt::Interest,
     },
 };
 
@@ -155,7 +157,8 @@ impl<D: Disk> Finder<'_, D> {
             let (mut from, through) =
                 (Height(*heights.start()), Height(*heights.end().min(retained.end())));
             loop {
-                from = match self.visit.next_block_with(&postings_of(key), from, through) {
+                let next = self.visit.next_block_with(&postings_of(key), from, through);
+                from = match next.and_then(|it| it.map(|it| self.visit.decoded(it)).transpose()) {
                     Ok(Some(decoded)) => {
                         self.scanned_bytes += decoded.block.executed.block.bytes.len();
                         if is_wanted(&decoded) {
@@ -241,11 +244,16 @@ impl<D: Disk> HistoryReader<D> {
         let (mut visit, newest) = (self.visit(), self.newest());
         let mut page = PageBuilder::new(FeedQuery::new(reader, from, PAGE_TRANSFERS));
         let (mut next, mut scanned) = (from.height.max(Height(1)), 0);
-        while let Some(decoded) = visit.next_block_with(&postings, next, newest)? {
-            let (height, mut found) = (decoded.block.executed.header.height, Vec::new());
+        let wanted = memmem::Finder::new(match &name {
+            PaymentName::Id(id) => &id.0[..],
+            PaymentName::Reference(text) => text.as_bytes(),
+        });
+        while let Some(height) = visit.next_block_with(&postings, next, newest)? {
             if scanned >= self.shared.options.page_scan_requests_max {
                 return Ok(page.cut(Place { height, index: 0 }));
             }
+            let decoded = visit.decoded_for(height, Some(&Interest::Bytes(&wanted)))?;
+            let mut found = Vec::new();
             ids_of(&decoded.block.executed, |it| {
                 // A payee of one leg of a link must not be able to guess the references of the others.
                 let is_shown = |to| {
@@ -261,22 +269,22 @@ impl<D: Disk> HistoryReader<D> {
                         .any(|leg| leg.reference.as_deref() == Some(text) && is_shown(leg.to)),
                 };
                 if is_named && payer.is_none_or(|payer| payer == it.payer) {
-                    found.push((Place { height, index: it.index }, it.payer));
+                    found.push((decoded.place(it.index), it.index, it.payer));
                 }
             });
             found.sort_unstable();
             found.dedup();
-            for (place, payer) in found.into_iter().filter(|(place, _)| *place >= from) {
+            for (place, index, payer) in found.into_iter().filter(|(place, ..)| *place >= from) {
                 if page.is_full() {
                     return Ok(page.cut(place));
                 }
                 page.add_for(
                     if reader == MemberId::OPERATOR { payer } else { reader },
                     &decoded,
-                    place.index,
+                    index,
                 );
             }
-            (next, scanned) = (height.next(), scanned + decoded.requests());
+            (next, scanned) = (height.next(), scanned + decoded.cost());
         }
         Ok(page.complete(newest))
     }

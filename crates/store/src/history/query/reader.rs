@@ -7,7 +7,10 @@ use kestrel_types::{FinalBlock, Finality, Header, Height, Timestamp};
 use super::{by_member::FeedBlock, cache::Decoded, feed::FeedQuery, visit::Visit};
 use crate::{
     Disk,
-    history::{Extent, StoredBlock, Unavailable, index::mentions::Key, shared::Shared},
+    history::{
+        Extent, StoredBlock, Unavailable, index::mentions::Key, segment::excerpt::Interest,
+        shared::Shared,
+    },
 };
 
 /// What finding a block in another segment counts for, in requests scanned.
@@ -190,7 +193,7 @@ impl<D: Disk> HistoryReader<D> {
     }
 }
 
-/// Blocks that may mention a key, in order. It ends at an error.
+/// Blocks that may mention a key, in order, or for an account their excerpts. It ends at an error.
 pub(in crate::history) struct Mentions<'a, D: Disk> {
     visit: Visit<'a, D>,
     key: Key,
@@ -244,9 +247,14 @@ impl<D: Disk> Mentions<'_, D> {
     }
 
     fn advance(&mut self) -> Result<Option<Arc<Decoded>>, Unavailable> {
-        let decoded = self.next_height()?.map(|height| self.visit.decoded(height)).transpose()?;
-        self.requests += decoded.as_deref().map_or(0, Decoded::requests);
-        Ok(decoded)
+        let Some(height) = self.next_height()? else { return Ok(None) };
+        let interest = match self.key {
+            Key::Account(account) => Some(Interest::Account(account)),
+            Key::Member(_) | Key::Day(_) => None,
+        };
+        let decoded = self.visit.decoded_for(height, interest.as_ref())?;
+        self.requests += decoded.cost();
+        Ok(Some(decoded))
     }
 }
 

@@ -6,7 +6,7 @@ use kestrel_types::{ClientId, Height, Seq};
 
 use super::{
     by_member::{FeedBlock, Members, Scope},
-    cache::Decoded,
+    cache::{Decoded, SKIMS_PER_DECODE},
     feed::FeedQuery,
 };
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
             table::{Cursor, Root},
         },
         segment,
-        segment::{Summary, piece::Attempts},
+        segment::{Summary, excerpt::Interest, piece::Attempts},
         shared::Shared,
     },
 };
@@ -32,6 +32,8 @@ use crate::{
 const READ_BYTES: usize = 4096;
 /// Large blocks gain little from being fetched early, and a page may end before it needs them.
 const PREFETCH_BYTES_MAX: u64 = 512 << 10;
+/// For so many blocks it is remembered how often they were skimmed.
+const SKIMMED_BLOCKS_MAX: usize = 1024;
 
 /// It keeps the files that it last read open, and no lock while it reads them.
 pub(in crate::history) struct Visit<'a, D: Disk> {
@@ -182,7 +184,7 @@ impl<'a, D: Disk> Visit<'a, D> {
         postings: &RangeInclusive<Posting>,
         mut from: Height,
         through: Height,
-    ) -> Result<Option<Arc<Decoded>>, Unavailable> {
+    ) -> Result<Option<Height>, Unavailable> {
         while from <= through {
             if let Some(further) = self.spanning(from).iter().find_map(|skip| {
                 let found = self.id_postings(skip.serial, skip.tables.ids, postings);
@@ -213,7 +215,7 @@ impl<'a, D: Disk> Visit<'a, D> {
             };
             let heights = found.iter().map(|one| Height(first.0 + u64::from(one.position())));
             if let Some(height) = heights.filter(|it| (from..=through).contains(it)).min() {
-                return self.decoded(height).map(Some);
+                return Ok(Some(height));
             }
             from = last.next();
         }
@@ -297,21 +299,41 @@ impl<'a, D: Disk> Visit<'a, D> {
         &mut self,
         height: Height,
     ) -> Result<Arc<Decoded>, Unavailable> {
+        self.decoded_for(height, None)
+    }
+
+    /// A block, or with an interest perhaps only an excerpt.
+    pub(super) fn decoded_for(
+        &mut self,
+        height: Height,
+        interest: Option<&Interest<'_>>,
+    ) -> Result<Arc<Decoded>, Unavailable> {
         self.shared.catalog.read().require_retained(height)?;
         if let Some(decoded) = self.shared.cache.read().get(height) {
             return Ok(decoded);
         }
-        let block = self.stored(height)?.decode().ok_or(Unavailable::Missing(height))?;
-        let decoded = Arc::new(Decoded::new(block));
+        let stored = self.stored(height)?;
+        if let Some(excerpt) = interest.and_then(|it| self.excerpt(&stored, it)) {
+            return Ok(Arc::new(excerpt));
+        }
+        let decoded = Arc::new(Decoded::new(stored.decode().ok_or(Unavailable::Missing(height))?));
         let (sized, bytes_max) = ((&decoded, decoded.bytes()), self.shared.options.cache_bytes_max);
         let _evicted = self.shared.cache.write().insert(height, sized, bytes_max);
         Ok(decoded)
     }
 
-    /// A block in the form that serves this query, and how many requests had to be decoded for that.
+    /// `None` once skimming this block has cost as much as decoding it would. It is then worth a place in a cache.
+    fn excerpt(&self, stored: &StoredBlock, interest: &Interest<'_>) -> Option<Decoded> {
+        let (height, mut skims) = (stored.header.height, self.shared.skims.lock());
+        let count = (skims.get(height).map_or(0, |count| *count) + 1) % (SKIMS_PER_DECODE + 1);
+        skims.insert(height, (&Arc::new(count), 1), SKIMMED_BLOCKS_MAX);
+        drop(skims);
+        (count > 0).then(|| stored.excerpt(interest))?.map(Decoded::of_excerpt)
+    }
+
+    /// A block in the form that serves this query, and the [cost](Decoded::cost) of making that.
     ///
-    /// The first feed that needs a block keeps only its own part. The second keeps that of every member, since
-    /// feeds fall behind together.
+    /// A feed keeps only its own part. But feeds fall behind together, so a block that many need is kept for all.
     pub(super) fn feed_block(
         &mut self,
         height: Height,
@@ -319,18 +341,22 @@ impl<'a, D: Disk> Visit<'a, D> {
     ) -> Result<(Arc<FeedBlock>, usize), Unavailable> {
         self.shared.catalog.read().require_retained(height)?;
         let cached = self.shared.feed_cache.read().get(height);
-        let (events, has_entries) = match cached {
-            Some(cached) if cached.serves(query) => return Ok((cached, 0)),
-            Some(cached) => (Members::All, !query.only_events || !cached.scope.entries.is_empty()),
-            None => (Members::only([query.member]), !query.only_events),
+        if let Some(cached) = cached.filter(|it| it.serves(query)) {
+            return Ok((cached, 0));
+        }
+        let stored = self.stored(height)?;
+        let interest = if query.only_events { Interest::Events } else { Interest::Feed };
+        let (decoded, events) = match self.excerpt(&stored, &interest(query.member)) {
+            Some(excerpt) => (excerpt, Members::only([query.member])),
+            None => {
+                (Decoded::new(stored.decode().ok_or(Unavailable::Missing(height))?), Members::All)
+            }
         };
-        let entries = if has_entries { events.clone() } else { Members::only([]) };
-        let decoded =
-            Decoded::new(self.stored(height)?.decode().ok_or(Unavailable::Missing(height))?);
+        let entries = if query.only_events { Members::only([]) } else { events.clone() };
         let block = Arc::new(FeedBlock::new(&decoded, Scope { entries, events }));
         let (sized, bytes_max) = ((&block, block.bytes()), self.shared.options.cache_bytes_max);
         let _evicted = self.shared.feed_cache.write().insert(height, sized, bytes_max);
-        Ok((block, decoded.requests()))
+        Ok((block, decoded.cost()))
     }
 
     pub(in crate::history) fn stored(

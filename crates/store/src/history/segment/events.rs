@@ -13,10 +13,9 @@
 use kestrel_types::{
     AccountId, Body, Currencies, Effect, EventKind, Executed, LedgerEvent, MemberId, OfferEnd,
     Operation, Outcome, Reference,
-    codec::{self, Malformed},
+    codec::{self, Malformed, take, take_number},
 };
 
-use super::results::take;
 use crate::history::varint;
 
 pub(super) fn encode(executed: &Executed, bytes: &mut Vec<u8>) {
@@ -47,35 +46,51 @@ pub(super) fn decode(
     }
     let mut events = Vec::with_capacity(effects.len().min(bytes.len()));
     for ((index, effect), (client, request)) in (0..).zip(effects).zip(body.requests()) {
-        let (Effect::Recorded(outcome), operation) = (*effect, &request.operation) else {
-            continue;
-        };
-        if let Some((payer, id, asked)) = operation.answer() {
-            let ends = [asked, OfferEnd::Expired, OfferEnd::Cancelled];
-            let end =
-                ends.into_iter().find(|end| end.outcome_of(asked) == outcome).ok_or(Malformed)?;
-            let (kind, payee) = (EventKind::OfferEnded(id, end), client.member);
-            let (from, to, amount, currency, reference) = take(bytes)?;
-            events.push(LedgerEvent {
-                index,
-                kind,
-                payer,
-                payee,
-                from,
-                to,
-                amount,
-                currency,
-                reference,
-            });
-        } else if outcome == Outcome::Settled {
-            events.extend(announced((index, client.member), operation, currencies, bytes)?);
-        }
+        let place = (index, client.member);
+        events.extend(caused(place, &request.operation, *effect, currencies, bytes)?);
     }
-    let mut index = effects.len() as u32;
+    events.extend(uncaused(effects.len() as u32, bytes)?);
+    Ok(events)
+}
+
+/// The event of the request that a member sent at this index, if it has one.
+#[inline]
+pub(super) fn caused(
+    (index, sender): (u32, MemberId),
+    operation: &Operation,
+    effect: Effect,
+    currencies: &Currencies,
+    bytes: &mut &[u8],
+) -> Result<Option<LedgerEvent>, Malformed> {
+    let Effect::Recorded(outcome) = effect else { return Ok(None) };
+    if let Some((payer, id, asked)) = operation.answer() {
+        let ends = [asked, OfferEnd::Expired, OfferEnd::Cancelled];
+        let end = ends.into_iter().find(|end| end.outcome_of(asked) == outcome).ok_or(Malformed)?;
+        let (kind, payee) = (EventKind::OfferEnded(id, end), sender);
+        let (from, to, amount, currency, reference) = take(bytes)?;
+        Ok(Some(LedgerEvent { index, kind, payer, payee, from, to, amount, currency, reference }))
+    } else if outcome == Outcome::Settled {
+        announced((index, sender), operation, currencies, bytes)
+    } else {
+        Ok(None)
+    }
+}
+
+/// Passes over the event of an answer, and gives its two accounts.
+#[inline]
+pub(super) fn skim_answer(bytes: &mut &[u8]) -> Option<[AccountId; 2]> {
+    let (from, to, _amount) = (take_number(bytes)?, take_number(bytes)?, take_number(bytes)?);
+    let ([_currency @ .., length], rest) = bytes.split_first_chunk::<4>()?;
+    *bytes = rest.get(usize::from(*length)..)?;
+    Some([from, to].map(AccountId))
+}
+
+/// The events that no request caused, numbered from `first`.
+pub(super) fn uncaused(first: u32, bytes: &mut &[u8]) -> Result<Vec<LedgerEvent>, Malformed> {
+    let mut events = Vec::new();
     while !bytes.is_empty() {
-        let event = LedgerEvent { index, ..take(bytes)? };
+        let event = LedgerEvent { index: first + events.len() as u32, ..take(bytes)? };
         events.push(event.kind.is_ending().then_some(event).ok_or(Malformed)?);
-        index += 1;
     }
     Ok(events)
 }

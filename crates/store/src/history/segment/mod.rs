@@ -14,6 +14,7 @@
 //! copy of the salt.
 
 mod events;
+pub(super) mod excerpt;
 pub(super) mod piece;
 pub(super) mod results;
 pub(super) mod stored;

@@ -18,16 +18,15 @@
 //! Any other order only takes more room.
 
 use kestrel_types::{
-    AccountId, Admin, Body, ClosedDay, Currencies, Effect, Executed, LedgerEvent, MemberId,
-    Opening, Operation, Outcome,
-    codec::{self, Malformed},
+    AccountId, Admin, Balance, Body, ClosedDay, Currencies, Effect, Executed, LedgerEvent,
+    MemberId, Opening, Operation, Outcome,
+    codec::{self, Malformed, take, take_number},
 };
-use serde::de::DeserializeOwned;
 
 use super::events;
 use crate::history::varint;
 
-const USUAL: Effect = Effect::Recorded(Outcome::Settled);
+pub(super) const USUAL: Effect = Effect::Recorded(Outcome::Settled);
 const STEPS_MAX: usize = 127;
 
 type Results = (Vec<Effect>, Currencies, Vec<Opening>, Vec<LedgerEvent>, Option<Box<ClosedDay>>);
@@ -71,36 +70,54 @@ pub(in crate::history) fn encode(executed: &Executed) -> Vec<u8> {
 
 pub(in crate::history) fn decode(body: &Body, mut bytes: &[u8]) -> Result<Results, Malformed> {
     let bytes = &mut bytes;
-    let (unusual, currencies, count): (Vec<(u32, Effect)>, _, usize) = take(bytes)?;
-    let mut effects = vec![USUAL; body.batches.iter().map(|batch| batch.requests.len()).sum()];
-    for (index, effect) in unusual {
-        *effects.get_mut(index as usize).ok_or(Malformed)? = effect;
-    }
-    let mut names = names(body).into_iter();
-    let mut openings = Vec::with_capacity(count.min(bytes.len()));
-    for _ in 0..count {
-        let hint: u8 = take(bytes)?;
-        let (account, owner) = match usize::from(hint >> 1).checked_sub(1) {
-            Some(skipped) => {
-                let (account, sender) = names.nth(skipped).ok_or(Malformed)?;
-                (account, if hint & 1 == 1 { sender } else { take(bytes)? })
-            }
-            None => take(bytes)?,
-        };
-        openings.push(Opening { account, owner, balance: take(bytes)? });
-    }
-    let is_close = |it: &Operation| matches!(it, Operation::Admin(it) if matches!(**it, Admin::CloseDay { .. }));
+    let requests = body.batches.iter().map(|batch| batch.requests.len()).sum();
+    let (effects, currencies, openings) = decode_front(requests, names(body), bytes)?;
     let mut requests = body.requests().zip(&effects);
-    let closes = !bytes.is_empty()
-        && requests.any(|((_, it), effect)| is_close(it.operation.inner()) && *effect == USUAL);
+    let closes =
+        !bytes.is_empty() && requests.any(|((_, it), effect)| closes_day(&it.operation, *effect));
     let close = closes.then(|| take(bytes)).transpose()?;
     let events = events::decode(body, &effects, &currencies, bytes)?;
     Ok((effects, currencies, openings, events, close))
 }
 
+/// All up to the openings, for a block with so many requests and these [`names`].
+pub(super) fn decode_front(
+    requests: usize,
+    names: Vec<(AccountId, MemberId)>,
+    bytes: &mut &[u8],
+) -> Result<(Vec<Effect>, Currencies, Vec<Opening>), Malformed> {
+    let (unusual, currencies, count): (Vec<(u32, Effect)>, _, usize) = take(bytes)?;
+    let mut effects = vec![USUAL; requests];
+    for (index, effect) in unusual {
+        *effects.get_mut(index as usize).ok_or(Malformed)? = effect;
+    }
+    let (mut names, mut rest) = (names.iter(), *bytes);
+    let mut openings = Vec::with_capacity(count.min(rest.len()));
+    for _ in 0..count {
+        openings.push(take_opening(&mut names, &mut rest).ok_or(Malformed)?);
+    }
+    *bytes = rest;
+    Ok((effects, currencies, openings))
+}
+
+#[inline(always)]
+fn take_opening(
+    names: &mut std::slice::Iter<'_, (AccountId, MemberId)>,
+    bytes: &mut &[u8],
+) -> Option<Opening> {
+    let hint = *bytes.split_off_first()?;
+    let (account, owner) = match usize::from(hint >> 1).checked_sub(1) {
+        Some(skipped) => {
+            let &(account, sender) = names.nth(skipped)?;
+            (account, if hint & 1 == 1 { sender } else { MemberId(take_number(bytes)?) })
+        }
+        None => (AccountId(take_number(bytes)?), MemberId(take_number(bytes)?)),
+    };
+    Some(Opening { account, owner, balance: Balance(varint::take_signed(bytes)?) })
+}
+
 #[inline]
-pub(super) fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
-    let value;
-    (value, *bytes) = codec::decode_prefix(bytes)?;
-    Ok(value)
+pub(super) fn closes_day(operation: &Operation, effect: Effect) -> bool {
+    effect == USUAL
+        && matches!(operation.inner(), Operation::Admin(it) if matches!(**it, Admin::CloseDay { .. }))
 }

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use kestrel_types::{Block, Certificate, Digest, Executed, FinalBlock, Header, codec};
 use serde::{Deserialize, Serialize};
 
-use super::results;
+use super::{
+    excerpt::{Excerpt, Interest},
+    results,
+};
 
 /// A [`FinalBlock`], with everything that is costly to decode left encoded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +58,11 @@ impl StoredBlock {
             self.certificate.as_ref().is_none_or(|one| one.claim.certifies(&self.header));
         let block = self.decode().filter(|_| self.header.hash() == hash && is_claimed)?;
         (block.executed.request_tree().root() == self.header.requests_root).then_some(block)
+    }
+
+    /// Decodes only what one reader needs. `None` means that it must be [decoded](Self::decode) whole.
+    pub(in crate::history) fn excerpt(&self, interest: &Interest<'_>) -> Option<Excerpt> {
+        Excerpt::new(self.header, &self.block(), &self.results, interest)
     }
 
     /// Decodes it all, unless the results do not fit the block.

@@ -1,0 +1,186 @@
+//! Going through a block's requests without decoding them, for a reader that wants only a few.
+//!
+//! Decoding allocates up to three times for a request. This reads the commonest operations in place, and gives
+//! any other to the decoder. It must take no bytes that [`Block::open`] would refuse, or the two would number the
+//! requests differently.
+
+use crate::{
+    AccountId, Batch, Block, ClientId, Currency, MemberId, PaymentId, Request, RulesVersion,
+    block::Parts,
+    codec,
+    payment_id::{IDENTIFIED_VARIANT, IN_CURRENCY_VARIANT},
+};
+
+/// The positions of these among the variants of [`Operation`](crate::Operation).
+const TRANSFER_VARIANT: u32 = 0;
+const OFFER_VARIANT: u32 = 8;
+const ACCEPT_VARIANT: u32 = 9;
+
+/// One request of a block.
+#[derive(Debug)]
+pub struct Skimmed<'a> {
+    /// Its sender.
+    pub client: ClientId,
+    /// The encoded [`Request`].
+    pub bytes: &'a [u8],
+    /// What it does.
+    pub gist: Gist,
+}
+
+/// Whom a request concerns, whatever its payment id and its currency.
+#[derive(Debug)]
+#[expect(missing_docs, reason = "the fields are those of the operations")]
+pub enum Gist {
+    /// A transfer.
+    Transfer { from: AccountId, to: AccountId },
+    /// An offer.
+    Offer { from: AccountId, to: AccountId },
+    /// An acceptance.
+    Accept { payer: MemberId },
+    /// Anything else, decoded.
+    Other(Box<Request>),
+}
+
+impl Block {
+    /// The requests that [`Self::open`] would give. `None` means that it would leave some bytes unread.
+    pub fn skim(&self, rules: RulesVersion) -> Option<Vec<Skimmed<'_>>> {
+        let ((.., parcels), _) = codec::decode_prefix::<Parts<'_>>(&self.bytes).ok()?;
+        let mut requests = Vec::with_capacity(self.bytes.len() / 32);
+        for (_, mut rest) in parcels {
+            while !rest.is_empty() {
+                let batch = Batch::decode_around(&mut rest, |client, rest| {
+                    let start = *rest;
+                    let gist = match common(rest, rules) {
+                        Some(gist) => gist,
+                        None => {
+                            *rest = start;
+                            let request: Box<Request> = codec::take(rest).ok()?;
+                            (request.operation.since() <= rules).then_some(Gist::Other(request))?
+                        }
+                    };
+                    let bytes = &start[..start.len() - rest.len()];
+                    requests.push(Skimmed { client, bytes, gist });
+                    Some(())
+                })?;
+                (batch.rules_min() <= rules).then_some(())?;
+            }
+        }
+        Some(requests)
+    }
+}
+
+/// Reads a request, if it is one of the common ones in its usual form.
+#[inline(always)]
+fn common(bytes: &mut &[u8], rules: RulesVersion) -> Option<Gist> {
+    let _seq = codec::take_number(bytes)?;
+    let mut variant = take_byte(bytes)?;
+    if rules < RulesVersion::V2 && variant != TRANSFER_VARIANT {
+        return None;
+    }
+    if variant == ACCEPT_VARIANT {
+        let payer = MemberId(codec::take_number(bytes)?);
+        return bytes.split_off(..size_of::<PaymentId>()).map(|_| Gist::Accept { payer });
+    }
+    if variant == IDENTIFIED_VARIANT {
+        let _id_and_date = bytes.split_off(..size_of::<PaymentId>() + size_of::<u32>())?;
+        variant = take_byte(bytes)?;
+    }
+    if variant == IN_CURRENCY_VARIANT {
+        codec::take::<Currency>(bytes).ok()?;
+        variant = take_byte(bytes)?;
+    }
+    if variant != TRANSFER_VARIANT && variant != OFFER_VARIANT {
+        return None;
+    }
+    let (from, to) = (AccountId(codec::take_number(bytes)?), AccountId(codec::take_number(bytes)?));
+    let _amount = codec::take_number(bytes)?;
+    match take_byte(bytes)? {
+        0 => {}
+        1 => {
+            let length = codec::take_number(bytes)?.try_into().ok()?;
+            bytes.split_off(..length).filter(|reference| reference.is_ascii())?;
+        }
+        _ => return None,
+    }
+    if variant == TRANSFER_VARIANT {
+        return Some(Gist::Transfer { from, to });
+    }
+    codec::take::<u32>(bytes).ok().map(|_lifetime_ms| Gist::Offer { from, to })
+}
+
+#[inline(always)]
+fn take_byte(bytes: &mut &[u8]) -> Option<u32> {
+    bytes.split_off_first().map(|byte| u32::from(*byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Amount, Annex, BlockId, Height, HoldId, Incarnation, KeyId, Operation, Parcel, ReplicaId,
+        Seq, Ticket, TimelineId, Timestamp, Transfer,
+    };
+
+    fn block(operations: &[Operation], annex: Annex) -> Vec<u8> {
+        let request = |it: &Operation| Request { seq: Seq(300), operation: it.clone() };
+        let batch = Batch {
+            client: ClientId { member: MemberId(3), number: 4 },
+            key: KeyId(5),
+            timeline: TimelineId::FIRST,
+            requests: operations.iter().map(request).collect(),
+            annex,
+        };
+        let ticket = Ticket { replica: ReplicaId(0), incarnation: Incarnation(1), number: 2 };
+        let parcel = Parcel { ticket, bytes: codec::encode(&batch).into() };
+        Block::pack(Timestamp(1), &[0; 32], &[parcel.clone(), parcel]).into()
+    }
+
+    /// How many requests were read in place, if the block could be skimmed.
+    fn compare(bytes: Vec<u8>, rules: RulesVersion) -> Option<usize> {
+        let block = Block { id: BlockId::default(), bytes: bytes.into() };
+        let (skimmed, body) = (block.skim(rules)?, block.open(rules));
+        assert_eq!(skimmed.len(), body.requests().count());
+        for (Skimmed { client, bytes, gist }, request) in skimmed.iter().zip(body.requests()) {
+            assert_eq!((*client, &codec::decode(bytes).unwrap()), request);
+            match (gist, request.1.operation.inner()) {
+                (Gist::Transfer { from, to }, Operation::Transfer(it))
+                | (Gist::Offer { from, to }, Operation::Offer { transfer: it, .. }) => {
+                    assert_eq!((*from, *to), (it.from, it.to));
+                }
+                (Gist::Accept { payer }, Operation::Accept { payer: it, .. }) => {
+                    assert_eq!(payer, it);
+                }
+                (Gist::Other(whole), _) => assert_eq!(**whole, *request.1),
+                other => panic!("{other:?}"),
+            }
+        }
+        Some(skimmed.iter().filter(|it| !matches!(it.gist, Gist::Other(_))).count())
+    }
+
+    #[test]
+    fn a_skim_agrees_with_the_decoder_whichever_byte_is_changed() {
+        let (from, to, id) = (AccountId(1 << 40), AccountId(u64::MAX), PaymentId([7; 16]));
+        let transfer = Transfer { from, to, amount: Amount(500), reference: Some("rent".into()) };
+        let operations = [
+            Operation::Transfer(transfer.clone()),
+            Operation::Release(HoldId(1)),
+            Operation::Offer { transfer, lifetime_ms: u32::MAX }
+                .in_currency(Currency::EUR)
+                .with_id(id),
+            Operation::Accept { payer: MemberId(900), id },
+        ];
+        let annex = Annex { absent_through: Height(9), ..Annex::default() };
+        for (bytes, rules, in_place) in [
+            (block(&operations, annex), RulesVersion::V2, Some(6)),
+            (block(&operations[..2], Annex::default()), RulesVersion::V1, Some(2)),
+            (block(&operations, Annex::default()), RulesVersion::V1, None),
+        ] {
+            assert_eq!(compare(bytes.clone(), rules), in_place);
+            for (at, byte) in (0..bytes.len()).flat_map(|at| (0..=255).map(move |it| (at, it))) {
+                let mut changed = bytes.clone();
+                changed[at] = byte;
+                compare(changed, rules);
+            }
+        }
+    }
+}
