@@ -625,7 +625,9 @@ class Feed:
         cursor = ledger_pb2.Cursor(
             height=whole(self.cursor.height), index=whole(self.cursor.position)
         )
-        request = ledger_pb2.FeedRequest(cursor=cursor, only_events=self._only_events or None)
+        request = ledger_pb2.FeedRequest(
+            cursor=cursor, only_events=self._only_events or None, takes_event_columns=True
+        )
         page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage, FEED_WAIT_S)
         found = feed_page(page)
         self.cursor = Place(page.next.height, page.next.index)

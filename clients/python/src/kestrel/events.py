@@ -1,5 +1,8 @@
 """Events: what becomes of a reservation of money."""
 
+import functools
+import re
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .errors import KestrelError
@@ -44,15 +47,20 @@ class FoundPayments(FeedPage):
     truncated_before: int | None = None
 
 
-def event(wire: operation_pb2.Event, place: Place, time_us: int) -> Event:
+@functools.cache
+def _kind(number: int) -> str:
     """Never takes a kind that it does not know for another."""
-    known = operation_pb2.EventKind.DESCRIPTOR.values_by_number.get(wire.kind)
-    if not known or not wire.kind:
-        raise KestrelError(f"event kind {wire.kind} is unknown")
+    known = operation_pb2.EventKind.DESCRIPTOR.values_by_number.get(number)
+    if not known or not number:
+        raise KestrelError(f"event kind {number} is unknown")
+    return str(known.name).removeprefix("EVENT_KIND_").lower()
+
+
+def event(wire: operation_pb2.Event, place: Place, time_us: int) -> Event:
     return Event(
         place,
         time_us,
-        known.name.removeprefix("EVENT_KIND_").lower(),
+        _kind(wire.kind),
         wire.payer,
         read_transfer(wire.transfer),
         wire.currency,
@@ -64,6 +72,40 @@ def event(wire: operation_pb2.Event, place: Place, time_us: int) -> Event:
     )
 
 
+def _events_of(it: ledger_pb2.EventColumns) -> Iterator[Event]:
+    blocks = zip(it.heights, it.time_us, it.counts, strict=True)
+    rows = zip(
+        [(height, time_us) for height, time_us, count in blocks for _ in range(count)],
+        it.index,
+        map(_kind, it.kinds),
+        it.payer,
+        it.payee,
+        getattr(it, "from"),
+        it.to,
+        it.amount,
+        it.reference_lengths,
+        strict=True,
+    )
+    currencies, references, digits = it.currencies, it.references.encode(), it.payment_ids.hex()
+    lifetimes, reasons, start = iter(it.lifetime_ms), iter(re.findall("....", it.reasons)), 0
+    for nth, (block, index, kind, payer, payee, source, to, amount, length) in enumerate(rows):
+        id = digits[32 * nth : 32 * nth + 32]
+        yield Event(
+            Place(block[0], index),
+            block[1],
+            kind,
+            payer,
+            Transfer(source, to, amount, references[start : start + length].decode()),
+            currencies[3 * nth : 3 * nth + 3],
+            payee=payee,
+            payment_id=f"{id[:8]}-{id[8:12]}-{id[12:16]}-{id[16:20]}-{id[20:]}",
+            lifetime_ms=next(lifetimes) if kind == "offered" else None,
+            reason=next(reasons) if kind == "rejected" else None,
+        )
+        start += length
+
+
 def feed_page(page: ledger_pb2.FeedPage) -> FeedPage:
     events = [event(it.event, Place(it.height, it.index), it.time_us) for it in page.events]
+    events += _events_of(page.event_columns)
     return FeedPage([feed_entry(entry) for entry in page.entries], events)

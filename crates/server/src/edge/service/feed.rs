@@ -54,8 +54,7 @@ impl Service {
         if request.to_height.is_some() {
             return Err(Invalid("a stream has no end: give `to_height` only to `ReadFeed`").into());
         }
-        let takes_columns = request.takes_event_columns();
-        Ok(Feed { takes_columns, ..self.open_feed(key, request).await? })
+        self.open_feed(key, request).await
     }
 
     async fn open_feed(
@@ -80,7 +79,7 @@ impl Service {
             timeline,
             owes_cursor: from.is_none(),
             subscription: None,
-            takes_columns: false,
+            takes_columns: request.takes_event_columns(),
             only_events: request.only_events(),
             pass,
         })
