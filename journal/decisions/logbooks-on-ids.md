@@ -24,7 +24,7 @@ The read also gives the height that the payments name as `since`. Below it the c
 
 ## Figures
 
-[`rate.py`](../../experiments/logbook-rate/rate.py) ran once for each row, with three replicas and the client on four cores of a loaded machine, and no added delay.
+[`docs/figures/logbook`](../../docs/figures/logbook) ran once for each row, with three replicas and the client on four cores of a loaded machine, and no added delay.
 
 | Python, payments a second | Bearer key | Signing key |
 |---|---|---|

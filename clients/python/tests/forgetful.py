@@ -72,8 +72,16 @@ class Ledger:
             7, request.seq, model.operation(request), decision, request.payment_id or None
         )
 
+    _deadline_s = 30.0
+
     def _send(
-        self, client: int, requests: Sequence[Request], timeline: int, after_height: int, since: int
+        self,
+        client: int,
+        requests: Sequence[Request],
+        timeline: int,
+        after_height: int,
+        since: int,
+        batch_size: int | None = None,
     ) -> list[Any]:
         attempts = [(it, timeline, after_height, since) for it in requests]
         self.sent += attempts

@@ -270,6 +270,7 @@ class Client(Reports):
         timeline: int | None,
         after_height: int = 0,
         since: int | None = None,
+        batch_size: int | None = None,
     ) -> list[Decision | errors.KestrelError]:
         # A bad number must raise here, and not in whichever thread sends the batch.
         ledger_pb2.Batch(
@@ -284,7 +285,9 @@ class Client(Reports):
             detail = "the cluster has been recovered since the request's timeline"
             return [self._note_error(errors.Recovered(detail)) for _ in wire]
         self._date(wire)
-        ends = self._driver.submit(client, wire, self._deadline_s, timeline, after_height, since)
+        ends = self._driver.submit(
+            client, wire, self._deadline_s, timeline, after_height, since, batch_size
+        )
         return [self._result(request, end) for request, end in zip(wire, ends, strict=True)]
 
     def _submit_in(

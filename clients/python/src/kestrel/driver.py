@@ -20,7 +20,7 @@ from .continuity import Continuity
 from .directory import Directory
 from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
-from .outbox import End, Outbox, Sign
+from .outbox import Batch, End, Outbox, Sign
 from .profile import Profile
 from .route import CONNECTING, HANG_UP_MIN_S, Action, Replica, Route, Stream
 from .v1.ledger_pb2 import GetHandoversRequest, GetHandoversResponse, SubmitRequest, SubmitResponse
@@ -197,37 +197,46 @@ class Driver:
         timeline: int | None = None,
         after_height: int = 0,
         since: int | None = None,
+        batch_size: int | None = None,
     ) -> list[End]:
-        """Sends a batch until each of its requests has an end."""
+        """Sends requests until each has an end: as one batch, or as several of `batch_size`."""
+        size = batch_size or max(len(requests), 1)
+        parts = [requests[first : first + size] for first in range(0, len(requests), size)]
         return shielded(
-            lambda deadline: self._submit(
-                client, requests, timeline, after_height, since, deadline
-            ),
+            lambda deadline: self._submit(client, parts, timeline, after_height, since, deadline),
             deadline_s,
         )
 
     def _submit(
         self,
         client: int,
-        requests: Sequence[Request],
+        parts: Sequence[Sequence[Request]],
         timeline: int | None,
         after_height: int,
         since: int | None,
         deadline: Deadline,
     ) -> list[End]:
-        with self._lock:
-            if not self._outbox.batches:
-                self._got_busy.notify()
-            batch = self._outbox.add(client, requests, timeline, after_height, since)
-            self._advance()
+        batches = list[Batch]()
         try:
-            while (left_s := deadline.left_s()) and not batch.is_done.is_set():
-                batch.is_done.wait(min(left_s, DEADLINE_TICK_S))
-        finally:
-            if not batch.is_done.is_set():
+            for part in parts:
+                # Signing many batches under the lock would hide the gateway's keep-alives.
+                signature = self._outbox.sign_ahead(timeline, client, part) if batches else None
                 with self._lock:
-                    self._outbox.fail(batch, self._unknown(batch.obstacle))
-        return [batch.ends[index] for index in range(len(requests))]
+                    if not self._outbox.batches:
+                        self._got_busy.notify()
+                    batches.append(self._outbox.add(client, part, timeline, after_height, since))
+                    batches[-1].first_signature = signature
+                    self._advance()
+            for batch in batches:
+                while (left_s := deadline.left_s()) and not batch.is_done.is_set():
+                    batch.is_done.wait(min(left_s, DEADLINE_TICK_S))
+        finally:
+            if not all(batch.is_done.is_set() for batch in batches):
+                with self._lock:
+                    for batch in batches:
+                        self._outbox.fail(batch, self._unknown(batch.obstacle))
+        pairs = zip(batches, parts, strict=True)
+        return [batch.ends[index] for batch, part in pairs for index in range(len(part))]
 
     def read(self, method: str, request: Message, reply: type[M], deadline_s: float) -> M:
         """Makes a call that changes nothing, on one replica after another until the deadline.

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .errors import KestrelError
-from .model import FeedEntry, Place, Transfer, feed_entry, read_transfer
+from .model import FeedEntry, Place, Transfer, feed_entry, hyphenated, read_transfer
 from .v1 import ledger_pb2, operation_pb2
 
 
@@ -89,7 +89,6 @@ def _events_of(it: ledger_pb2.EventColumns) -> Iterator[Event]:
     currencies, references, digits = it.currencies, it.references.encode(), it.payment_ids.hex()
     lifetimes, reasons, start = iter(it.lifetime_ms), iter(re.findall("....", it.reasons)), 0
     for nth, (block, index, kind, payer, payee, source, to, amount, length) in enumerate(rows):
-        id = digits[32 * nth : 32 * nth + 32]
         yield Event(
             Place(block[0], index),
             block[1],
@@ -98,7 +97,7 @@ def _events_of(it: ledger_pb2.EventColumns) -> Iterator[Event]:
             Transfer(source, to, amount, references[start : start + length].decode()),
             currencies[3 * nth : 3 * nth + 3],
             payee=payee,
-            payment_id=f"{id[:8]}-{id[8:12]}-{id[12:16]}-{id[16:20]}-{id[20:]}",
+            payment_id=hyphenated(digits[32 * nth : 32 * nth + 32]),
             lifetime_ms=next(lifetimes) if kind == "offered" else None,
             reason=next(reasons) if kind == "rejected" else None,
         )

@@ -12,6 +12,7 @@ paid under another number up to that height, and the payments name it as `since`
 import contextlib
 import os
 import threading
+import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NoReturn, Self
@@ -26,6 +27,9 @@ from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
 
 BATCH_REQUESTS_MAX = 1024
+# A round is one check, and then batches that are sent together under one deadline. So rounds grow
+# only while they are brief.
+ROUND_BATCHES_MAX, BRIEF_ROUND_S = 16, 2.0
 
 # The ledger no longer knows how far a retired client's numbers went, so nothing shows that the file
 # is current. `Retired` would be a licence to pay under another number.
@@ -98,10 +102,13 @@ class Logbook:
         If it raises, some may have been paid: call it again.
         """
         requests, ends = self._enter(list(payments)), list[End]()
-        for first in range(0, len(requests), BATCH_REQUESTS_MAX):
-            batch = requests[first : first + BATCH_REQUESTS_MAX]
-            ends += self._settle(batch, self._check())
-            self._record_refusals(batch, ends[first:])
+        batches = 1
+        while (first := len(ends)) < len(requests):
+            part, began = requests[first : first + batches * BATCH_REQUESTS_MAX], time.monotonic()
+            ends += self._settle(part, self._check())
+            self._record_refusals(part, ends[first:])
+            is_brief = time.monotonic() - began < min(BRIEF_ROUND_S, self._client._deadline_s / 4)
+            batches = min(2 * batches, ROUND_BATCHES_MAX) if is_brief else max(batches // 2, 1)
         return ends
 
     def _open(self) -> None:
@@ -234,7 +241,9 @@ class Logbook:
         if checked:
             sent = {nth: it for nth, it in enumerate(requests) if it.seq not in self._file.refusals}
             timeline, height = checked.timeline, checked.height
-            answers = self._client._send(self._number, [*sent.values()], timeline, height, height)
+            answers = self._client._send(
+                self._number, [*sent.values()], timeline, height, height, BATCH_REQUESTS_MAX
+            )
             ends.update(zip(sent, answers, strict=True))
         return [
             ends.get(nth) or self._look_up(it, is_current=bool(checked))

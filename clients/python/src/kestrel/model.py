@@ -348,7 +348,12 @@ def payment_id_of(name: str) -> str:
     id = bytearray(blake3(name.encode(), derive_key_context="kestrel payment id v1").digest(16))
     # These are the bits of a UUID of version 8.
     id[6], id[8] = 0x80 | id[6] & 0x0F, 0x80 | id[8] & 0x3F
-    return str(uuid.UUID(bytes=bytes(id)))
+    return hyphenated(id.hex())
+
+
+def hyphenated(digits: str) -> str:
+    """The UUID of 32 hexadecimal digits, without the cost of a `uuid.UUID`."""
+    return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
 
 
 def _wire_transfer(transfer: Transfer) -> operation_pb2.Transfer:

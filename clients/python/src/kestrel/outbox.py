@@ -46,6 +46,8 @@ class Batch:
     is_done: threading.Event = field(default_factory=threading.Event)
     # The timeline of its first send. A recovery may forget a number, so every copy names this one.
     sent_in: int | None = None
+    # The signature for its first send, if that was made ahead.
+    first_signature: BatchSignature | None = None
     id: int = 0
     transfers: int = 0
     size_bytes: int = 0
@@ -156,7 +158,22 @@ class Outbox:
             )
         return message if message.batches else None
 
+    def sign_ahead(
+        self, timeline: int | None, client: int, requests: Sequence[Request]
+    ) -> BatchSignature | None:
+        """A `first_signature`, if one can be made yet. Any thread may call this."""
+        if self._sign is None or timeline is None:
+            return None
+        try:
+            return self._sign(timeline, client, requests)
+        except (errors.KestrelError, struct.error):
+            # The batch fails for the same reason when its turn comes.
+            return None
+
     def _signature(self, batch: Batch) -> BatchSignature | None:
+        ahead, batch.first_signature = batch.first_signature, None
+        if ahead is not None:
+            return ahead
         if self._sign is None or batch.sent_in is None:
             return None
         return self._sign(batch.sent_in, batch.client, batch.requests.values())
