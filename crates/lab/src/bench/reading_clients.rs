@@ -1,8 +1,9 @@
 //! The clients that follow feeds and read balances.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use foldhash::HashMap;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Client, Freshness};
 use kestrel_types::MemberId;

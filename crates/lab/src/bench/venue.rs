@@ -19,7 +19,7 @@ pub(super) struct Venue {
     /// `None` if it runs elsewhere.
     pub(super) cluster: Option<Arc<Cluster>>,
     pub(super) dir: PathBuf,
-    profile: Profile,
+    pub(super) profile: Profile,
     /// As the members at each site reach the cluster.
     site_profiles: Vec<Profile>,
     /// Whether their connections may pass through a proxy in this process.

@@ -3,6 +3,7 @@
 mod archive;
 mod boot;
 mod builds;
+mod excerpts;
 mod execution;
 mod fetch;
 mod floor;

@@ -6,8 +6,8 @@
 
 use hashbrown::HashSet;
 use kestrel_types::{
-    AccountId, Batch, Block, Body, ClientId, Effect, Executed, Gist, Header, MemberId, Opening,
-    Request, Skimmed,
+    AccountId, Batch, Block, Body, ClientId, Effect, Executed, Gist, Header, LedgerEvent, MemberId,
+    Opening, Request, Skimmed,
     codec::{self, take_number},
 };
 use memchr::memmem::Finder;
@@ -117,9 +117,12 @@ impl Excerpt {
             if results::closes_day(&request.operation, effect) {
                 return None;
             }
-            let place = (excerpt.indexes.len() as u32, skimmed.client.member);
+            let (place, own_index) = ((index, skimmed.client.member), excerpt.indexes.len() as u32);
             let event = events::caused(place, &request.operation, effect, &currencies, &mut bytes);
-            excerpt.executed.events.extend(event.ok()?);
+            excerpt
+                .executed
+                .events
+                .extend(event.ok()?.map(|it| LedgerEvent { index: own_index, ..it }));
             excerpt.add_request(index, skimmed.client, request, effect);
         }
         let uncaused = events::uncaused(excerpt.indexes.len() as u32, &mut bytes).ok()?;
