@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, BatchSignature, Body, Credential, Digest, Executed, Identity, KeyId, Leg, PublicKey,
-    Receipt, Signature, TimelineId,
+    Receipt, ReceiptTree, Signature, TimelineId,
     merkle::{Domain, Node, Path},
     signed::{BATCH_PREFIX, GROUP_LEAVES, RequestHasher, Scope, group, signed_leaf, signed_leg},
 };
@@ -98,7 +98,7 @@ impl Authorisation {
         block: &Executed,
         index: u32,
         credential: Credential,
-        leaves: &[Node],
+        tree: &ReceiptTree,
     ) -> Option<Self> {
         let (nth, (first, batch, signature)) = block.body.signed_batch_at(index)?;
         let (position, requests) = (index as usize - first, &batch.requests);
@@ -109,7 +109,7 @@ impl Authorisation {
             _ => 0,
         };
         let beside = requests.chunks(GROUP_LEAVES).nth(position / GROUP_LEAVES)?;
-        let own_leaf = leaves.len() - block.body.signed_batches().count() + nth;
+        let own_leaf = tree.leaves - block.body.signed_batches().count() + nth;
         Some(Self {
             key: batch.key,
             public_key: credential.public_key?,
@@ -121,7 +121,7 @@ impl Authorisation {
             legs: (1..=legs).map(|part| Digest(hasher.stamp(request.seq, part))).collect(),
             leaves: without(position % GROUP_LEAVES, beside.iter().map(|it| hasher.leaf(it))),
             groups: without(position / GROUP_LEAVES, hasher.groups(requests)),
-            path: Path::of(own_leaf as u32, leaves.to_vec()),
+            path: Path::of(own_leaf as u32, &tree.levels),
         })
     }
 

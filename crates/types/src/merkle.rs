@@ -150,9 +150,8 @@ impl Path {
         Self { index, siblings: siblings.collect() }
     }
 
-    /// The path of leaf `index` in the tree over `leaves`.
-    pub fn of(index: u32, leaves: Vec<Node>) -> Self {
-        let levels = levels(leaves);
+    /// The path of leaf `index` in the tree of these [`levels`].
+    pub fn of(index: u32, levels: &[Vec<Node>]) -> Self {
         Self::through(index, levels.len() - 1, |level, position| levels[level][position])
     }
 
@@ -206,7 +205,7 @@ mod tests {
             let leaves: Vec<Node> = (1..=count).map(|nth| [nth; 32]).collect();
             let root = Some(root(leaves.clone()));
             for (index, leaf) in (0..).zip(&leaves) {
-                let path = Path::of(index, leaves.clone());
+                let path = Path::of(index, &levels(leaves.clone()));
                 assert_eq!(path.root(*leaf), root);
                 assert_ne!(path.root([0xff; 32]), root);
                 for index in [index ^ 1, index + 256] {

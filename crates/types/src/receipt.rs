@@ -76,6 +76,20 @@ pub enum Leg {
     Hidden(Digest),
 }
 
+/// The hashes of a block's tree, from which all its receipts take their paths.
+pub struct ReceiptTree {
+    pub(crate) leaves: usize,
+    pub(crate) levels: Vec<Vec<Node>>,
+}
+
+impl ReceiptTree {
+    /// Hashes the whole block.
+    pub fn of(block: &Executed) -> Self {
+        let leaves = block.request_tree().leaves();
+        Self { leaves: leaves.len(), levels: crate::merkle::levels(leaves) }
+    }
+}
+
 impl Receipt {
     /// The whole receipt of the request or the event at `index` in `block`, which `finality` is about.
     ///
@@ -91,9 +105,19 @@ impl Receipt {
         finality: Finality,
         signer: Option<Credential>,
     ) -> Option<Self> {
-        let leaves = block.request_tree().leaves();
-        let authorisation = signer.and_then(|it| Authorisation::build(block, index, it, &leaves));
-        let mut receipt = Self::unsigned(block, index, finality, leaves)?;
+        Self::build_from(block, &ReceiptTree::of(block), index, finality, signer)
+    }
+
+    /// Likewise, given the block's tree.
+    pub fn build_from(
+        block: &Executed,
+        tree: &ReceiptTree,
+        index: u32,
+        finality: Finality,
+        signer: Option<Credential>,
+    ) -> Option<Self> {
+        let authorisation = signer.and_then(|it| Authorisation::build(block, index, it, tree));
+        let mut receipt = Self::unsigned(block, index, finality, &tree.levels)?;
         // With a gateway's help, a member can settle under a signature that strict verifiers reject. Its
         // payee must still get a receipt that holds.
         receipt.authorisation =
@@ -105,7 +129,7 @@ impl Receipt {
         block: &Executed,
         index: u32,
         finality: Finality,
-        leaves: Vec<Node>,
+        levels: &[Vec<Node>],
     ) -> Option<Self> {
         let (tree, salt, nth) = (block.request_tree(), &block.body.salt, index as usize);
         let mut blind = Blind::default();
@@ -117,7 +141,7 @@ impl Receipt {
                 numbers: Numbers::Sealed(Digest(seal(&blind, 0, Seq(0)))),
                 content: Content::Event(event),
                 outcome: Outcome::Settled,
-                path: Path::of(index, leaves),
+                path: Path::of(index, levels),
                 finality,
                 payment_id: None,
                 authorisation: None,
@@ -141,7 +165,7 @@ impl Receipt {
             Some(_) => Numbers::Sealed(Digest(seal(&blind, client.number, request.seq))),
             None => Numbers::Shown(client.number, request.seq, blind),
         };
-        let path = Path::of(index, leaves);
+        let path = Path::of(index, levels);
         let payment_id = request.operation.identified().map(|it| (it.id, it.created_s));
         Some(Self {
             member: client.member,
