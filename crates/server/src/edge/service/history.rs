@@ -6,8 +6,7 @@ use kestrel_replica::Retry;
 use kestrel_store::history::{StatementEntry, StatementQuery, Unavailable};
 use kestrel_types::{
     AccountId, Answer, ClientId, Effect, Executed, Header, Height, LedgerEvent, MemberId,
-    MemberKey, Operation, Outcome, Place, Receipt, Request, Seq, TEXT_BYTES_MAX, Timestamp,
-    Transfer,
+    MemberKey, Operation, Outcome, Place, Request, Seq, TEXT_BYTES_MAX, Timestamp, Transfer,
 };
 
 use super::{
@@ -166,8 +165,8 @@ impl Service {
             None => None,
         };
         let is_shown = move |it: &Transfer| own.contains(&it.from) || own.contains(&it.to);
-        let build = move |_: &History| {
-            let whole = Receipt::build_signed(&block, index, finality, signer);
+        let build = move |history: &History| {
+            let whole = history.receipt(&block, index, finality, signer);
             Ok(whole.map(|whole| if sees_all { whole } else { whole.redacted(is_shown) }))
         };
         let receipt = self.look_up(key, height, build).await?;

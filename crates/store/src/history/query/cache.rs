@@ -11,17 +11,17 @@ use std::{
 use hashbrown::HashMap;
 use kestrel_types::{
     AccountId, ClientId, Effect, Executed, FinalBlock, Height, LedgerEvent, MemberId, Outcome,
-    Place, Request,
+    Place, ReceiptTree, Request,
 };
 
 use crate::history::{Movement, segment::excerpt::Excerpt};
 
 /// About what a decoded block takes in memory, and each request in it, with all tables built.
 const BLOCK_BYTES: usize = 1024;
-const REQUEST_BYTES: usize = 320;
+const REQUEST_BYTES: usize = 364;
 
 /// About how many requests can be skimmed in the time that it takes to decode one.
-pub(super) const SKIMS_PER_DECODE: usize = 6;
+pub(super) const SKIMS_PER_DECODE: usize = 4;
 
 /// A block or an excerpt of one, with tables that are built when they are first needed. An excerpt has indexes
 /// of its own, so a reader is told only what [`Self::place`] makes of them.
@@ -34,6 +34,7 @@ pub(in crate::history) struct Decoded {
     batch_starts: Vec<u32>,
     /// The owner of each account whose balance changed.
     owners: OnceLock<HashMap<AccountId, MemberId>>,
+    pub(super) tree: OnceLock<ReceiptTree>,
 }
 
 /// A request that used up its number.
@@ -64,6 +65,7 @@ impl Decoded {
             indexes: None,
             skimmed: 0,
             owners: OnceLock::new(),
+            tree: OnceLock::new(),
         }
     }
 

@@ -2,7 +2,9 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use kestrel_types::{FinalBlock, Finality, Header, Height, Timestamp};
+use kestrel_types::{
+    Credential, Executed, FinalBlock, Finality, Header, Height, Receipt, ReceiptTree, Timestamp,
+};
 
 use super::{by_member::FeedBlock, cache::Decoded, feed::FeedQuery, visit::Visit};
 use crate::{
@@ -61,6 +63,24 @@ impl<D: Disk> HistoryReader<D> {
     /// The block at this height.
     pub fn block(&self, height: Height) -> Result<FinalBlock, Unavailable> {
         Ok(self.visit().decoded(height)?.block.clone())
+    }
+
+    /// As [`Receipt::build_signed`], but a block is hashed only once while it is in the cache.
+    pub fn receipt(
+        &self,
+        block: &Arc<Executed>,
+        index: u32,
+        finality: Finality,
+        signer: Option<Credential>,
+    ) -> Option<Receipt> {
+        let cached = self.shared.cache.read().get(block.header.height);
+        match cached.filter(|it| Arc::ptr_eq(&it.block.executed, block)) {
+            Some(cached) => {
+                let tree = cached.tree.get_or_init(|| ReceiptTree::of(block));
+                Receipt::build_from(block, tree, index, finality, signer)
+            }
+            None => Receipt::build_signed(block, index, finality, signer),
+        }
     }
 
     /// The blocks at these heights, not decoded.
