@@ -13,9 +13,9 @@ use std::{
     future::ready,
 };
 
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use kestrel_client::{Client, Error, Freshness, PaymentSearch};
-use kestrel_types::{Height, Operation, PaymentId, Seq};
+use futures_util::{FutureExt, StreamExt, future::try_join_all, stream};
+use kestrel_client::{Client, Error, FoundPayments, Freshness, PaymentSearch};
+use kestrel_types::{Height, Operation, PaymentId, Place, Seq};
 
 use super::{READS_MAX, Status};
 use crate::PaymentFile;
@@ -44,7 +44,7 @@ pub(super) async fn submit(
     };
     run.send(|id| !file.series.contains_key(&id)).await;
     if run.failure.get().is_none() {
-        match find_used(client, run.doubtful(start)).await {
+        match find_used(client, run.doubtful(start), start).await {
             Ok(used) => run.send(|id| used.contains(&id)).await,
             Err(error) => run.failure = error.into(),
         }
@@ -127,17 +127,39 @@ fn series(file: &PaymentFile, at: usize) -> PaymentId {
     file.series.get(&id).copied().unwrap_or(id)
 }
 
-/// Those of `ids` that this member has used.
-async fn find_used(client: &Client, ids: Vec<PaymentId>) -> Result<HashSet<PaymentId>, Error> {
-    let find = async |id| {
-        let search = PaymentSearch::by_id(id).sent_by(client.identity().member);
-        match client.find_payments(&search, Freshness::Session).await {
-            Ok(found) => Ok((!found.entries.is_empty() || !found.events.is_empty()).then_some(id)),
-            // The file is newer than whatever is past retention.
-            Err(Error::TooOld) => Ok(None),
-            Err(error) => Err(error),
+/// Those of `ids` that this member had used by the height `start`, and perhaps some that it has used since.
+async fn find_used(
+    client: &Client,
+    ids: Vec<PaymentId>,
+    start: Height,
+) -> Result<HashSet<PaymentId>, Error> {
+    let mut unfound = HashSet::<_>::from_iter(ids.iter().copied());
+    for some in ids.chunks(READS_MAX) {
+        let sought = some.iter().filter(|id| unfound.contains(id));
+        let found = try_join_all(sought.map(|id| place_of(client, *id))).await?;
+        let found = found.into_iter().flatten().inspect(|(_, id)| _ = unfound.remove(id));
+        let Some((last, _)) = found.max() else { continue };
+        // The rows below it were sent just after it, and a page of the feed costs little more than a search.
+        let (mut feed, mut is_fruitful) = (client.feed(last), true);
+        while is_fruitful && !unfound.is_empty() && feed.cursor().height <= start {
+            let sent = feed.next().await?.into_iter().filter_map(|entry| entry.sent);
+            let sent = sent.filter_map(|it| it.request.operation.payment_id());
+            is_fruitful = sent.filter(|id| unfound.remove(id)).count() > 0;
         }
-    };
-    let found = stream::iter(ids).map(&find).buffer_unordered(READS_MAX);
-    found.try_filter_map(|id| ready(Ok(id))).try_collect().await
+    }
+    Ok(ids.into_iter().filter(|id| !unfound.contains(id)).collect())
+}
+
+/// A place that shows that this member has used the id, if the history has one.
+async fn place_of(client: &Client, id: PaymentId) -> Result<Option<(Place, PaymentId)>, Error> {
+    let search = PaymentSearch::by_id(id).sent_by(client.identity().member);
+    match client.find_payments(&search, Freshness::Session).await {
+        Ok(FoundPayments { entries, events, .. }) => {
+            let place = entries.first().map(|it| it.place).or(events.first().map(|it| it.place));
+            Ok(place.map(|place| (place, id)))
+        }
+        // The file is newer than whatever is past retention.
+        Err(Error::TooOld) => Ok(None),
+        Err(error) => Err(error),
+    }
 }
