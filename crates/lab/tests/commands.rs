@@ -161,3 +161,10 @@ fn several_load_processes_share_the_members_and_one_audit() {
     assert_eq!([&report["reads"]["offered"], &report["reads"]["answered"]], [200, 200]);
     assert!(report["feeds"]["entries"].as_u64().unwrap() >= 2000);
 }
+
+#[test]
+fn reader_cores_must_leave_some_for_the_voters() {
+    let words = "bench --observers 7 --reader-cores 0-1023".split(' ');
+    let output = Command::new(env!("CARGO_BIN_EXE_kestrel-lab")).args(words).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("leave some cores for the voters"));
+}
