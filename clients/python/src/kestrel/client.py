@@ -270,6 +270,7 @@ class Client(Reports):
         timeline: int | None,
         after_height: int = 0,
         since: int | None = None,
+        batch_size: int | None = None,
     ) -> list[Decision | errors.KestrelError]:
         # A bad number must raise here, and not in whichever thread sends the batch.
         ledger_pb2.Batch(
@@ -284,7 +285,9 @@ class Client(Reports):
             detail = "the cluster has been recovered since the request's timeline"
             return [self._note_error(errors.Recovered(detail)) for _ in wire]
         self._date(wire)
-        ends = self._driver.submit(client, wire, self._deadline_s, timeline, after_height, since)
+        ends = self._driver.submit(
+            client, wire, self._deadline_s, timeline, after_height, since, batch_size
+        )
         return [self._result(request, end) for request, end in zip(wire, ends, strict=True)]
 
     def _submit_in(
@@ -625,7 +628,9 @@ class Feed:
         cursor = ledger_pb2.Cursor(
             height=whole(self.cursor.height), index=whole(self.cursor.position)
         )
-        request = ledger_pb2.FeedRequest(cursor=cursor, only_events=self._only_events or None)
+        request = ledger_pb2.FeedRequest(
+            cursor=cursor, only_events=self._only_events or None, takes_event_columns=True
+        )
         page = self._client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage, FEED_WAIT_S)
         found = feed_page(page)
         self.cursor = Place(page.next.height, page.next.index)
