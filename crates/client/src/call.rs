@@ -6,7 +6,7 @@ use kestrel_api::{
     Invalid, Problem, ProblemCode, TOKEN_HEADER, pb::operator_client::OperatorClient,
 };
 use kestrel_types::{Height, ReadToken, ReplicaId};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Request, Response, Status, transport::Channel};
 
 pub(crate) use crate::link::ledger;
@@ -264,9 +264,23 @@ impl Client {
                 _ = routes.wait_for(gone) => return None,
                 () = sleep(DOUBT_AFTER) => {}
             }
-            self.0.shared.doubted.fetch_or(1 << id.0, Ordering::Relaxed);
-            self.nudge();
+            self.doubt(id);
         }
         None
+    }
+
+    /// Ends once the client has given up `replica` for another. Meanwhile it has that one pinged now and then.
+    pub(crate) async fn until_left(&self, replica: Option<ReplicaId>, doubt_after: Duration) {
+        let Some(id) = replica else { return std::future::pending().await };
+        let mut routes = self.0.routes.clone();
+        let has_left = |it: &Routes| !it.view.usable.is_empty() && !it.view.usable.contains(&id);
+        while timeout(doubt_after, routes.wait_for(has_left)).await.is_err() {
+            self.doubt(id);
+        }
+    }
+
+    fn doubt(&self, id: ReplicaId) {
+        self.0.shared.doubted.fetch_or(1 << id.0, Ordering::Relaxed);
+        self.nudge();
     }
 }

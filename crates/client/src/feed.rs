@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_api::{Cursor, Invalid, pb};
 use kestrel_types::{
     AccountId, Amount, ClientId, Effect, Height, LedgerEvent, MemberId, Outcome, PaymentId, Place,
-    Request, ReturnOf, Timestamp,
+    ReplicaId, Request, ReturnOf, Timestamp,
 };
 use tonic::{Response, Status, Streaming};
 
@@ -15,6 +15,8 @@ use crate::{Client, Error, call::ledger};
 const WAIT_FOR_NEWS: Duration = Duration::from_secs(1);
 /// A replica sends a page at least once a second, so one that is silent this long is left.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// After this long it is pinged, which shows sooner whether it has failed.
+const DOUBT_AFTER: Duration = Duration::from_millis(1250);
 
 /// A final request that the member sent, or that paid it, or both.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +92,8 @@ pub struct Feed {
     pages: Option<Streaming<pb::FeedPage>>,
     /// Whether no observer served when the stream was opened. It moves to one as soon as one does.
     lacked_observer: bool,
+    /// The replica that reads went to first when the stream was opened.
+    source: Option<ReplicaId>,
     only_events: bool,
 }
 
@@ -103,6 +107,7 @@ impl Client {
             client: self.clone(),
             cursor: cursor.into(),
             lacked_observer: false,
+            source: None,
             pages: None,
             only_events: false,
         }
@@ -156,7 +161,14 @@ impl Feed {
             self.pages = None;
         }
         let page = match &mut self.pages {
-            Some(pages) => read(pages).await.ok(),
+            Some(pages) => {
+                let observers = self.client.0.observers.as_ref().filter(|_| !self.lacked_observer);
+                tokio::select! {
+                    biased;
+                    page = read(pages) => page.ok(),
+                    () = observers.unwrap_or(&self.client).until_left(self.source, DOUBT_AFTER) => None,
+                }
+            }
             None => None,
         };
         let page = match page {
@@ -189,6 +201,7 @@ impl Feed {
         let (page, pages) = opened.await?;
         self.pages = Some(pages);
         self.lacked_observer = self.client.observer().is_none();
+        self.source = self.client.observer().or(self.client.stats().replica);
         Ok(page)
     }
 }
@@ -279,6 +292,7 @@ mod tests {
             client,
             cursor: Cursor::default(),
             lacked_observer: false,
+            source: None,
             pages: Some(pages),
             only_events: false,
         }
