@@ -26,12 +26,14 @@ impl Ledger {
         let reached = self.final_header().height;
         let recorded = blocks.iter().filter(|it| it.executed.header.height > reached);
         let blocks = Vec::from_iter(recorded.clone().map(|it| it.executed.block.clone()));
-        for (ours, theirs) in self.try_execute(&blocks, RulesSet::KNOWN)?.into_iter().zip(recorded)
-        {
+        let results = self.try_execute(&blocks, RulesSet::KNOWN)?;
+        for (ours, theirs) in results.iter().zip(recorded) {
             if ours.header != theirs.executed.header {
-                return Ok(Err(WrongResult { ours, theirs: theirs.clone() }));
+                return Ok(Err(WrongResult { ours: ours.clone(), theirs: theirs.clone() }));
             }
         }
+        // Freeing decoded blocks would take a good part of the executing thread's time.
+        self.pool.spawn(|| drop(results));
         self.finalize(self.tip().height);
         Ok(Ok(()))
     }

@@ -134,6 +134,8 @@ fn execute<'scope>(
                 Ok(()) => {
                     bytes += run.stored.iter().map(StoredBlock::size).sum::<usize>();
                     pack.extend(run.stored);
+                    // This stage is the slowest.
+                    rayon::spawn(|| drop(run.decoded));
                     None
                 }
                 failure => Some(failure),
