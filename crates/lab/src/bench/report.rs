@@ -52,6 +52,8 @@ pub struct Report {
     /// Batches that were turned away for overload, and sent again.
     pub(super) overloads: u64,
     pub(super) failovers: u64,
+    /// The longest that a member had no usable replica. After a blackout, all were connected again by then.
+    pub(super) unconnected_ms_max: u64,
     /// The most answers that came in one second.
     pub(super) rate_best: u64,
     pub(super) pacing_late_ms_max: f64,
@@ -142,6 +144,9 @@ impl fmt::Display for Report {
         self.write_costs(f)?;
         let Self { settled, refused, repeats, height, digest, overloads, failovers, .. } = self;
         writeln!(f, "clients  {overloads} batches held back, {failovers} failovers")?;
+        if let longest @ 1.. = self.unconnected_ms_max {
+            writeln!(f, "outage   every member had a gateway again within {longest} ms")?;
+        }
         writeln!(f, "log      {settled} settled, {refused} refused, {repeats} repeats")?;
         let checked = self.replicas_checked.len();
         writeln!(f, "state    {digest:.16} at height {height}, checked on {checked} replicas")?;
@@ -208,6 +213,9 @@ impl Report {
         let Some(costs) = &self.costs else { return Ok(()) };
         let Costs { leader_cores, follower_cores_max, load_cores, proxy_cores, .. } = costs;
         write!(f, "cores    leader {leader_cores:.2}, busiest follower {follower_cores_max:.2}; ")?;
+        if costs.observers_cores > 0.0 {
+            write!(f, "all observers {:.2}; ", costs.observers_cores)?;
+        }
         writeln!(f, "load {load_cores:.2}, proxy {proxy_cores:.2}")?;
         let Costs { replica_rss_mb_max: most, replica_rss_mb_end: end, .. } = costs;
         writeln!(f, "memory   {most:.0} MiB a replica at most, {end:.0} at the end")?;

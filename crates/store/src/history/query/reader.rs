@@ -2,12 +2,17 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use kestrel_types::{FinalBlock, Finality, Header, Height, Timestamp};
+use kestrel_types::{
+    Credential, Executed, FinalBlock, Finality, Header, Height, Receipt, ReceiptTree, Timestamp,
+};
 
 use super::{by_member::FeedBlock, cache::Decoded, feed::FeedQuery, visit::Visit};
 use crate::{
     Disk,
-    history::{Extent, StoredBlock, Unavailable, index::mentions::Key, shared::Shared},
+    history::{
+        Extent, StoredBlock, Unavailable, index::mentions::Key, segment::excerpt::Interest,
+        shared::Shared,
+    },
 };
 
 /// What finding a block in another segment counts for, in requests scanned.
@@ -58,6 +63,24 @@ impl<D: Disk> HistoryReader<D> {
     /// The block at this height.
     pub fn block(&self, height: Height) -> Result<FinalBlock, Unavailable> {
         Ok(self.visit().decoded(height)?.block.clone())
+    }
+
+    /// As [`Receipt::build_signed`], but a block is hashed only once while it is in the cache.
+    pub fn receipt(
+        &self,
+        block: &Arc<Executed>,
+        index: u32,
+        finality: Finality,
+        signer: Option<Credential>,
+    ) -> Option<Receipt> {
+        let cached = self.shared.cache.read().get(block.header.height);
+        match cached.filter(|it| Arc::ptr_eq(&it.block.executed, block)) {
+            Some(cached) => {
+                let tree = cached.tree.get_or_init(|| ReceiptTree::of(block));
+                Receipt::build_from(block, tree, index, finality, signer)
+            }
+            None => Receipt::build_signed(block, index, finality, signer),
+        }
     }
 
     /// The blocks at these heights, not decoded.
@@ -190,7 +213,7 @@ impl<D: Disk> HistoryReader<D> {
     }
 }
 
-/// Blocks that may mention a key, in order. It ends at an error.
+/// Blocks that may mention a key, in order, or for an account their excerpts. It ends at an error.
 pub(in crate::history) struct Mentions<'a, D: Disk> {
     visit: Visit<'a, D>,
     key: Key,
@@ -244,9 +267,14 @@ impl<D: Disk> Mentions<'_, D> {
     }
 
     fn advance(&mut self) -> Result<Option<Arc<Decoded>>, Unavailable> {
-        let decoded = self.next_height()?.map(|height| self.visit.decoded(height)).transpose()?;
-        self.requests += decoded.as_deref().map_or(0, Decoded::requests);
-        Ok(decoded)
+        let Some(height) = self.next_height()? else { return Ok(None) };
+        let interest = match self.key {
+            Key::Account(account) => Some(Interest::Account(account)),
+            Key::Member(_) | Key::Day(_) => None,
+        };
+        let decoded = self.visit.decoded_for(height, interest.as_ref())?;
+        self.requests += decoded.cost();
+        Ok(Some(decoded))
     }
 }
 
