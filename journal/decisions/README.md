@@ -66,6 +66,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Packages, and one JSON form](packages.md) | debhelper packs the release binary into two Debian packages that restart nothing and own no data. The containers are tested without an engine. The command line writes the contract's messages as its JSON. |
 | [Parity in place of copies](parity.md) | While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages. |
 | [What a refusal may tell](private-refusals.md) | To learn that another's account can be paid, pay it. |
+| [The speed of reads](reads.md) | Feeds, statements and searches skim a stored block, and decode only their own requests. A block's receipts share one tree, and a Python logbook sends up to sixteen batches after one check. |
 | [A replica that moves away and comes back](recovery.md) | Peers remember the log position of each replica's last recovery, and a restart asks three of them. |
 | [Answering a repeat without reading its block](repeats.md) | The index names a piece of a block that can be read alone, and lookups have a thread of their own, with turns of equal work. |
 | [Replaying the log at boot](replay.md) | One state digest for a whole run of blocks, held against its certificate. Catching up still computes each. |

@@ -70,7 +70,7 @@ With the columns, one gateway's share had a p99 of 69 ms in place of 836, though
 | Not built | Why |
 |---|---|
 | A copy of each member's events on the disk | It would add 110 MB/s to each disk. |
-| Pointers to each member's events | They need checksums of their own. This is the cure for a large member that is over six seconds behind, which catches up at only about twice real time on its half core. |
+| Pointers to each member's events | They need checksums of their own. This is the cure for a large member that is over six seconds behind, which catches up at only about twice real time on its half core. Blocks are now [skimmed](reads.md) instead. |
 | [Reading a connection that has a feed on the beat](../../experiments/feeds-on-the-beat.patch) | Its threads took 72 and 82% of a core, against 79 and 77%. |
 | Leaving an acceptance's accounts out of the history | It saves 7 of 150 bytes an operation. |
 

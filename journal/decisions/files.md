@@ -41,11 +41,12 @@ A review paid a row twice in two ways. Both came from a guess where the command 
 | A flag that says "this is new" | The same command, run again a year later, pays again |
 | **The sender states the date, with `--created`** | One more option once the floor has risen. The error prints it |
 
-Each payment now names the floor that was checked as its `since`, so a floor that rises during a run gives "unknown" and not a second payment. A date in the future is refused, since it would outlive the first run's history.
+If the file is older than the middle of the retained history, each payment names the floor as its `since`, so a floor that rises during a run gives "unknown" and not a second payment. A date in the future is refused, since it would outlive the first run's history.
 
 **A row inserted among its like.** A second run sent such rows one at a time and stopped at a conflict, but only for 16 round trips. Putting the amount into the id would make insertion exact, but would pay a corrected amount again.
 So there are now three rounds. The first row of each series goes first, and if it is new, so are the others. Otherwise they are looked up, the used ids are sent, which pays nothing, and the unused follow only if there was no conflict.
 Looking up only the end of a series would be cheaper, but a crash can leave gaps in it.
+A search for each of 10,000 such rows took 5.8 s. Reading the feed on from each hit takes 0.4 s. Each unused id still needs its own search, at about 2,000 a second.
 
 ## What is refused
 

@@ -35,7 +35,7 @@ A source that is an observer must have a lower id, so there are no cycles. Two s
 | A feed's lag | 86, 145 | 97, 161 |
 | A payment, beside the reads with a token | 48, 59 | 50, 65 |
 
-The 137 ms are not explained. The catch-up may sometimes ask a far peer for blocks. What observers save the voters at high rates is not measured.
+The 137 ms are not explained. The catch-up may sometimes ask a far peer for blocks. [The speed of reads](reads.md#readers-on-observers) has higher rates.
 
 ## Failures and wrong guesses
 

@@ -201,6 +201,16 @@ def test_a_batch_that_its_reply_fails_frees_its_credit() -> None:
     assert sent(outbox, 0, gateway) == [[2]]
 
 
+def test_only_a_small_message_waits_out_the_interval_of_an_overload() -> None:
+    outbox, gateway = Outbox(), Replica(0, credit=1000, send_interval_s=0.5)
+    outbox.add(7, [Request(seq=1)])
+    assert outbox.next_message(0.0, gateway)
+    outbox.add(7, [Request(seq=seq) for seq in range(2, 257)])
+    assert not outbox.next_message(0.04, gateway)
+    outbox.add(7, [Request(seq=257)])
+    assert outbox.next_message(0.04, gateway)
+
+
 def test_what_comes_up_in_a_send_interval_leaves_in_one_message() -> None:
     outbox, gateway = Outbox(), Replica(0, credit=100, send_interval_s=0.02)
     add(outbox, 1)

@@ -18,6 +18,8 @@ from .v1.operation_pb2 import Answer, BatchSignature, Request, Verdict
 MESSAGE_BYTES_MAX = 2 << 20
 # More than a batch's id, its client number, its timeline, its signature and its framing take.
 BATCH_OVERHEAD_BYTES = 128
+# Retries, or so many requests, wait at most this long, whatever interval the gateway asks for.
+AMPLE_REQUESTS, ORDINARY_INTERVAL_MAX_S = 256, 0.03
 OVERTAKEN = (
     "not yet known: the cluster has been recovered, and may have forgotten a refusal. "
     "Send the request again only if you have not replaced it"
@@ -122,11 +124,14 @@ class Outbox:
 
         A new batch that names no timeline is bound to `timeline`.
         """
-        if now < self._sent_at + gateway.send_interval_s:
+        if now < self._sent_at + min(gateway.send_interval_s, ORDINARY_INTERVAL_MAX_S):
             return None
         begun = [batch for batch in self.batches.values() if batch.retry_at is not None]
         due = [it for it in begun if not it.held_by and (it.retry_at or 0) <= now]
         new = [batch for batch in self.batches.values() if batch.retry_at is None]
+        is_small = not due and sum(len(it.requests) for it in new) < AMPLE_REQUESTS
+        if is_small and now < self._sent_at + gateway.send_interval_s:
+            return None
         given_up = sum(it.transfers for it in self._given_up.values() if it.held_by is gateway)
         held = given_up + sum(batch.transfers for batch in begun if batch.held_by is gateway)
         # What waits for its retry counts too, or each refusal would make room for the next.
