@@ -27,7 +27,7 @@ x-replica: &replica
   depends_on:
     init: { condition: service_completed_successfully }
   restart: unless-stopped
-  # A replica sizes its budgets by this. With no limit, each would count on the whole machine.
+  # A replica keeps within three quarters of this. With no limit, each would count on the whole machine.
   mem_limit: 4g
   ulimits:
     # A core would hold keys and every balance.

@@ -77,6 +77,14 @@ def test_no_second_cluster_is_created_when_the_operators_volume_is_lost(compose:
     assert (compose.volume("replica-0") / "signing.key").read_text() == key
 
 
+def test_a_replica_reads_its_containers_memory_limit(compose: Compose) -> None:
+    compose.kill_all()
+    compose.services["replica-0"]["mem_limit"] = "1"
+    compose.start("replica-0")
+    assert compose.running["replica-0"].wait(PATIENCE_S) == 78
+    assert "its control group allows 0 MiB" in compose.log("replica-0")
+
+
 def test_the_builder_is_given_every_crate_and_the_right_compiler() -> None:
     given = [REPOSITORY / line[1:] for line in (REPOSITORY / ".dockerignore").read_text().split() if line[0] == "!"]
     for crate in json.loads(run("cargo", "metadata", "--no-deps", "--format-version=1", cwd=REPOSITORY))["packages"]:
