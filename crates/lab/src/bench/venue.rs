@@ -19,7 +19,7 @@ pub(super) struct Venue {
     /// `None` if it runs elsewhere.
     pub(super) cluster: Option<Arc<Cluster>>,
     pub(super) dir: PathBuf,
-    profile: Profile,
+    pub(super) profile: Profile,
     /// As the members at each site reach the cluster.
     site_profiles: Vec<Profile>,
     /// Whether their connections may pass through a proxy in this process.
@@ -59,6 +59,7 @@ impl Venue {
         }
         let replaced = ReplicaSet::from_iter(args.faults.iter().flat_map(|it| it.replaced()));
         cluster.plan_spares(replaced.iter())?;
+        cluster.observer_cores = args.cluster.reader_cores.clone();
         cluster.start_all()?;
         cluster.ready().await?;
         for voter in replaced.iter() {
