@@ -18,6 +18,8 @@ from .v1.operation_pb2 import Answer, BatchSignature, Request, Verdict
 MESSAGE_BYTES_MAX = 2 << 20
 # More than a batch's id, its client number, its timeline, its signature and its framing take.
 BATCH_OVERHEAD_BYTES = 128
+# Retries, or so many requests, wait at most this long, whatever interval the gateway asks for.
+AMPLE_REQUESTS, ORDINARY_INTERVAL_MAX_S = 256, 0.03
 OVERTAKEN = (
     "not yet known: the cluster has been recovered, and may have forgotten a refusal. "
     "Send the request again only if you have not replaced it"
@@ -46,6 +48,8 @@ class Batch:
     is_done: threading.Event = field(default_factory=threading.Event)
     # The timeline of its first send. A recovery may forget a number, so every copy names this one.
     sent_in: int | None = None
+    # The signature for its first send, if that was made ahead.
+    first_signature: BatchSignature | None = None
     id: int = 0
     transfers: int = 0
     size_bytes: int = 0
@@ -120,11 +124,14 @@ class Outbox:
 
         A new batch that names no timeline is bound to `timeline`.
         """
-        if now < self._sent_at + gateway.send_interval_s:
+        if now < self._sent_at + min(gateway.send_interval_s, ORDINARY_INTERVAL_MAX_S):
             return None
         begun = [batch for batch in self.batches.values() if batch.retry_at is not None]
         due = [it for it in begun if not it.held_by and (it.retry_at or 0) <= now]
         new = [batch for batch in self.batches.values() if batch.retry_at is None]
+        is_small = not due and sum(len(it.requests) for it in new) < AMPLE_REQUESTS
+        if is_small and now < self._sent_at + gateway.send_interval_s:
+            return None
         given_up = sum(it.transfers for it in self._given_up.values() if it.held_by is gateway)
         held = given_up + sum(batch.transfers for batch in begun if batch.held_by is gateway)
         # What waits for its retry counts too, or each refusal would make room for the next.
@@ -156,7 +163,22 @@ class Outbox:
             )
         return message if message.batches else None
 
+    def sign_ahead(
+        self, timeline: int | None, client: int, requests: Sequence[Request]
+    ) -> BatchSignature | None:
+        """A `first_signature`, if one can be made yet. Any thread may call this."""
+        if self._sign is None or timeline is None:
+            return None
+        try:
+            return self._sign(timeline, client, requests)
+        except (errors.KestrelError, struct.error):
+            # The batch fails for the same reason when its turn comes.
+            return None
+
     def _signature(self, batch: Batch) -> BatchSignature | None:
+        ahead, batch.first_signature = batch.first_signature, None
+        if ahead is not None:
+            return ahead
         if self._sign is None or batch.sent_in is None:
             return None
         return self._sign(batch.sent_in, batch.client, batch.requests.values())
