@@ -25,4 +25,9 @@ A real operator would not have been told, so KestrelDateInDoubt and `kestrel sta
 ## Recency
 
 A replica that claimed to be current as of some moment had to hold what clients had been told by the last review before it, up to 100 ms earlier.
-It must now hold all that was final at any voter before that very moment, which includes all of that.
+It must now also hold all that was final at any voter before that very moment, unless a restored machine runs. In `restored-memory` seed 1005147 one forgot a final block with 20 ms of its memory, and no peer could tell.
+
+## Restored machines
+
+- Seed 1005014 restored a process that was shutting down, and never ended it. It now ends a second later, as after any other drain.
+- The plot that no peer can notice is meant for a follower. In seed 1005107 that follower won an election in the 12 ms that it lost, and won the same term again. That is within the stated limit, and the plot is now called off in that case, as it was for a replica that led already.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kestrel_node::Fatal;
-use kestrel_replica::{Event, Restored};
+use kestrel_replica::{Event, Restored, Standing};
 use kestrel_types::{Executed, ReplicaId};
 
 use super::Blow;
@@ -106,7 +106,7 @@ impl World {
     }
 
     /// Whether the replica's present process came out of a snapshot.
-    fn is_restored(&self, replica: ReplicaId) -> bool {
+    pub(crate) fn is_restored(&self, replica: ReplicaId) -> bool {
         self.machines[replica.index()].process.as_ref().is_some_and(|it| it.resumed.is_some())
     }
 
@@ -147,9 +147,13 @@ impl World {
         self.plan_restore(ms(600), Step::Save);
     }
 
+    /// Only a follower blinks.
+    fn fits(&self, victim: ReplicaId, plot: Plot) -> bool {
+        plot != Plot::Blink || self.status(victim).is_none_or(|it| it.leader != Some(victim))
+    }
+
     fn save_machine(&mut self, victim: ReplicaId, plot: Plot) {
-        let leads = self.status(victim).is_some_and(|status| status.leader == Some(victim));
-        if !self.replicas().all(|id| self.is_whole(id)) || plot == Plot::Blink && leads {
+        if !self.replicas().all(|id| self.is_whole(id)) || !self.fits(victim, plot) {
             return;
         }
         let (now, trip) = (self.now(), 4 * self.scenario.delay_max);
@@ -170,7 +174,7 @@ impl World {
     }
 
     fn stop_machine(&mut self, victim: ReplicaId, plot: Plot) {
-        if !self.may_set_back(victim) {
+        if !self.may_set_back(victim) || !self.fits(victim, plot) {
             return;
         }
         let downtime =
@@ -213,6 +217,10 @@ impl World {
         self.port(victim).resume(past.port(victim));
         self.note_restored_log(victim, &mut past);
         self.wake_all(victim);
+        // A process that was shutting down goes on doing so.
+        if self.status(victim).is_some_and(|it| it.standing == Standing::Draining) {
+            self.strike(victim, Fault::Drain);
+        }
 
         // The connections that have carried anything since the snapshot are out of step, and are made anew.
         for peer in self.replicas().filter(|id| *id != victim && !side.contains(id)) {

@@ -5,6 +5,7 @@ use kestrel_types::{Answer, Batch, ClientId, Height, Request};
 use super::Chain;
 use crate::{
     Mark, Marks,
+    event_queue::Moment,
     violation::{Checked, ensure},
 };
 
@@ -12,6 +13,8 @@ use crate::{
 pub(crate) struct Answers {
     /// The highest block that any client has been told of.
     revealed: Height,
+    /// What that was at each review.
+    revealed_by: Vec<(Moment, Height)>,
     pub(crate) acknowledged: u64,
     pub(crate) reads: u64,
 }
@@ -24,6 +27,16 @@ impl Answers {
 
     pub(crate) fn reveal(&mut self, height: Height) {
         self.revealed = self.revealed.max(height);
+    }
+
+    pub(crate) fn note_time(&mut self, now: Moment) {
+        self.revealed_by.push((now, self.revealed));
+    }
+
+    /// A block that some client had been told of before this moment.
+    pub(crate) fn revealed_before(&self, moment: Moment) -> Height {
+        let earlier = self.revealed_by.iter().rfind(|(at, _)| *at < moment);
+        earlier.map_or(Height(0), |(_, height)| *height)
     }
 
     /// The replica that answers may call the history before `oldest` too old.

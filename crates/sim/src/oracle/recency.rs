@@ -43,7 +43,11 @@ impl World {
         let Some(at) = status.current_at.map(|at| self.process(replica).moment_of(at)) else {
             return Ok(());
         };
-        let (has, out) = (status.final_header.height, self.recency.final_before(at));
+        // A machine that has lost a few milliseconds may go unnoticed, which is a stated limit.
+        let is_exact = !self.replicas().any(|id| self.is_restored(id));
+        let finalized = if is_exact { self.recency.final_before(at) } else { Height(0) };
+        let (has, out) =
+            (status.final_header.height, self.answers.revealed_before(at).max(finalized));
         ensure!(has >= out, OnlyFinal, "{replica} is at {has}, and not current: {out} is out");
 
         // A stale read takes a race that few runs meet, so this checks its cause. Once a voter knows of new
