@@ -1,0 +1,24 @@
+"""A member whose clock is an hour ahead dates a file by it, pays it, and sends it again once it is past retention.
+
+Promised (docs/files.md): a file that is sent again with the same `--created` pays nothing twice.
+What happens: the file seems newer than the history that held its first run, so its ids count as new.
+"""
+
+import os
+import sys
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from desk import PATIENT, Desk
+
+desk = Desk(replicas=1).open()
+os.environ |= {"LD_PRELOAD": desk.library("skew"), "SKEW_S": "3600"}
+Path("wages.csv").write_text("from,to,amount\n101,201,0.07\n")
+created = f"{datetime.now(UTC) + timedelta(minutes=59):%Y-%m-%dT%H:%M:%SZ}"
+for _ in range(2):
+    code, said = desk.attempt(f"file send wages.csv --message-id a --created {created} {PATIENT}", 1)
+    assert code == 0 or "future" in said
+    desk.forget_history()
+is_twice = desk.gained(201) > 7
+print("BUG: the file was paid twice" if is_twice else "holds")
+sys.exit(is_twice)
