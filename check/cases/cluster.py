@@ -148,6 +148,11 @@ class Cluster:
     def key(self, member):
         return self.keys / (f"member-{member}.key" if member else "operator.key")
 
+    def bearer(self, member: int) -> str:
+        """What a gateway is shown, which is never a signing key itself."""
+        key = self.key(member).read_text().strip()
+        return self.cli("key", "bearer", self.key(member))[1] if key.startswith("kestrel-signing_") else key
+
     def last_words(self, i):
         lines = [line for line in (self.home / f"{i}.log").read_text().splitlines() if "the replica stops" in line]
         return lines[-1].split("the replica stops: ")[-1] if lines else ""
@@ -182,7 +187,7 @@ class Cluster:
 
     def call(self, i, path, body, member):
         headers = {
-            "Authorization": "Bearer " + self.key(member).read_text().strip(),
+            "Authorization": "Bearer " + self.bearer(member),
             "Content-Type": "application/json",
         }
         request = urllib.request.Request(

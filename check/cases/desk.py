@@ -4,12 +4,14 @@ import json
 import os
 import re
 import shutil
+import time
 import uuid
 from typing import Any
 
 from cluster import PATIENCE_S, Cluster
 
 OPENING = 100_000_000
+ID_MEMORY_S = 70
 PATIENT = f"--deadline-ms {PATIENCE_S * 1_000}"
 
 
@@ -58,7 +60,8 @@ class Desk(Cluster):
         assert self.ready(*ids)
 
     def forget_history(self) -> None:
-        """Raises the floor past all that has been sent."""
+        """Raises the floor past all that has been sent, once the ledger's own table has forgotten its ids."""
+        time.sleep(ID_MEMORY_S)
         self.raise_floor(self.ask("transfer --from 901 --to 902 --amount 1", 9)["height"])
 
 

@@ -15,10 +15,17 @@ desk = Desk(replicas=1).open()
 os.environ |= {"LD_PRELOAD": desk.library("skew"), "SKEW_S": "3600"}
 Path("wages.csv").write_text("from,to,amount\n101,201,0.07\n")
 created = f"{datetime.now(UTC) + timedelta(minutes=59):%Y-%m-%dT%H:%M:%SZ}"
-for _ in range(2):
-    code, said = desk.attempt(f"file send wages.csv --message-id a --created {created} {PATIENT}", 1)
-    assert code == 0 or "future" in said
+send = f"file send wages.csv --message-id a --created {created} {PATIENT}"
+code, said = desk.attempt(send, 1)
+if code == 0:
     desk.forget_history()
+    desk.attempt(send, 1)
+else:
+    assert "future" in said
+    # A clock that is only a little fast costs a wait.
+    soon = datetime.now(UTC) + timedelta(seconds=3)
+    desk.run(send.replace(created, f"{soon:%Y-%m-%dT%H:%M:%S.%fZ}"), 1)
+    assert desk.gained(201) == 7 and datetime.now(UTC) > soon - timedelta(milliseconds=250)
 is_twice = desk.gained(201) > 7
 print("BUG: the file was paid twice" if is_twice else "holds")
 sys.exit(is_twice)

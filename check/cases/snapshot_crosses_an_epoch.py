@@ -15,7 +15,7 @@ from pathlib import Path
 from cluster import PATIENCE_S
 from desk import PATIENT, Desk, place
 
-desk = Desk(signed=True).open()
+desk = Desk(signed=True, sets=["storage.retention_mib=1", "storage.snapshot_interval_blocks=10"]).open()
 run, ask, gained = desk.run, desk.ask, desk.gained
 shutil.copy(desk.dir / "cluster.toml", "founding.toml")
 paid, offered = uuid.uuid4(), uuid.uuid4()
@@ -49,14 +49,18 @@ assert ask(f"receipt {place(first)}", 1)
 run(f"account freeze 101 {archiver}", exits=1)
 run(f"transfer --from 101 --to 201 --amount 1 {archiver}", exits=1)
 run("backup --out monday")
-ask("transfer --from 101 --to 102 --amount 1", 1)
+Path("filler.csv").write_text("from,to,amount,reference\n" + "".join(f"901,902,0.01,{n}\n" for n in range(20_000)))
+for name in "abc":
+    run(f"file send filler.csv --message-id {name} {PATIENT}", 9)
 desk.forget_history()
 run("backup --after monday --out friday", exits=1)
 ask(f"transfer --from 101 --to 205 --amount 10 --id {(recent := uuid.uuid4())}", 1)
 ask(f"return {recent} --amount 6 --reason FOCR", 2)
 
 shutil.rmtree(desk.data(6))
-desk.stop(0, 1)
+desk.stop(*desk.running)
+desk.start(2, 3, 4, 7, 8)
+assert desk.ready(2, 3, 4, 7, 8)
 desk.start(5, 6)
 assert desk.ready(5, 6)
 began = time.monotonic()

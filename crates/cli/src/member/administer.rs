@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use kestrel_api::{json::encode, pb};
 use kestrel_client::{Freshness, Member};
-use kestrel_types::{AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId, PaymentId};
+use kestrel_types::{AccountId, Admin, Amount, Currency, Identity, KeyId, MemberId};
 
 use super::{
     add_key::{KeyFile, add_key, give_first_key, highest_key, next_identity, operation},
@@ -52,7 +52,7 @@ enum AccountCommand {
         #[arg(long)]
         amount: Amount,
         /// A reference for the statement, such as that of the central bank's credit. The account is funded
-        /// only once under it, unless you give an --id.
+        /// only once under it while the ledger retains that funding, unless you give an --id.
         #[arg(long, value_name = "TEXT")]
         reference: Option<Box<str>>,
     },
@@ -106,7 +106,7 @@ pub(super) async fn account(args: AccountArgs, json: bool) -> Result<ExitCode> {
     let funding = admin
         .issue()
         .and_then(|(account, _, reference)| Some(format!("issue {account} {}", reference?)));
-    let numbering = args.numbering.or_id(funding.as_deref().map(PaymentId::from_name));
+    let numbering = args.numbering.or_name(funding.as_deref());
     args.proposal.or_submit(&session, &numbering, admin).await
 }
 

@@ -83,8 +83,14 @@ impl Numbering {
     }
 
     /// Takes `id` as if it had been given, unless the user has chosen an id or a number.
-    pub(super) fn or_id(self, id: Option<PaymentId>) -> Self {
-        if self.given().is_some() { self } else { Self { id, ..self } }
+    pub(super) fn or_id(self, id: PaymentId) -> Self {
+        if self.given().is_some() { self } else { Self { id: Some(id), ..self } }
+    }
+
+    /// Takes the id of a funding's name, unless the user has chosen an id. A number does not replace it, since
+    /// another run may have another number.
+    pub(super) fn or_name(self, name: Option<&str>) -> Self {
+        Self { id: self.id.or(name.map(PaymentId::from_name)), ..self }
     }
 
     fn ended(&self, session: &Session, key: Key, result: Result<Decision, Error>) -> Submitted {

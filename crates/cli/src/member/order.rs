@@ -143,13 +143,16 @@ async fn submit(paths: &[PathBuf], accept_missing: bool, session: &Session) -> R
     approval.signatures.dedup_by_key(|(id, _)| *id);
 
     // An order that was decided may since have expired, or have revoked one of its own approvers.
-    let mut decisions = Vec::new();
-    for Request { seq, operation } in &requests {
-        let first = session.client.status(client, *seq, Freshness::Linearizable);
-        let first = session.wait("the order", first).await?.filter(|it| it.operation == *operation);
-        decisions.extend(first.map(|it| it.decision));
-    }
-    let (mut result, mut earlier) = (Ok(decisions), None);
+    let look_up = async {
+        let mut decisions = Vec::new();
+        for Request { seq, operation } in &requests {
+            let first = session.client.status(client, *seq, Freshness::Linearizable).await?;
+            decisions.extend(first.filter(|it| it.operation == *operation).map(|it| it.decision));
+        }
+        Ok(decisions)
+    };
+    // If this fails, an earlier submission may have settled, so the outcome is not known.
+    let (mut result, mut earlier) = (session.wait("the order", look_up).await, None);
     if result.as_ref().is_ok_and(|known| known.len() < requests.len()) {
         let (has, needs) = (approval.signatures.len(), operator.policy.approvals);
         ensure!(has >= needs.into(), "nothing was sent: the order has {has} of {needs} approvals");

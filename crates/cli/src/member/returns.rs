@@ -58,6 +58,6 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let mut returned = received.returning(amount.unwrap_or(received.amount), reason);
     returned.transfer.reference = reference.filter(|text| !text.is_empty());
     // A return needs an id, so a number alone would not repeat it.
-    let numbering = numbering.or_id(Some(PaymentId::from_random(rand::random())));
+    let numbering = numbering.or_id(PaymentId::from_random(rand::random()));
     numbering.submit(&session, returned.into()).await?.report(&session, &[])
 }

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use kestrel_types::{AccountId, Amount, Operation, PaymentId, Withdrawal};
+use kestrel_types::{AccountId, Amount, Operation, Withdrawal};
 
 use super::{
     number::Numbering,
@@ -18,8 +18,8 @@ pub(crate) struct Args {
     /// In minor units, such as cents.
     #[arg(long)]
     amount: Amount,
-    /// Your own reference, which the operator is shown. The account is debited only once under it.
-    /// It is required, unless you give an --id or a number.
+    /// Your own reference, which the operator is shown. The account is debited only once under it while the
+    /// ledger retains that withdrawal, unless you give an --id. It is required, unless you give that or a number.
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     reference: Box<str>,
     #[command(flatten)]
@@ -31,7 +31,7 @@ pub(crate) struct Args {
 pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let Args { account, amount, reference, numbering, connection } = args;
     let name = (!reference.is_empty()).then(|| format!("withdraw {account} {reference}"));
-    let numbering = numbering.or_id(name.as_deref().map(PaymentId::from_name));
+    let numbering = numbering.or_name(name.as_deref());
     ensure!(
         numbering.given().is_some(),
         "nothing was sent: give the withdrawal a --reference or an --id, so that it is safe to repeat"

@@ -1,11 +1,17 @@
 //! An id counts as new once its first use is past retention, so a file from before then might be paid twice.
 
+use std::time::Duration;
+
 use jiff::Timestamp;
-use kestrel_client::{Client, Error};
+use kestrel_client::{Client, Error, Freshness};
 use kestrel_types::Height;
 
 use super::SendError;
 use crate::{Action, FileError, PaymentFile};
+
+/// A file from a clock that is a little fast waits for the ledger's date, for at most this long.
+const WAIT_MAX: Duration = Duration::from_secs(30);
+const PAUSE_MIN: Duration = Duration::from_millis(100);
 
 /// Refuses a file unless the history retains all of its earlier runs. If they may lie in its older half,
 /// the floor could pass them during this run, so this returns the `since` that each payment must name.
@@ -21,11 +27,10 @@ pub(super) async fn check(
     }
     let refuse = |why| Err(FileError::Whole(why).into());
     if let Some(created) = file.created
-        && created > Timestamp::now()
-        && created > time_of(client, None).await?
+        && !wait_for_date(client, created).await?
     {
         return refuse(format!(
-            "the file is dated {created}, which is in the future: correct that, or send it then"
+            "the file is dated {created}, which is in the future for the ledger: correct that, or send it then"
         ));
     }
     let floor = client.feed_from_earliest().await?.cursor().height;
@@ -54,6 +59,22 @@ pub(super) async fn check(
             time_of(client, None).await?
         )),
     }
+}
+
+/// Whether the ledger's date reaches `date` soon. A file's date rules out older history only if no run is dated before it.
+async fn wait_for_date(client: &Client, date: Timestamp) -> Result<bool, Error> {
+    let mut waited = Duration::ZERO;
+    while let Ok(lead) = Duration::try_from(date.duration_since(time_of(client, None).await?)) {
+        let pause = lead.max(PAUSE_MIN);
+        waited += pause;
+        if waited > WAIT_MAX {
+            return Ok(false);
+        }
+        tokio::time::sleep(pause).await;
+        // This has an idle ledger make a block.
+        client.member(client.identity().member, Freshness::Linearizable).await?;
+    }
+    Ok(true)
 }
 
 /// The date of a block, or of the newest.

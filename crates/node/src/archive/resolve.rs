@@ -36,6 +36,9 @@ const WAITING_BYTES_MAX: usize = 96 << 20;
 const LOADING_BYTES_MAX: usize = 512 << 10;
 /// About what a request takes once it is decoded and answered, besides its text and its links.
 const REQUEST_BYTES: usize = 128;
+/// How often one call has its batch ordered: once, and again for each stage of a returned payment. Each return of a
+/// batch can need that in turn, so the member must send the rest again, within its rates.
+const ORDERINGS_MAX: u8 = 4;
 
 /// A job for the [`Resolver`].
 pub enum ResolveWork {
@@ -295,11 +298,12 @@ impl Pending {
     }
 
     fn reply(self, out: &mut dyn FnMut(Work)) {
-        if self.has_new_evidence {
-            let Unresolved { call, first, weight, interest, .. } = self.unresolved;
+        if self.has_new_evidence && self.unresolved.orderings < ORDERINGS_MAX {
+            let Unresolved { call, first, weight, orderings, interest, .. } = self.unresolved;
             let again = Submission::new(call, &self.batch)
                 .weighted(weight)
                 .after(first.height)
+                .ordered(orderings)
                 .while_wanted(interest);
             out(Work::Replica(Event::Resolved(call)));
             return out(Work::Replica(Event::Submit(again)));

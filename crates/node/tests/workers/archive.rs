@@ -302,6 +302,7 @@ fn repeat(call: u64, heights: impl IntoIterator<Item = u64>) -> (Batch, Unresolv
         first: Place { height: Height(99), index: 4 },
         effects: vec![Effect::Duplicate; batch.requests.len()],
         weight: 1,
+        orderings: 1,
         interest: Default::default(),
     };
     (batch, unresolved)

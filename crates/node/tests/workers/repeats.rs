@@ -54,6 +54,7 @@ fn repeat(call: u64, batch: &Batch) -> Unresolved {
         first: Place { height: Height(BLOCKS), index: 0 },
         effects: vec![Effect::Duplicate; batch.requests.len()],
         weight: 1,
+        orderings: 1,
         interest: Default::default(),
     }
 }

@@ -94,9 +94,9 @@ impl Gateway {
         if let Some(answers) = answers.collect() {
             cx.reply(Reply::Answered(call, answers));
         } else {
-            let Submission { bytes, weight, interest, .. } = batch;
-            let job =
-                Unresolved { call, batch: bytes, first, effects: effects.into(), weight, interest };
+            let Submission { bytes: batch, weight, interest, orderings, .. } = batch;
+            let (effects, orderings) = (effects.into(), orderings + 1);
+            let job = Unresolved { call, batch, first, effects, weight, orderings, interest };
             if self.resolving.is_empty() {
                 self.on_resolving(cx.now);
             }
