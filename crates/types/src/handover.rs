@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kestrel_ed25519::{Rule, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -177,7 +178,11 @@ impl Verifier for ClusterKeys {
 
     fn is_signed(&self, claim: &Claim, signer: ReplicaId, signature: &Signature) -> bool {
         let key = self.roster_of(claim.epoch).and_then(|roster| roster.voting_key(signer));
-        key.is_some_and(|key| key.verify_strict(&claim.message(self.cluster), signature).is_ok())
+        let message = &claim.message(self.cluster);
+        key.is_some_and(|key| {
+            let signed = Signed { key: key.as_bytes(), message, signature };
+            kestrel_ed25519::Verifier::shared().verify(Rule::Strict, &[signed]) == [true]
+        })
     }
 
     fn is_foreign(&self, cluster: ClusterId) -> bool {
