@@ -6,6 +6,7 @@ pub(crate) mod borrowed;
 pub(crate) mod config;
 pub(crate) mod host;
 pub(crate) mod lockout;
+pub(crate) mod prefault;
 pub(crate) mod report;
 pub(crate) mod restored;
 pub(crate) mod sizing;
