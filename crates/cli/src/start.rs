@@ -65,4 +65,6 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
 pub(crate) fn keep_freed_memory() {
     const PURGE_DELAY_MS: c_long = 150_000;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    // Parsing the arguments has already scheduled a purge in four seconds. This does it now instead.
+    mimalloc::collect(true);
 }
