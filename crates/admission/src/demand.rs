@@ -88,6 +88,7 @@ impl Quota {
 pub struct Offer {
     pub(crate) cost: Cost,
     pub(crate) requests: usize,
+    pub(crate) is_signed: bool,
     /// A query serves a read, so a suspended member may send one.
     pub(crate) is_query: bool,
     /// It came outside a stream, and so cannot wait for room.
@@ -103,6 +104,7 @@ impl Offer {
             cost: Cost::of(batch),
             requests: batch.requests.len(),
             is_query: batch.annex.query.is_some(),
+            is_signed: batch.annex.signature.is_some(),
             is_single: true,
             submission,
         }
