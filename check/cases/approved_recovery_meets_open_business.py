@@ -1,4 +1,4 @@
-"""Under the default policy, four disks are lost with an acceptance, a return, a funding and a close that only they held.
+"""Under the default policy, four disks are lost that alone held an acceptance, a return, a funding and a close.
 
 After an approved recovery all that was kept must stand, and all that was lost must take effect once when it is sent
 again. The same must hold in a cluster that is restored from a backup of the recovered one.

@@ -59,10 +59,14 @@ class Desk(Cluster):
         self.start(*ids)
         assert self.ready(*ids)
 
-    def forget_history(self) -> None:
-        """Raises the floor past all that has been sent, once the ledger's own table has forgotten its ids."""
+    def forget_history(self, height: str) -> None:
+        """Raises the floor to this height, once the ledger's own table has forgotten the ids below it."""
         time.sleep(ID_MEMORY_S)
-        self.raise_floor(self.ask("transfer --from 901 --to 902 --amount 1", 9)["height"])
+        self.raise_floor(height)
+
+    def next_height(self) -> str:
+        """Makes a block above all that has been sent."""
+        return self.ask("transfer --from 901 --to 902 --amount 1", 9)["height"]
 
 
 def place(answer: dict[str, Any]) -> str:

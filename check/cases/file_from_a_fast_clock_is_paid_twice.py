@@ -18,7 +18,7 @@ created = f"{datetime.now(UTC) + timedelta(minutes=59):%Y-%m-%dT%H:%M:%SZ}"
 send = f"file send wages.csv --message-id a --created {created} {PATIENT}"
 code, said = desk.attempt(send, 1)
 if code == 0:
-    desk.forget_history()
+    desk.forget_history(desk.next_height())
     desk.attempt(send, 1)
 else:
     assert "future" in said

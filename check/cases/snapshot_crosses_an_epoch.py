@@ -43,8 +43,8 @@ ask("day close 2020-01-01")
 for copy in "ab":
     os.mkdir(copy)
 archiver = f"--key {desk.keys}/archiver.key"
-run(f"archive --once --to a --to b {archiver}")
-run(f"archive --once --to a --to b {archiver} --keep-days 0", exits=1)
+archive = f"archive --once --to a --to b {archiver} --keep-days 0"
+assert "cannot rise" in run(archive, exits=1)
 assert ask(f"receipt {place(first)}", 1)
 run(f"account freeze 101 {archiver}", exits=1)
 run(f"transfer --from 101 --to 201 --amount 1 {archiver}", exits=1)
@@ -52,7 +52,9 @@ run("backup --out monday")
 Path("filler.csv").write_text("from,to,amount,reference\n" + "".join(f"901,902,0.01,{n}\n" for n in range(20_000)))
 for name in "abc":
     run(f"file send filler.csv --message-id {name} {PATIENT}", 9)
-desk.forget_history()
+height = desk.next_height()
+run(archive, exits=1)
+desk.forget_history(height)
 run("backup --after monday --out friday", exits=1)
 ask(f"transfer --from 101 --to 205 --amount 10 --id {(recent := uuid.uuid4())}", 1)
 ask(f"return {recent} --amount 6 --reason FOCR", 2)
@@ -67,7 +69,7 @@ began = time.monotonic()
 desk.stop(2, 3, 4, how=signal.SIGTERM)
 print(f"Three voters stopped within {time.monotonic() - began:.1f} s.")
 for i in 5, 6:
-    print(*(line for line in Path(f"{i}.log").read_text().splitlines() if "snapshot" in line), sep="\n")
+    assert "loaded the fetched snapshot" in Path(f"{i}.log").read_text()
     assert desk.api(i, "/v1/accounts/101")["account"]["held"] == "110"
     assert desk.api(i, f"/v1/receipts/{first['height']}/{first['index']}")["code"] == "too_old"
 
@@ -86,7 +88,7 @@ ask("day settle 2020-01-01 --member 1 --paid 409", exits=3)
 ask("day settle 2020-01-01 --member 1 --paid 408")
 assert [gained(it) for it in (201, 202, 203, 204, 205, 301, 401)] == [400, 5, 70, 40, 4, 50, 3]
 
-run(f"archive --once --to a --to b {archiver}")
+assert "cannot rise" in run(archive, exits=1)
 desk.stop(*desk.running)
 damaged = next(it for it in Path("a").rglob("*") if it.is_file() and "blocks" in it.parts)
 damaged.write_bytes(damaged.read_bytes()[::-1])
