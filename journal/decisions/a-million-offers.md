@@ -17,14 +17,63 @@ Unless it says otherwise, each figure is one run on a shared machine with a load
 
 ## Where it stands
 
-**The target is missed.** Two runs on a 32-core machine, with references, carried 374,000 and 361,000 a second, with a p99 of 16 and 17 s. The 599,000 above had no references, and was not run again. Plain transfers met a million there.
+**The target is missed, and on one machine the processor as a whole binds.** These are single runs of `docs/figures/threads '--offers --reference-bytes 32 --seconds 4 --measure-from 1 --rate N'` on `05f27628`,
+built without link-time optimisation, on a quiet machine of 32 cores with no AVX-512. No answer was wrong or missing.
+
+| Offered | Data on | Carried until the last answer | The best rate | Worst site's p99 |
+|---|---|--:|--:|--:|
+| 500,000 | the disk | 489,000 | 505,000 | 205 ms |
+| 1,000,000, on fresh memory | the disk | 454,000 | 1,140,000 | 6.8 s |
+| 1,000,000 | the disk | 645,000 | 1,076,000 | 4.1 s |
+| 1,000,000, under `perf` | the disk | 555,000 | | 4.7 s |
+| 1,000,000 | tmpfs | 751,000 | 1,015,000 | 3.5 s |
+| The same, without the sparser indexes below | tmpfs | 693,000 | 1,053,000 | 3.8 s |
+
+In the third run, 26 cores were busy, and the threads together waited as long for a core as they ran.
+
+| Cores, summed over the machine | |
+|---|--:|
+| Execution, with decoding and hashing | 6.7 |
+| The benchmark's members, payees and proxy | 5.3 |
+| The gateways' threads for members | 4.5 |
+| Feeds | 2.8 |
+| The history | 2.8 |
+| Consensus, peers, the log and snapshots | 3.4 |
+
+The applying thread ran for 55% of the time and waited 27% for a core, so it would bind next. The worst site was always that of the largest member, which we did not trace.
+Half the load took nearly as many cores, so much of the cost is for each message and block, and not for each operation.
+
+### What was tried on the applying thread
+
+All variants were linked into one program and took turns of 32,000 operations, in blocks of 2,000, with 3 million accounts, 130,000 open offers and three more threads. Each figure is the thread's median in ns an operation, on a busy Zen 5.
+There were two runs. Equal code differed by up to 7%, so only the second row is a sure gain.
+
+| Change | First run | Second | Kept |
+|---|---|---|---|
+| Prefetching the room for events and new rows | 508 → 501 | 652 → 661 | no |
+| **An index of ids is at most half full, and doubles, until it is large** | 501 → 454 | 661 → 595 | yes |
+| Prefetching for 32 requests at a time, in place of 128 | 454 → 454 | 595 → 585 | no |
+| Prefetching the room for the copies that go to the hashers | 454 → 437 | 595 → 570 | yes |
+| [One pass over the requests for all prefetching](../../experiments/fewer-offer-lookups.patch) | 473 → 442 | 560 → 568 | no |
+| Looking up an answer's offer once, in the same patch | 442 → 474 | 568 → 547 | no |
+| Locating all index entries before prefetching any, likewise | 474 → 410 | 547 → 556 | no |
+| Not prefetching old ids that will stay, likewise | 410 → 449 | 556 → 571 | no |
+| Prefetching only into the second level of the cache | 451 → 521 | 589 → 698 | no |
+| Small indexes at most a quarter full | 451 → 441 | 589 → 555 | no |
+| No index by deadline at all, as a bound on what a better one could give | 451 → 396 | 589 → 552 | no |
+
+What is left is flat, and no function takes over a tenth. We had guessed that repeated lookups mattered, and they do not: the time goes to the first touch of about fifteen lines of memory for each operation.
+
+### Earlier runs
+
+Two runs on a 32-core machine, with references, carried 374,000 and 361,000 a second, with a p99 of 16 and 17 s. The 599,000 above had no references, and was not run again. Plain transfers met a million there.
 The thread that applies the rules was busy for 81% of the time, a quarter of that waiting for a core, and the history's writer for 68%. No other thread was near its limit.
 
 The rules cost that thread 1 to 1.5 µs an operation, where the target leaves it about 0.6. They cost most once a backlog has formed: open offers then leave the cache, and their table takes fresh pages. So the rate probably falls once it is exceeded.
 After that run, two causes were removed. A batch of 1,024 was prefetched whole, and did not stay in the cache. And the row that moves into an answered offer's slot was not prefetched at all.
-In one overloaded replica, that took the thread's own code from 1,000 ns in two runs to 810 and 880. Clearing fresh pages took it 150 to 430 more. The whole cluster has not been timed since.
+In one overloaded replica, that took the thread's own code from 1,000 ns in two runs to 810 and 880. Clearing fresh pages took it 150 to 430 more.
 
-The next steps are to find each answer's slot in the stage that decodes, as is done for accounts, and to free a slot without moving a row.
+Still untried are to find each answer's slot in the stage that decodes, as is done for accounts, and to free a slot without moving a row.
 
 ## Bytes
 
@@ -86,6 +135,10 @@ The last filter was overfilled. Some minutes after the budget was spent, every i
 | Ids that rise with time, and each payer's greatest dropped id | It needs nothing from members but UUIDs of version 7. A UETR is of version 4. Not built. |
 
 **Without `since`, the target is not met beyond the budget.** A search of the indexes took 60 µs among 4 million ids and 142 among 45 million, on one thread, and a gateway has 14 µs for an id.
+
+One replica was run past the budget, with `--offers --accounts 100000 --members 100 --rate 9000 --surge 0:6:200000 --set storage.payment_id_filter_mib=1`. Its clients send no `since`.
+It carried 205,000 operations a second with a p99 of 237 ms at worst until the filters were full. Then it fell as low as 86,000, with waits of 3.8 s, and recovered when the surge ended. All 1.3 million answers were right.
+That history was tiny and cached. So at the target, a ledger whose members send no `since` falls to a tenth of its rate or less after 13 minutes. Nothing was built against that.
 
 ## A member's calls
 

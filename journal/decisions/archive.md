@@ -53,8 +53,21 @@ Replica and archiver shared four cores of a machine whose load average was 100, 
 | `archive --once`, three runs | 20.7, 20.5 and 19.5 s | 28 to 29 s | 545 to 562 MB |
 | `audit` of that archive, one span, one run | 20.3 s | 30 s | 1,067 MB |
 
-That is 500,000 transfers a second, at 2.9 µs of CPU each. Fetching and storing add nothing to what an audit takes, so checking and executing bind. A million a second has not been shown.
-Two savings are known and untried. Each block's requests are hashed twice, by the check and by execution. And the state's digest is computed for every block, where `Ledger::redo` would compute one for each run.
+That is 500,000 transfers a second, at 2.9 µs of CPU each. Fetching and storing add nothing to what an audit takes, so checking and executing bind.
+
+[`docs/figures/archive`](../../docs/figures/archive) later gave these, in one run each of `05f27628` on a quiet machine of 32 cores with no AVX-512. Each history had 6 million unsigned operations with references, among 3 million accounts.
+The times include loading the archive's snapshot.
+
+| | Operations a second | CPU for each |
+|---|--:|--:|
+| Transfers | 3,000,000 | 1.7 µs |
+| Offers and acceptances | 1,730,000 | 2.9 µs |
+
+**So it keeps up with a million a second, on two to three cores.** That was over loopback and into a directory. It fetches one page of 2 MiB at a time, so by arithmetic a million operations of offers a second need a replica within about 20 ms. An object store and signatures were not timed.
+
+The executing thread binds. It used to free both decoded copies of each block. Freeing them on other threads took it from 3.3 to 3.7 s of CPU down to 2.4 to 2.7, for 4.4 million operations of offers, in three alternating runs on four busy cores.
+The wall time fell from 4.0 to 4.8 s to 3.5 to 3.6. That includes the [sparser indexes](a-million-offers.md#what-was-tried-on-the-applying-thread), and by the profile the freeing alone was an eighth of the thread.
+Two savings are still untried. Each block's requests are hashed twice, by the check and by execution. And the state's digest is computed for every block, where `Ledger::redo` would compute one for each run.
 
 ## What went wrong on the way
 

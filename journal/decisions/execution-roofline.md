@@ -37,6 +37,7 @@ The ledger has 3 million accounts and 900 members, and the traffic is that of `k
 | Offers and acceptances, with ids and references | 964 |
 
 Undoing 400 blocks of 2,000 took 22, 23 and 27 ms of CPU. A sweep takes 21 ns a row.
+On a quiet machine with no AVX-512, and without link-time optimisation, two runs of `kestrel-lab exec` took 732 and 790 ns a transfer on one thread, and 45 and 44 ms to undo. Both targets are missed there.
 
 `kestrel-lab exec --rivals --threads 4 --block 2000 --requests 150000` gave these in one run, built without link-time optimisation and on cores that other work shared.
 The build with the trees, a moment later, took 3,165 ns of CPU for the first row.

@@ -54,6 +54,10 @@ The only runs of whole clusters on a quiet machine are of `1a75edc2`, without AV
 At 60,000/s, three runs took 2.16 to 2.20 cores on a follower, with a p99 of 149, 150 and 338 ms. One unsigned run took 0.81 cores and 126 ms. So signatures added 1.4 cores where this way of computing gives 0.8.
 Offered 500,000/s, the cluster carried 442,000 on under 3 cores. That commit had neither the doubles nor the later changes to flow control and to the ledger's threads, which we suspect of the rest.
 
+The pieces of a block's signatures were sized for IFMA, so without it one thread verified a whole block of the peak. They are now sized by the engine's cost. We expected 1.5 ms less latency, and **saw none**.
+In one run each of `05f27628` on a quiet machine without IFMA, the p99 was 129.5 ms before and 129.7 after, and the busiest follower took 1.54 cores before and 1.34 after. That fall is not explained, and may be noise.
+Both had near gateways ask for fewer batches. Where the other 4.5 ms of the p99 go is not known, and no cluster has been timed with IFMA on a quiet machine.
+
 ## What was not built
 
 | Option | Why not |

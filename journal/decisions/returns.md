@@ -49,7 +49,7 @@ The outside check found that the second search is not enough. A payment can sett
 
 The stage is unknown, offered or ended, and comes from the tables of offers and ids. A return that is over bound has the effect `HeldBack(stage)`. The gateway searches through that block and writes `Absent(stage)`,
 which counts only while the payment is still at that stage. Settling always changes the stage, even for an offer that has outlived its id, which goes from offered to unknown. A payment cannot be made and forgotten between the two orderings,
-because a batch whose first search is older than the table is over bound. The gateway orders the batch again only when its evidence has changed, so a return takes at most one round for each stage.
+because a batch whose first search is older than the table is over bound. The gateway orders the batch again only when its evidence has changed, and at most four times. At first that had no bound, and a batch of 200 acceptances, each with its return, was ordered 201 times.
 
 Only the gateway sees the stage. Hashes and the API show plain `over_bound`, so nobody learns which of another's ids are in use, and no payment costs more.
 One case remains: an id that is past retention but still in the table, and is forgotten and paid again between the two orderings. The refusal is then true of the payment that the id named when the return was sent.
