@@ -299,8 +299,10 @@ impl MemoryCheck {
         let Some((saved, saved_at)) = &self.saved else { return true };
         let has_changed = |peer| match (saved.least(peer, raw), self.clocks.least(peer, raw)) {
             (Some(old), Some(new)) if old.series == new.series => {
-                old.raw_ms.abs_diff(new.raw_ms) > SAVED_ERROR_MS_MAX
-                    && now - *saved_at >= SAVE_INTERVAL
+                // Once this machine has lost time itself, what was saved would excuse as much in a peer.
+                old.lost_against(new).is_some()
+                    || old.raw_ms.abs_diff(new.raw_ms) > SAVED_ERROR_MS_MAX
+                        && now - *saved_at >= SAVE_INTERVAL
             }
             (old, new) => old != new,
         };
@@ -310,4 +312,22 @@ impl MemoryCheck {
 
 fn size(envelope: &Envelope) -> u64 {
     size_of::<Envelope>() as u64 + envelope.message.payload_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The process starts with a reading from before its own machine lost seven seconds.
+    #[test]
+    fn a_saved_reading_that_is_far_too_low_is_replaced_at_once() {
+        let (peer, at) = (ReplicaId(1), |ms| Clock::at(Duration::from_millis(ms)));
+        for (raw_ms, is_saved) in [(330, false), (7030, true)] {
+            let mut memory = MemoryCheck::new(Clocks::default(), ReplicaSet::first(3));
+            memory.clocks.note(peer, ClockReading { series: 1, raw_ms: 0 }, at(0).raw);
+            assert!(memory.on_heartbeats_sent(at(0)).is_some());
+            memory.clocks.note(peer, ClockReading { series: 1, raw_ms }, at(30).raw);
+            assert_eq!(memory.on_heartbeats_sent(at(30)).is_some(), is_saved);
+        }
+    }
 }
