@@ -3,16 +3,26 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kestrel_client::{Client, Options};
-use kestrel_lab::cluster::{Cluster, Spec, TIMEOUT, raise_open_files_limit, skip_outside_ci};
-use kestrel_types::{AccountId, Amount, MemberId, Operation, Outcome, ReplicaId, Transfer};
+use kestrel_lab::cluster::{
+    Cluster, Spec, TIMEOUT, eventually, raise_open_files_limit, skip_outside_ci,
+};
+use kestrel_types::{
+    AccountId, Amount, Answer, MemberId, Operation, Outcome, ReplicaId, Request, Seq, Transfer,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ID: ReplicaId = ReplicaId(0);
 const MEMBERS: u64 = 10_000;
+
+async fn connections(cluster: &Cluster, id: ReplicaId) -> Result<u64> {
+    let (_, metrics) = cluster.admin_get(id, "/metrics").await?;
+    let open = metrics.lines().find_map(|it| it.strip_prefix("kestrel_client_connections "));
+    Ok(open.expect("the metric exists").parse()?)
+}
 
 async fn all_pay(clients: &[Client]) -> Result<()> {
     let pay = async |client: Client| {
@@ -44,9 +54,44 @@ async fn one_replica_holds_ten_thousand_members_and_has_them_all_back_after_a_re
     cluster.kill(ID);
     cluster.start(ID)?;
     all_pay(&clients).await?;
-    let (_, metrics) = cluster.admin_get(ID, "/metrics").await?;
-    let open = metrics.lines().find_map(|it| it.strip_prefix("kestrel_client_connections "));
-    let open: u64 = open.expect("the metric exists").parse()?;
+    let open = connections(&cluster, ID).await?;
     assert!(open >= MEMBERS, "it holds only {open} connections, so members evict each other");
+    Ok(())
+}
+
+/// Half of them use the client, which dials every replica, and half make one plain call.
+#[tokio::test(flavor = "multi_thread")]
+async fn members_that_connect_anew_for_each_payment_are_all_served_and_leave_nothing_open()
+-> Result<()> {
+    const BANKS: u64 = 500;
+    let accounts = Vec::from_iter((1..=BANKS).map(|member| (member, member, 100)));
+    let cluster = Cluster::launch(Spec::with_accounts(3, &accounts)).await?;
+    let pay = async |nth: u64| {
+        let (member, seq) = (MemberId(nth % BANKS + 1), Seq(nth / BANKS));
+        let transfer =
+            Transfer::new(AccountId(member.0), AccountId(member.0 % BANKS + 1), Amount(1));
+        let operation = Operation::Transfer(transfer);
+        if nth.is_multiple_of(2) {
+            let client = cluster.client_at(
+                0,
+                member,
+                Options { deadline: TIMEOUT, ..Options::default() },
+            )?;
+            assert_eq!(client.submit(1, seq, operation).await?.outcome, Outcome::Settled);
+        } else {
+            let line = cluster.direct(ID, &cluster.key(member)?)?;
+            let answers = line.submit(1, &[Request { seq, operation }]).await?;
+            assert!(matches!(answers[..], [Answer::Final(Outcome::Settled, _)]), "{answers:?}");
+        }
+        anyhow::Ok(())
+    };
+    let began = Instant::now();
+    stream::iter(0..8 * BANKS).map(pay).buffer_unordered(100).try_collect::<()>().await?;
+    println!("all had paid after {:.1?}", began.elapsed());
+    for id in cluster.ids() {
+        let are_closed =
+            || async { connections(&cluster, id).await.ok().filter(|open| *open < 10) };
+        eventually(are_closed).await.expect("the connections end with their clients");
+    }
     Ok(())
 }
