@@ -76,6 +76,11 @@ Python's feed now takes events in columns. They need 68 bytes in place of 111, a
 
 The target is that 10,000 feeds and 500,000 reads a second move the voters' p99 by under 2 ms. On one machine the readers would take the voters' cores, so `kestrel-lab bench --reader-cores` keeps some for the observers and for the clients that read.
 
+**The target has not been timed.** Three runs with 10,000 members on a quiet machine were stopped after 65 s, with no result. They had four load processes, which by arithmetic need about 47 s to connect. The largest run that ended had 2,600 members and feeds, on starved cores.
+
+One machine cannot show it in any case. 10,000 reads a second cost three observers 0.9 of a core, and their clients 0.8. Each read is a gRPC call of its own, and goes to the execution worker and back. At that price, 500,000 need
+45 cores of observers and 40 of clients. A call that reads many accounts would avoid most of that, and was not built.
+
 ## Positions
 
 A close holds at most 100,000 positions, and that was enforced only after the first close. Positions are never removed, so a ledger could lose the ability to close without any error. The genesis and every later account or cap are now checked.
