@@ -7,4 +7,4 @@ In `restored-memory` seed 1005250, a machine that had forgotten its votes with 7
 The peer that confirmed it had been restored itself a little earlier. So the readings of the others' clocks that it had saved were 7 s too low. It took new ones at once, but saved readings at most every 5 s, and its process was killed before that.
 The next process had only the old ones, which excused the second machine's loss.
 
-A reading that is over half a second above the saved one is now saved with the next heartbeat. The test is `a_saved_reading_that_is_far_too_low_is_replaced_at_once`.
+A reading that is over half a second above the saved one is now saved with the next heartbeat. That also ended the failures of seeds 1005215, 1005324 and 1005325. The test is `a_saved_reading_that_is_far_too_low_is_replaced_at_once`.
