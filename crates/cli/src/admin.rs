@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_server::{Config, ObserverReport, Report, Reports};
+use kestrel_server::{Config, ObserverReport, Report, Reports, name_replicas};
 use kestrel_types::{ClusterId, Epoch, ReplicaId};
 use serde::Deserialize;
 
@@ -24,6 +24,9 @@ struct OverviewText {
     cluster: String,
     #[serde(default)]
     epoch: Epoch,
+    /// Whether the replica that was asked has been shut out, so that all the others look dead to it.
+    #[serde(default)]
+    is_dropped: bool,
     /// Absent from release 0.1.0, whose ids count from zero.
     voters: Option<Vec<ReplicaId>>,
     /// One for each voter; `None` for a replica that the one asked cannot reach.
@@ -55,7 +58,7 @@ impl Port {
             let request = agent(Duration::from_secs(2)).get(format!("http://{address}/status"));
             anyhow::Ok(serde_json::from_reader(request.call()?.into_body().into_reader())?)
         };
-        let OverviewText { cluster, epoch, voters, reports, observers } =
+        let OverviewText { cluster, epoch, is_dropped, voters, reports, observers } =
             ask().with_context(|| format!("no replica answers at {address}"))?;
         let voters = voters.unwrap_or_else(|| (0..u8::MAX).map(ReplicaId).collect());
         let reports = Vec::from_iter(voters.into_iter().zip(reports)).try_into()?;
@@ -65,6 +68,12 @@ impl Port {
             is_ours,
             "the replica at {address} is of another cluster, {:.12}",
             overview.cluster
+        );
+        ensure!(
+            !is_dropped,
+            "the replica at {address} has been dropped from the cluster, and can tell nothing of it. \
+             Stop it, and ask one of {}",
+            name_replicas(&Vec::from_iter(overview.reports.ids().iter()))
         );
         Ok(overview)
     }

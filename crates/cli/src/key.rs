@@ -1,14 +1,14 @@
 //! `kestrel key`: makes and shows a key on the machine that holds it, with no connection.
 
 use std::{
-    fmt,
+    fmt, fs,
     io::Write,
     path::{Path, PathBuf},
     process::ExitCode,
     str::FromStr,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kestrel_server::sync_parent;
 use kestrel_types::{
@@ -33,13 +33,13 @@ pub(crate) enum Command {
         out: PathBuf,
     },
     /// Make the key with which a replica on this machine will vote, and print its public half for
-    /// `kestrel init --replica-keys`.
+    /// `kestrel init --replica-keys` or `kestrel roster admit`.
     NewReplica {
         /// The file to create. It goes into the replica's directory as signing.key.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
-    /// Print a key's id, its public half and its registration.
+    /// Print a key's id, its public half and its registration. A replica's key has only the public half.
     Show { file: PathBuf },
     /// Print the bearer key that goes with a signing key. With that, `curl` can read and cannot pay.
     Bearer { file: PathBuf },
@@ -64,10 +64,12 @@ pub(crate) fn run(command: &Command, json: bool) -> Result<ExitCode> {
             let key = SigningKey::from_bytes(&rand::random());
             write_new(out, &hex::encode(key.as_bytes()))
                 .with_context(|| format!("cannot write {}", out.display()))?;
-            let public_key = hex::encode(key.verifying_key());
-            return show(json, &json!({ "public_key": public_key }), public_key);
+            return show_replica_key(&key, json);
         }
-        Command::Show { file } => read_key(file)?,
+        Command::Show { file } => match read_replica_key(file) {
+            Ok(key) => return show_replica_key(&key, json),
+            Err(_) => read_key(file)?,
+        },
         Command::Bearer { file } => {
             let bearer = read_key(file)?.reveal();
             return show(json, &json!({ "bearer": bearer }), bearer);
@@ -88,6 +90,16 @@ pub(crate) fn run(command: &Command, json: bool) -> Result<ExitCode> {
     show(json, &summary, text)
 }
 
+fn show_replica_key(key: &SigningKey, json: bool) -> Result<ExitCode> {
+    let public_key = hex::encode(key.verifying_key());
+    show(json, &json!({ "public_key": public_key }), public_key)
+}
+
+pub(crate) fn read_replica_key(path: &Path) -> Result<SigningKey> {
+    let seed = hex::FromHex::from_hex(fs::read_to_string(path)?.trim()).ok();
+    Ok(SigningKey::from_bytes(&seed.with_context(|| format!("{} holds no key", path.display()))?))
+}
+
 /// A random signing key, or else a random bearer key.
 pub(crate) fn new_key(identity: Identity, signs: bool) -> MemberKey {
     match signs {
@@ -102,6 +114,7 @@ pub(crate) fn write_key(path: &Path, key: &MemberKey) -> Result<()> {
 
 /// The file appears whole or not at all, and never replaces another command's.
 fn write_new(path: &Path, secret: &str) -> Result<()> {
+    ensure!(!path.exists(), "it exists, and a key is never replaced: name a new file");
     path.parent().map_or(Ok(()), create_private_dir)?;
     let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
     writeln!(draft, "{secret}")?;

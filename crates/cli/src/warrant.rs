@@ -28,7 +28,7 @@ pub(crate) struct WarrantOptions {
     valid_hours: u16,
     /// The order that the approvers have signed.
     #[arg(long, value_name = "FILE")]
-    order: Option<PathBuf>,
+    pub(crate) order: Option<PathBuf>,
 }
 
 impl WarrantOptions {

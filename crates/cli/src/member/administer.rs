@@ -49,7 +49,7 @@ enum AccountCommand {
     Issue {
         account: AccountId,
         /// In minor units, such as cents.
-        #[arg(long)]
+        #[arg(long, value_parser = super::pay::parse_amount)]
         amount: Amount,
         /// A reference for the statement, such as that of the central bank's credit. The account is funded
         /// only once under it while the ledger retains that funding, unless you give an --id.
@@ -60,7 +60,7 @@ enum AccountCommand {
     Overdraft {
         account: AccountId,
         /// How far, in minor units.
-        #[arg(long)]
+        #[arg(long, value_parser = super::pay::parse_amount)]
         limit: Amount,
     },
     /// Stop an account from paying or being paid.
@@ -144,7 +144,7 @@ enum MemberCommand {
     Cap {
         member: MemberId,
         /// The bound, in minor units.
-        #[arg(long, required_unless_present = "lift")]
+        #[arg(long, required_unless_present = "lift", value_parser = super::pay::parse_amount)]
         limit: Option<Amount>,
         /// Remove the bound.
         #[arg(long, conflicts_with = "limit")]

@@ -9,6 +9,7 @@ use kestrel_types::{Height, MemberId, Outcome, Refusal};
 use serde_json::json;
 
 use super::session::{Connection, Session};
+use crate::output::digits;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -52,12 +53,16 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             );
             raise(&session, to).await?;
             session.show(
-                &json!({ "floor": to }),
+                &json!({ "floor": digits(to) }),
                 format!("the replicas now retain the blocks from {to} on"),
             )
         }
         Command::Raise { .. } | Command::Show => session.show(
-            &json!({ "floor": floor, "newest": newest, "history_bytes": history_bytes }),
+            &json!({
+                "floor": digits(floor),
+                "newest": digits(newest),
+                "history_bytes": digits(history_bytes),
+            }),
             format!(
                 "the replicas retain the blocks {floor} to {newest}, in {} MiB",
                 history_bytes.div_ceil(1 << 20)

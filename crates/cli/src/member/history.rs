@@ -24,7 +24,10 @@ fn cursor(text: &str) -> Result<Cursor> {
 }
 
 pub(crate) fn parse_time(text: &str) -> Result<Timestamp> {
-    Ok(Timestamp(text.parse::<jiff::Timestamp>()?.as_microsecond().try_into()?))
+    let time =
+        text.parse::<jiff::Timestamp>().ok().and_then(|it| it.as_microsecond().try_into().ok());
+    time.map(Timestamp)
+        .context("a time is from 1970 on, and has its zone, such as 2027-01-31T00:00:00Z")
 }
 
 #[derive(clap::Args)]

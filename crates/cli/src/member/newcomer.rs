@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_api::handover;
 use kestrel_client::Profile;
-use kestrel_server::{Config, HANDOVERS_FILE, write_secret};
+use kestrel_server::{Config, HANDOVERS_FILE, read_approvers, write_approvers, write_secret};
 use kestrel_types::{
     PublicKey, REPLICA_IDS, REPLICAS_MAX, ReplicaId, ReplicaRole, Roster, RosterEntry, SigningKey,
     VerifyingKey,
@@ -18,6 +18,7 @@ use super::roster_order::{KEY_FILE, list_in};
 use crate::{
     certificate::{self, CERTIFICATE_DAYS},
     init::{self, Site},
+    key::read_replica_key,
     layout::{Layout, create_private_dir},
 };
 
@@ -77,6 +78,9 @@ impl Newcomer {
         certificate::renew(layout, &profile, id, &[], CERTIFICATE_DAYS)?;
         fs::write(home.join("ca.pem"), &profile.ca_certificate)?;
         handover::save(&home.join(HANDOVERS_FILE), &profile.handovers)?;
+        // A machine that is rebuilt from this directory after a lost majority cannot learn them from the ledger.
+        let approvers = read_approvers(&model.home)?;
+        write_approvers(&home, approvers.as_ref())?;
         init::share_genesis(&model.genesis, &home)
             .with_context(|| format!("cannot copy {}", model.genesis.display()))?;
         let settings = init::settings(id, &profile, &site, model.peers);
@@ -109,6 +113,12 @@ impl Newcomer {
         let keys = profile.keys();
         if let Some(id) = roster.replicas.ids().iter().find(is_here) {
             let has_voted = roster.key(id).is_some_and(|key| keys.has_voted(id, key));
+            let is_same =
+                self.replica_key.is_some_and(|it| it.checked().as_ref() == roster.key(id));
+            ensure!(
+                !(has_voted && is_same),
+                "that machine is replica {id}, and has been made a voter already"
+            );
             ensure!(!has_voted, "replica {id} has that address: choose another port");
             return Ok(id);
         }
@@ -164,8 +174,5 @@ fn keep_key(path: &Path) -> Result<SigningKey> {
     if !path.exists() {
         write_secret(path, &(hex::encode(rand::random::<[u8; 32]>()) + "\n"))?;
     }
-    let seed = hex::FromHex::from_hex(fs::read_to_string(path)?.trim());
-    Ok(SigningKey::from_bytes(
-        &seed.ok().with_context(|| format!("{} holds no key", path.display()))?,
-    ))
+    read_replica_key(path)
 }

@@ -17,6 +17,10 @@ use super::{
     session::{Connection, FIRST_MEMBER, Session},
 };
 
+pub(super) fn parse_amount(text: &str) -> Result<Amount, &'static str> {
+    text.parse().or(Err("an amount is a whole number of minor units, so 25.00 euros is 2500"))
+}
+
 #[derive(clap::Args)]
 pub(super) struct Payment {
     /// The paying account.
@@ -26,7 +30,7 @@ pub(super) struct Payment {
     #[arg(long, value_name = "ACCOUNT")]
     to: AccountId,
     /// In minor units, such as cents.
-    #[arg(long)]
+    #[arg(long, value_parser = parse_amount)]
     amount: Amount,
     /// Your own reference, such as a UETR.
     #[arg(long, value_name = "TEXT")]
@@ -105,7 +109,7 @@ enum HoldCommand {
         /// The hold.
         id: HoldId,
         /// How much to pay [default: all of it]
-        #[arg(long)]
+        #[arg(long, value_parser = parse_amount)]
         amount: Option<Amount>,
         /// Your own reference for the payment, or "" for none [default: the hold's]
         #[arg(long, value_name = "TEXT")]

@@ -5,7 +5,7 @@ use kestrel_types::{
     Admin, Amount, Credential, Epoch, Identity, MemberId, Policy, Role, Roster, RosterEntry,
 };
 
-/// One sentence on what a command does.
+/// What a command does.
 pub(super) fn command(admin: &Admin) -> String {
     if let Some((identity, credential)) = admin.added_key() {
         return added_key(identity, credential);
@@ -65,7 +65,10 @@ fn roster(roster: &Roster) -> String {
                 true => "where the settings and the profile say".into(),
                 false => format!("at {peer_address:?} and {client_address:?}"),
             };
-            format!(" {role:?} {id} has the key {}, and is {place}.", hex::encode(key.to_bytes()))
+            format!(
+                "\n    {role:?} {id} has the key {}, and is {place}.",
+                hex::encode(key.to_bytes())
+            )
         });
     let powers = match Vec::from_iter(roster.voters().iter()) {
         voters if voters.is_empty() => "These observers".into(),
@@ -77,8 +80,8 @@ fn roster(roster: &Roster) -> String {
         ),
     };
     format!(
-        "Replace the roster with the hash {previous}, in epoch {epoch}. {powers}, and no others, can \
-         READ THE WHOLE LEDGER.{}",
+        "Put this roster of epoch {epoch} in place of the one whose hash is {previous}.\n  \
+         {powers}, and no others, can READ THE WHOLE LEDGER.{}",
         String::from_iter(entries)
     )
 }

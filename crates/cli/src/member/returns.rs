@@ -19,7 +19,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "CODE")]
     reason: Reason,
     /// In minor units, such as cents [default: the whole payment]
-    #[arg(long)]
+    #[arg(long, value_parser = super::pay::parse_amount)]
     amount: Option<Amount>,
     /// Your own reference for the return.
     #[arg(long, value_name = "TEXT")]

@@ -5,7 +5,6 @@ use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, str::FromStr,
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use futures_util::future::join_all;
-use kestrel_api::{json::encode, pb};
 use kestrel_client::Profile;
 use kestrel_server::name_replicas;
 use kestrel_types::{
@@ -19,6 +18,7 @@ use super::{
     roster_order::{Current, RosterOptions, Wanted, entry_json, fetch},
     session::Session,
 };
+use crate::output::digits;
 
 const TIMEOUT_S: u32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -160,8 +160,10 @@ async fn show(current: &Current) -> Result<ExitCode> {
         };
         let next_key = ready.get(id).filter(|it| *it != key).map(|it| hex::encode(it.to_bytes()));
         let (mut entry, is_ready) = (entry_json(&roster, id), ready.get(id).is_some());
-        (entry["role"], entry["ready"], entry["next_key"]) =
-            (json!(role), json!(is_ready), json!(next_key));
+        (entry["role"], entry["ready"]) = (json!(role), json!(is_ready));
+        if let Some(key) = &next_key {
+            entry["next_key"] = json!(key);
+        }
         entries.push(entry);
         let (key, ready) = (hex::encode(key.to_bytes()), if is_ready { "yes" } else { "no" });
         text += &format!(
@@ -171,8 +173,9 @@ async fn show(current: &Current) -> Result<ExitCode> {
         );
         text.extend(next_key.map(|key| format!(", and offers the key {key}")));
     }
-    let mut json = encode(&pb::Roster::from(&roster));
-    json["replicas"] = entries.into();
+    // This roster is drafted as a successor, so its `previous` is the hash of the one in force.
+    let (epoch, hash) = (digits(roster.epoch.0), roster.previous.to_string());
+    let json = json!({ "epoch": epoch, "hash": hash, "replicas": entries });
     current.session.show(&json, text)
 }
 

@@ -85,7 +85,7 @@ impl RosterOptions {
             Some(submitted) => submitted.report(session, &[subject, ("next", next)]),
             None => session.show(
                 &json!({ name: whom, "next": next }),
-                format!("the roster needed no change for {name} {whom}: {next}"),
+                format!("The ledger has this roster already, and the profile is up to date.\n  {name}: {whom}\n  next: {next}"),
             ),
         }
     }

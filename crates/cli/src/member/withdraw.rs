@@ -16,7 +16,7 @@ pub(crate) struct Args {
     /// Your account.
     account: AccountId,
     /// In minor units, such as cents.
-    #[arg(long)]
+    #[arg(long, value_parser = super::pay::parse_amount)]
     amount: Amount,
     /// Your own reference, which the operator is shown. The account is debited only once under it while the
     /// ledger retains that withdrawal, unless you give an --id. It is required, unless you give that or a number.

@@ -91,6 +91,21 @@ pub(crate) struct Args {
     warrant: WarrantOptions,
 }
 
+impl Args {
+    /// The options that the next `recover` or `open` must repeat.
+    fn credentials(&self) -> String {
+        let options = [
+            ("dir", Some(&self.dir)),
+            ("key", self.key.as_ref()),
+            ("order", self.warrant.order.as_ref()),
+        ];
+        let given = options
+            .into_iter()
+            .filter_map(|(name, path)| Some(format!("--{name} {}", path?.display())));
+        Vec::from_iter(given).join(" ")
+    }
+}
+
 pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
     if let Some(proposed) =
@@ -121,7 +136,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         (summary["observers"], elsewhere) = (observed.json(), observed.advice(&disks));
     }
     let mut text = match plan.map_err(|error| anyhow!("{error}{elsewhere}"))? {
-        Plan::Nothing => nothing_to_recover(&replicas, &disks, &layout)?,
+        Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
         Plan::Branch { best, mut timeline } => {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
             let uncertified = replicas.uncertified(&disks, best, &args.revoked).await?;
@@ -163,7 +178,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                     }
                     text
                 }
-                Entry::Needless(disks) => nothing_to_recover(&replicas, &disks, &layout)?,
+                Entry::Needless(disks) => nothing_to_recover(&replicas, &disks, &args)?,
             }
         }
     };
@@ -212,15 +227,16 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
 }
 
 /// An earlier run may have been interrupted, and its recovery have ended without it.
-fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], layout: &Layout) -> Result<String> {
+fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], args: &Args) -> Result<String> {
+    let layout = &Layout(args.dir.clone());
     let serving = disks.iter().find(|disk| disk.is_serving).map(|disk| &disk.timeline);
     let is_news = serving.map_or(Ok(false), |it| replicas.note_timeline(layout, it))?;
     Ok(format!(
         "A majority of the disks are sound, so there is nothing to recover. If transfers do not \
          settle, `kestrel status` says why. If this run or an earlier one has closed the replicas, \
          make again each revocation, freeze, suspension and retirement that is lost, and then let \
-         the members in, with `kestrel open --dir {}`.{}",
-        layout.0.display(),
+         the members in, with `kestrel open {}`.{}",
+        args.credentials(),
         if is_news { NEW_PROFILE } else { "" }
     ))
 }

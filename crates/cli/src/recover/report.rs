@@ -57,17 +57,17 @@ pub(super) fn proposal(
          a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
          Otherwise run this. It keeps the members out until you have made again each revocation, \
          freeze, suspension and retirement that is lost:\n\n    \
-         kestrel recover --dir {}{options} --continue-from {height}",
-        args.dir.display()
+         kestrel recover {}{options} --continue-from {height}",
+        args.credentials()
     )
 }
 
 pub(super) fn aftermath(height: Height, args: &Args) -> String {
-    let dir = args.dir.display();
+    let credentials = args.credentials();
     format!(
         "The cluster serves again, but only the operator. It has kept all up to height {height}. \
          First do again whatever you did after that: revoke, freeze, suspend and retire. Then let \
-         the members in, with `kestrel open --dir {dir}`. Tell every member that height. \
+         the members in, with `kestrel open {credentials}`. Tell every member that height. \
          Every answer above it is void, and some of those requests may now have another outcome. So a \
          member must first look up each of them, also those that were refused or retired. It then \
          sends again, under the same number, each payment that has not settled under any. If it had \

@@ -241,7 +241,7 @@ async fn the_operator_names_a_floor_by_hand_only_with_a_confirmation() -> Result
     for (words, expected) in
         [("show", 1), ("raise --to 3 --yes", 3), ("raise --to 2 --yes", 3), ("show", 3)]
     {
-        assert_eq!(floor(words)?["floor"], expected, "{words}");
+        assert_eq!(floor(words)?["floor"], expected.to_string(), "{words}");
     }
     Ok(())
 }

@@ -75,6 +75,45 @@ async fn three_dead_voters_and_then_all_seven_are_replaced_under_load() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_dropped_voter_that_comes_back_does_not_call_the_cluster_stalled() -> Result<()> {
+    let mut cluster = launch(3).await?;
+    cluster.kill(ReplicaId(0));
+    let newcomer = add(&mut cluster, 1).await?;
+    sh(&cluster.dir(), "cp -p replica-0/signing.key old.key")?;
+    change(&cluster, &format!("--promote {newcomer} --drop 0")).await?;
+    sh(&cluster.dir(), "mv old.key replica-0/signing.key")?;
+    cluster.start(ReplicaId(0))?;
+    let said = eventually(|| async {
+        let said = text(&kestrel(&cluster.dir(), "status --config replica-0/replica.toml").ok()?);
+        said.contains("has been dropped").then_some(said)
+    });
+    assert!(said.await.expect("it learns of the change").contains("replicas 1, 2 and 7"));
+    status_says(&cluster, "is healthy").await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_machines_directory_knows_the_approvers_and_names_the_key_that_it_needs() -> Result<()>
+{
+    let policy = Policy { requires_signatures: true, approvals: 2 };
+    let cluster = Cluster::launch(Spec { policy, ..spec(1) }).await?;
+    let (dir, key) = (cluster.dir(), new_key(&cluster, "own.key")?);
+    let says = |command: &str, words: &str| {
+        let said = text(&kestrel(&dir, command).unwrap());
+        assert!(said.contains(words), "{command}: {said}");
+    };
+    says("key new-replica --out own.key", "a key is never replaced");
+    assert_eq!(kestrel_json(&dir, "key show own.key")?["public_key"], key);
+
+    run(&cluster, &format!("roster admit 127.0.0.1={key} --propose order.json"))?;
+    sh(&dir, "cmp replica-0/approvers.toml replica-7/approvers.toml")?;
+    says("start --config replica-7/replica.toml", "`kestrel key new-replica` made");
+    new_key(&cluster, "replica-7/signing.key")?;
+    says("start --config replica-7/replica.toml", "with which replica 7 was admitted");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_grows_from_three_to_seven_and_shrinks_again_under_load() -> Result<()> {
     let mut cluster = Cluster::launch(Spec { is_unlimited: true, ..spec(3) }).await?;
     let load = Load::start(&cluster).await?;

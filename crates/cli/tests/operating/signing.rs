@@ -362,10 +362,14 @@ async fn a_recovery_takes_the_present_approvers_order_and_no_replicas_key() -> R
 
     let shown = kestrel(&dir, "recover --dir desk --order recover.json --json")?;
     let height = &serde_json::from_slice::<Value>(&shown.stdout)?["continue_from"];
-    kestrel_json(
-        &dir,
-        &format!("recover --dir desk --order recover.json --continue-from {height}"),
-    )?;
+    let recover = "recover --dir desk --key keys/operator.key --order recover.json";
+    let advised = format!("{recover} --continue-from {height}");
+    says(recover, &format!("kestrel {advised}"));
+    kestrel_json(&dir, &advised)?;
+    says(
+        "recover --dir desk --order recover.json",
+        "`kestrel open --dir desk --order recover.json`",
+    );
     kestrel_json(&dir, "open --dir desk --order recover.json")?;
     sh(&dir, "cp desk/cluster.toml .")?;
     run(&cluster, PAY)?;
@@ -425,7 +429,7 @@ async fn an_observer_is_admitted_and_shut_out_only_by_an_approved_order() -> Res
         assert_fails(&cluster, command, "takes 2 approvals");
         order(&cluster, command)?;
         let shown = text(&kestrel(&cluster.dir(), "order show order.json")?);
-        assert_eq!(shown.contains("READ THE WHOLE LEDGER. Observer 7 has"), adds, "{shown}");
+        assert_eq!(shown.contains("READ THE WHOLE LEDGER.\n    Observer 7 has"), adds, "{shown}");
         assert_eq!(is_listed()?, !adds);
         run(&cluster, command)?;
         assert_eq!(is_listed()?, adds);

@@ -369,6 +369,7 @@ async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
         "replica": admin.status(),
         "counters": admin.dispatcher.metrics.counters(),
         "epoch": admin.gateway.keys().epoch(),
+        "is_dropped": admin.gateway.identity().is_dropped(),
         "voters": Vec::from_iter(reports.ids().iter()),
         "reports": Vec::from_iter(reports.values()),
         "observers": admin.dispatcher.peers.observer_reports(),

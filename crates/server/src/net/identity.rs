@@ -70,6 +70,11 @@ impl Identity {
             && self.secrets.iter().any(|it| keys.has_voted(self.id, it.as_ref()))
     }
 
+    /// Whether this replica has voted, and the newest roster that it knows of leaves it out.
+    pub(crate) fn is_dropped(&self) -> bool {
+        self.is_released() && !self.membership().released.contains(self.id)
+    }
+
     /// Takes the roster of the final state.
     pub(crate) fn set_roster(&self, roster: Arc<Roster>) {
         self.change(|known| {

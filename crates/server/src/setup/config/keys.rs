@@ -48,6 +48,16 @@ impl Config {
         if secrets.find(self.keys().roster().key(self.id)).is_none()
             && !secrets.iter().any(|it| keys.has_voted(self.id, it.as_ref()))
         {
+            if self.observer.is_some() {
+                let problem =
+                    format!("it is not the key with which replica {} was admitted", self.id);
+                let remedy = format!(
+                    "use the one for which `kestrel key show` prints `observer.public_key`, or else the \
+                     directory that was written for this machine. If the key has been rotated, copy \
+                     the file `{HANDOVERS_FILE}` from beside another replica's settings"
+                );
+                return Err(ConfigError::new("signing_key", problem, remedy));
+            }
             let problem = format!("it is not the key that public_keys lists for {}", self.id);
             let remedy = format!(
                 "use the one that `kestrel init` wrote in replica-{}. If the key has been rotated, \

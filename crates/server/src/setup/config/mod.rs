@@ -63,7 +63,7 @@ pub struct Config {
     pub(crate) vmclock: Option<PathBuf>,
     /// The directory of the file itself.
     #[serde(skip)]
-    pub(crate) home: PathBuf,
+    pub home: PathBuf,
     observer: Option<ObserverSettings>,
     /// Where it listens.
     pub listen: Listen,
@@ -403,7 +403,13 @@ impl Config {
 fn read(key: &str, path: &Path) -> Result<String, ConfigError> {
     fs::read_to_string(path).map_err(|error| {
         let problem = format!("cannot read {}: {error}", path.display());
-        ConfigError::new(key, problem, "name a file that `kestrel init` wrote")
+        let remedy = match key {
+            "signing_key" => {
+                "put there the key that `kestrel init` or `kestrel key new-replica` made"
+            }
+            _ => "name a file that `kestrel init` wrote",
+        };
+        ConfigError::new(key, problem, remedy)
     })
 }
 
