@@ -80,7 +80,7 @@ pub(crate) struct Sites {
     ports: Vec<u16>,
     /// Have the replicas require a client certificate of each member, and write one for each.
     #[arg(long)]
-    member_certificates: bool,
+    pub(crate) member_certificates: bool,
 }
 
 /// Where one replica will run.

@@ -8,7 +8,7 @@ mod supervisor;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kestrel_client::Profile;
 use kestrel_server::{Config, Diagnosis, DirectoryLock, Report};
 use kestrel_types::{MemberId, ReplicaId};
@@ -78,6 +78,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         layout.configs().take(founders).map(|path| Config::load(&path, &[])).collect();
     let configs = configs?;
     configs.iter().try_for_each(crate::old_files::refuse_old_files)?;
+    ensure_as_asked(&args, &layout, &configs)?;
     let mut network = Network::new(&configs, args.wan)?;
 
     let mut supervisor = Supervisor::default();
@@ -112,6 +113,24 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     configs.iter().for_each(|config| drop(std::fs::remove_dir_all(config.witness_dir())));
     eprintln!("\nStopped. The ledger is kept in {}.", layout.0.display());
     Ok(ExitCode::SUCCESS)
+}
+
+/// Somebody who tests signatures or certificates must not be given a cluster that does without them.
+fn ensure_as_asked(args: &Args, layout: &Layout, configs: &[Config]) -> Result<()> {
+    let made_without = |flag: &str| {
+        let dir = layout.0.display();
+        format!(
+            "the cluster in {dir} was made without {flag}: delete that directory, or name another with --dir"
+        )
+    };
+    let signs = || read_key(&layout.key(MemberId::OPERATOR)).map(|key| key.signer.is_some());
+    ensure!(!args.signed || signs()?, made_without("--signed"));
+    let requires_certificates = configs.iter().any(|it| it.tls.require_member_certificates);
+    ensure!(
+        !args.sites.member_certificates || requires_certificates,
+        made_without("--member-certificates")
+    );
+    Ok(())
 }
 
 /// Returns the leader.
@@ -172,7 +191,7 @@ impl Welcome<'_> {
              {program} balance 101\n    \
              {program} feed --as 2\n    \
              {program} status{status_dir}\n    \
-             sed 's/^/Authorization: Bearer /' {key} |\n        \
+             {program} key bearer {key} | sed 's/^/Authorization: Bearer /' |\n        \
              curl --cacert {dir}/authority/ca.pem -H @- https://{gateway}/v1/accounts/101\n\n\
              Kill any replica, and it is started again a little later. Their processes are \
              {pids:?}:\n\n    kill -9 {leader_pid}\n\n\

@@ -63,11 +63,11 @@ pub(super) fn proposal(
 }
 
 pub(super) fn aftermath(height: Height, args: &Args) -> String {
-    let credentials = args.credentials();
+    let options = args.for_opening();
     format!(
         "The cluster serves again, but only the operator. It has kept all up to height {height}. \
          First do again whatever you did after that: revoke, freeze, suspend and retire. Then let \
-         the members in, with `kestrel open {credentials}`. Tell every member that height. \
+         the members in, with `kestrel open {options}`. Tell every member that height. \
          Every answer above it is void, and some of those requests may now have another outcome. So a \
          member must first look up each of them, also those that were refused or retired. It then \
          sends again, under the same number, each payment that has not settled under any. If it had \

@@ -91,3 +91,13 @@ async fn a_ctrl_c_while_dev_makes_its_directory_leaves_one_that_it_takes() -> Re
     assert!(second.wait().await?.success());
     Ok(())
 }
+
+#[test]
+fn dev_does_not_pass_off_a_plain_cluster_as_one_with_signatures_or_certificates() -> Result<()> {
+    let cluster = Cluster::init(spec(1))?;
+    for flag in ["--signed", "--member-certificates"] {
+        let said = text(&kestrel(&cluster.dir(), &format!("dev --dir . {flag}"))?);
+        assert!(said.contains(&format!("was made without {flag}")), "{said}");
+    }
+    Ok(())
+}
