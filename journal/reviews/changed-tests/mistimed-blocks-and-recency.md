@@ -1,6 +1,6 @@
 # The simulator's operator corrects the clocks, and its check of recency is exact
 
-**Status:** not yet checked by a second reader.
+**Status:** checked by a second reader, from the diff.
 
 **Summary:** The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
 
@@ -31,3 +31,10 @@ It must now also hold all that was final at any voter before that very moment, u
 
 - Seed 1005014 restored a process that was shutting down, and never ended it. It now ends a second later, as after any other drain.
 - The plot that no peer can notice is meant for a follower. In seed 1005107 that follower won an election in the 12 ms that it lost, and won the same term again. That is within the stated limit, and the plot is now called off in that case, as it was for a replica that led already.
+
+## A second reader's verdict
+
+The check of recency is stricter, since nothing is told before it is final at some replica.
+
+**The operator makes the demand for progress weaker,** but only in the stall that exception E28 names. Its three conditions are as stated, and safety is judged as before. Another cause of a stall would be excused
+only if it met all three and ended when the clocks were set. Before, that seed was expected to fail, and now no seed may.

@@ -18,3 +18,7 @@ The table in `docs/returns.md` said only "did not settle", with no moment, and n
 No limit, timing, workload or seed changed. `check/tests/test_returns.py` shows that the refusal still breaks the rule if the payment is in the block of the first ordering or an earlier one, or if that return was never over bound.
 
 Execution could not close this window without a record of each recently settled payment, accepted offers included. [The decision](../../decisions/returns.md) says why it does not ask the table of ids.
+
+## A second reader's verdict
+
+The excuse is gone from the model, and the log that it excused must now be rejected. So the check is as strict as at first.
