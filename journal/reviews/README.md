@@ -10,6 +10,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [The checks of the promises, up to release 0.1.0](earlier-checks-of-the-promises.md). The runs and the verdicts of each check from 34ee6a8 to fb52435d, with the promises as they were worded then.
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
 - [Review: payment files, live feeds and the filters of payment ids](files-feeds-and-id-filters.md).
+- [Following the manual from a fresh clone](following-the-manual.md). The guides and the runbook for a lost site work, and no slip lost or doubled money. Copied `curl` lines could give a signing key away, and three pieces of advice in an emergency were wrong. All are fixed.
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
 - [A review of observers and the data path](observers-and-the-data-path.md). Three defects were fixed: no observer could start in a restored cluster, one went on trusting a removed source, and one message could take about a hundred megabytes.
