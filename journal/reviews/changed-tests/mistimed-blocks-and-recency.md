@@ -1,6 +1,6 @@
 # The simulator's operator corrects the clocks, and its check of recency is exact
 
-**Status:** not yet checked by a second reader.
+**Status:** checked by a second reader, from the diff.
 
 **Summary:** The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
 
@@ -34,3 +34,10 @@ It must now also hold all that was final at any voter before that very moment, u
 - A restore is called off if a peer has rebooted since the snapshot. In seed 1005552 a peer could write nothing beside its boot marker, and so restarted with no reading of any clock. That now counts as a reboot.
 
 Seed 1005770 still failed when this was written, by the older check of recency too. Its machine lost 15 ms and a block that it had signed, and no peer could tell. About one such seed in 800 meets that stated limit.
+
+## A second reader's verdict
+
+The check of recency is stricter, since nothing is told before it is final at some replica.
+
+**The operator makes the demand for progress weaker,** but only in the stall that exception E28 names. Its three conditions are as stated, and safety is judged as before. Another cause of a stall would be excused
+only if it met all three and ended when the clocks were set. Before, that seed was expected to fail, and now no seed may.
