@@ -36,7 +36,8 @@ async function main(): Promise<void> {
   for await (const line of createInterface({ input: process.stdin })) {
     console.log(JSON.stringify(await answer(JSON.parse(line))));
   }
-  process.exit();
+  // The open connection would keep it running, but an exit at once would lose what a full pipe has not taken.
+  process.stdout.write("", () => process.exit());
 }
 
 main();

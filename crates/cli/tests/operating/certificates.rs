@@ -55,7 +55,7 @@ async fn once_certificates_are_required_a_key_works_only_with_its_members_own() 
     }
 
     let balance = format!("balance {PAYEE} --profile cluster.toml --deadline-ms 120000");
-    assert_eq!(kestrel_json(&cluster.dir(), &balance)?["balance"], 2);
+    assert_eq!(kestrel_json(&cluster.dir(), &balance)?["account"]["balance"], "2");
     let borrowed = format!("{balance} --certificate keys/member-1.pem");
     assert!(text(&kestrel(&cluster.dir(), &borrowed)?).contains("not that of member 0"));
     Ok(())
