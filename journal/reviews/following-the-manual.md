@@ -21,12 +21,12 @@ The binaries were of the test profile, so `cargo install` was not run.
 | 10 | The architecture had `decide` set files aside, though it writes nothing, and did not say what calls a transfer's steps. | It names `boot`, the round and the dispatcher. |
 | 11 | The changelog spread its upgrade steps over twenty sections, and missed new fields of the Rust client. | They are grouped by who must act. |
 
-Two assertions follow these changes, and demand the same values: the floor is compared as a string, and an order shows each replica on a line of its own.
+Three assertions changed, and demand the same values. The floor is compared as a string, an order shows each replica on a line of its own, and a test of certificates reads `account.balance`.
 
 ## What held
 
 - **Operators, with signatures and approvals:** deploying, also with keys made apart; three sites lost at once; a release; an observer; a key's rotation; a new authority; members' certificates; vouching; a lost majority after a change of voters;
-  backups, increments, an archive in one directory, audits and a restore. Steps that were repeated or taken too early changed nothing.
+  backups, increments, an archive in directories with `scrub`, audits, a restore, and a rehearsed upgrade. Steps that were repeated or taken too early did no harm, though an early `rules activate` uses up its order.
 - **A migration** on separate machines, with too few surveys, a plan cut short and `apply` killed, and then the change to signatures.
 - **Members:** transfers, ids, returns, funding, a close, files out of order and receipts. The examples in Java, Go and TypeScript built and paid.
 - **161 spreadsheet variants** of a payroll, a directory and a genesis. None gave another count or total. A genesis with only a header makes an empty ledger.
@@ -36,5 +36,5 @@ Two assertions follow these changes, and demand the same values: the floor is co
 
 ## Not followed
 
-systemd, the Debian packages, containers, S3, `archive fill` and `scrub`, `salvage`, full disks, the activation of new rules, most alarms, and writing a verifier from the receipts' format.
+systemd, the Debian packages, containers, S3, an `archive fill` with blocks to give, `salvage`, full disks, most alarms, and writing a verifier from the receipts' format.
 A key with a byte-order mark and a receipt in UTF-16 are refused with an error.
