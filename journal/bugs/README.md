@@ -13,6 +13,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 |---|---|
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
+| [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -116,6 +117,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H17: The pace of a backlog kept followers from new blocks long after they had caught up](consensus/H17-backlog-pace-starves-followers.md) | fixed |
 | [H18: Votes that wrong clocks had withheld stayed withheld once the clocks were right](consensus/H18-votes-withheld-after-clocks-are-right.md) | fixed |
 | [H19: A peer that the leader had never heard made it forget a pause](consensus/H19-new-peer-voids-a-pause.md) | fixed |
+| [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
 | [Q2: A dead replica and long round trips were taken for a full link](consensus/Q2-dead-replica-taken-for-a-full-link.md) | fixed |
 | [Q3: One faulty gateway unseated one leader after another](consensus/Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |

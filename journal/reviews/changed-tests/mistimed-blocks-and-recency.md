@@ -33,7 +33,7 @@ It must now also hold all that was final at any voter before that very moment, u
 - The plot that no peer can notice is meant for a follower. In seed 1005107 that follower won an election in the 12 ms that it lost, and won the same term again. That is within the stated limit, and the plot is now called off in that case, as it was for a replica that led already.
 - A restore is called off if a peer has rebooted since the snapshot. In seed 1005552 a peer could write nothing beside its boot marker, and so restarted with no reading of any clock. That now counts as a reboot.
 
-Seed 1005770 still failed when this was written, by the older check of recency too. Its machine lost 15 ms and a block that it had signed, and no peer could tell. About one such seed in 800 meets that stated limit.
+Seed 1005770 still failed when this was written, by the older check of recency too. Its machine lost 15 ms and a block that it had signed, and no peer could tell. In seed 1006179 a restored leader heard no peer until it had sent its forgotten heartbeats again, and later stopped as diverged. Its timers were exact, so we infer that those were the same to the nanosecond. Both are the stated limit, which two of about 1,400 such seeds met.
 
 ## A second reader's verdict
 

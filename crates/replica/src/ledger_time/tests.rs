@@ -349,3 +349,18 @@ fn votes_that_wrong_clocks_have_withheld_are_given_once_the_clocks_are_right() {
         assert_eq!(may_vote(&mut cluster), gets_votes, "{ahead:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "H20")]
+fn a_leader_that_caught_up_while_the_date_was_ahead_counts_all_its_time() {
+    let mut cluster = Cluster::with_errors(&[0; 3]);
+    let header = Header { time: cluster.stamp.date, ..Header::default() };
+    cluster.errors_ms.fill(-HOUR_MS);
+    cluster.run(2);
+    let times = BlockTime { time: header.time, elapsed_us: micros(60 * SECOND) };
+    let pulled = Block { id: cluster.stamp.block, bytes: Block::pack(times, &[0; 32], &[]) };
+    let (clock, leader) = (cluster.clock(0), cluster.clocks[0].as_mut().unwrap());
+    let counted = leader.block_time(clock).elapsed_us;
+    leader.follow_blocks((&header, pulled.id), [&pulled].into_iter(), clock);
+    assert_eq!(leader.block_time(clock).elapsed_us, counted, "H20: holds end late");
+}
