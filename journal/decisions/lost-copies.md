@@ -36,3 +36,4 @@ So 32 ms now holds only for executors that can do 500,000 transfers a second. Th
 ## What is still wrong
 
 A gateway that loses copies while it still hears a majority, or for too short a time to suspect anybody, goes on naming their holders. The follower's shorter wait would cover that, but would also load the leader's link when copies are only queued.
+The wait is [now counted from the batch's arrival at the leader](late-copies.md#a-follower-waited-for-copies-that-were-long-lost), so only the first quarter of a second of a backlog pays it. The rest still pays a round trip.

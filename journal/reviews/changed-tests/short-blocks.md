@@ -13,3 +13,5 @@ A second reader checked the first row, the flood scenario and the file scenario.
 | `a_straggler_is_waited_for_…` | Its delays are 25 ms longer. | A replica is behind after 4 quanta and not 1.5, and the test's quantum is 10 ms. In the product that is 16 ms, where it was 12 to 24. |
 | `blocks_are_paced_to_a_link_…` | A block may hold three times the bytes. | It takes the link for three quanta. In the product that is 12 ms, where it was 8 to 16. |
 | `a_file_that_outgrows_its_gateways_window_…` | **It is weaker.** It now times only the other members of the sender's site. | It failed on 11 of 20 new seeds. On the three that were examined, the leader's window closed, which is not fixed. The old form stays, ignored, as `a_file_leaves_room_in_the_leaders_windows_too`. |
+
+The leader's window has [since been fixed](../../decisions/late-copies.md#a-file-closed-the-far-windows), and the old form runs again with its old limits.
