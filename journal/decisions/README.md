@@ -36,6 +36,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Payment files](files.md) | `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine. |
 | [How links, clients and proofs follow a change of the voters](following-handovers.md) | A handover is a public proof that needs no decoding of the state. Links, clients, backups and archives each verify the chain of handovers from the founding keys, so no settings file and no profile has to change when the voters do. |
 | [Fuzzing past the checksums](fuzzing.md) | Mutated recordings of a real cluster, with checksums mended so that they get past the door. |
+| [Definitions that the standard generators can use](generated-clients.md) | The OpenAPI document has strict schemas for requests and open ones for answers, in forms that generators get right at their default settings. Nothing changed on the wire. |
 | [Reading a genesis file](genesis-files.md) | `init` reads what spreadsheets save, refuses whatever is ambiguous, and prints each currency's total. |
 | [Hard bounds at the edge](hard-bounds.md) | What a library may be given is bounded outright, and a backstop acts on measured memory. What balance proofs still showed was [closed later](../bugs/security/S6-admitted-exposures.md). |
 | [The header keeps its form](header-keeps-its-form.md) | New values of the whole ledger go into `Globals`, under the header's `state`, so that existing verifiers keep working. |
@@ -62,6 +63,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Observers](observers.md) | An observer is a catch-up that never ends. It asks for everything that it gets, and learns how recent it is from surveys that a current peer confirms. So it needs no new way to move blocks, and no voter waits for it. |
 | [Offers that the payee accepts](offers.md) | The offer's row is all that makes an answer count. A repeated answer is resolved from the history. |
 | [One floor, as ledger state](one-floor.md) | Replicas delete history only below one first retained height, which `set_floor` raises through the log. A nearly full majority refuses members, a ballast file lets a full disk start, and `/readyz` waits for copies of the history. |
+| [Packages, and one JSON form](packages.md) | debhelper packs the release binary into two Debian packages that restart nothing and own no data. The containers are tested without an engine. The command line writes the contract's messages as its JSON. |
 | [Parity in place of copies](parity.md) | While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages. |
 | [What a refusal may tell](private-refusals.md) | To learn that another's account can be paid, pay it. |
 | [A replica that moves away and comes back](recovery.md) | Peers remember the log position of each replica's last recovery, and a restart asks three of them. |

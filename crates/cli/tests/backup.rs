@@ -179,9 +179,10 @@ async fn after_a_restore_no_new_payment_gets_the_number_of_a_lost_one() -> Resul
     pay_invoices(&old, &["lost"]).await?;
 
     let new = restore(&old, backup).await?;
-    let repeat = format!("{pay} --client {} --seq {}", lost["client"], lost["seq"]);
+    let [client, seq] = ["client", "seq"].map(|name| lost[name].as_str().expect("it is text"));
+    let repeat = format!("{pay} --client {client} --seq {seq}");
     for words in [pay, &repeat, &repeat] {
-        assert_eq!(command(&new, &old, words)?["outcome"], "settled");
+        assert_eq!(command(&new, &old, words)?["verdict"], "settled");
     }
     pay_invoices(&new, &["new", "lost", "kept"]).await?;
     assert_eq!(balance(&new.client(BANK)?).await?, FUNDS - 303);
@@ -710,7 +711,8 @@ async fn the_blocks_below_one_that_is_lost_everywhere_can_be_backed_up() {
 async fn the_feed_command_speaks_only_for_the_replicas_in_touch() -> Result<()> {
     let (old, _) = used_cluster().await?;
     let new = restore(&old, back_up(&old, &["--recent"]).await?).await?;
-    let first = &command(&new, &old, "feed")?["first_height"];
+    let page = command(&new, &old, "feed")?;
+    let first = page["first_height"].as_str().expect("it says where the history begins");
     let output = Command::new(kestrel_binary()?)
         .args(["feed", "--deadline-ms=120000"])
         .env("KESTREL_PROFILE", new.dir().join("cluster.toml"))
@@ -731,7 +733,8 @@ async fn the_feed_command_starts_where_the_history_does() {
     assert!(!is_too_old, "N3: the feed fails");
 
     // The first page says where it begins, and omits nothing from there on.
-    let first = page["first_height"].as_u64().expect("it says where the history begins");
+    let first = page["first_height"].as_str().expect("it says where the history begins");
+    let first: u64 = first.parse().unwrap();
     let bank = new.client(BANK).unwrap();
     let before = bank.feed(Place { height: Height(first - 1), index: 0 }).next().await;
     assert!(matches!(before, Err(Error::TooOld)), "{before:?}");

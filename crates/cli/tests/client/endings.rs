@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::{
     FUNDS,
-    commands::{command, kestrel},
+    commands::{command, kestrel, numbers},
     launch, spec,
 };
 
@@ -36,7 +36,7 @@ async fn the_exit_code_tells_of_the_request_even_if_no_output_can_be_written() {
         let status = command(&cluster, words).stdout(broken_pipe()).stderr(broken_pipe()).status();
         assert_eq!(status.unwrap().code(), Some(code), "{words}");
     }
-    assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS - 2);
+    assert_eq!(kestrel(&cluster, "balance 10").1["account"]["balance"], (FUNDS - 2).to_string());
 }
 
 #[tokio::test]
@@ -54,8 +54,8 @@ async fn a_command_that_is_stopped_while_it_waits_gives_unknown_and_its_number()
         let output = paying.wait_with_output().unwrap();
         assert_eq!(output.status.code(), Some(5), "{signals:?}");
         let json: Value = serde_json::from_slice(&output.stdout).unwrap();
-        assert_eq!(json["outcome"], "unknown");
-        assert!(note.contains(&format!("--client {} --seq {}", json["client"], json["seq"])));
+        assert_eq!(json["verdict"], "unknown");
+        assert!(note.contains(&numbers(&json)));
     }
 }
 
@@ -78,10 +78,16 @@ async fn an_issue_that_is_run_again_after_an_unknown_outcome_is_paid_once() {
         let (_, options) = json["error"].as_str().unwrap().split_once("command with ").unwrap();
         let (options, _) = options.split_once('.').unwrap();
         assert_eq!(kestrel(&cluster, &format!("{ISSUE} {options}")).0, 0);
-        assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS + 5);
+        assert_eq!(
+            kestrel(&cluster, "balance 10").1["account"]["balance"],
+            (FUNDS + 5).to_string()
+        );
 
         assert_eq!(kestrel(&cluster, ISSUE).0, 0, "after an outcome, it is a new issue");
-        assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS + 10);
+        assert_eq!(
+            kestrel(&cluster, "balance 10").1["account"]["balance"],
+            (FUNDS + 10).to_string()
+        );
     }
 }
 
@@ -91,10 +97,10 @@ async fn a_withdrawal_needs_a_name_and_is_paid_once_under_it() {
     assert_eq!(kestrel(&cluster, "withdraw 10 --amount 5").0, 1);
     let [first, second] =
         [(); 2].map(|()| kestrel(&cluster, "withdraw 10 --amount 5 --reference out").1);
-    assert_eq!((&second["outcome"], &second["height"]), (&first["outcome"], &first["height"]));
+    assert_eq!((&second["verdict"], &second["height"]), (&first["verdict"], &first["height"]));
     assert!(first["note"].is_null() && second["note"].to_string().contains("already decided"));
     assert_eq!(kestrel(&cluster, "withdraw 10 --amount 6 --reference out").0, 4);
-    assert_eq!(kestrel(&cluster, "balance 10").1["balance"], FUNDS - 5);
+    assert_eq!(kestrel(&cluster, "balance 10").1["account"]["balance"], (FUNDS - 5).to_string());
 }
 
 #[tokio::test]
@@ -120,5 +126,5 @@ async fn a_command_that_fails_after_its_first_request_says_what_has_settled() {
     let (number, _) = number.split_once(',').unwrap();
 
     assert_eq!(kestrel(&cluster, &format!("{add} {number}")).0, 0);
-    assert_eq!(kestrel(&cluster, "member show 9").1["keys"], serde_json::json!([1]));
+    assert_eq!(kestrel(&cluster, "member show 9").1["member"]["keys"], serde_json::json!([1]));
 }

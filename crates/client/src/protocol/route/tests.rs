@@ -31,6 +31,7 @@ struct World {
     wake_at: Option<Instant>,
     pings: usize,
     reconnect_spread_ms: u32,
+    keep_alive_ms: u32,
 }
 
 impl World {
@@ -47,6 +48,7 @@ impl World {
             wake_at: Some(now),
             pings: 0,
             reconnect_spread_ms: 0,
+            keep_alive_ms: 0,
         }
     }
 
@@ -64,7 +66,11 @@ impl World {
     }
 
     fn response(&self) -> pb::SubmitResponse {
-        pb::SubmitResponse { reconnect_spread_ms: self.reconnect_spread_ms, ..Default::default() }
+        pb::SubmitResponse {
+            reconnect_spread_ms: self.reconnect_spread_ms,
+            keep_alive_ms: self.keep_alive_ms,
+            ..Default::default()
+        }
     }
 
     fn note_crowd(&mut self) {
@@ -294,6 +300,49 @@ fn however_patient_it_has_grown_it_leaves_a_silent_replica_that_the_spare_report
 }
 
 #[test]
+fn it_outwaits_a_lost_packet_at_a_crowded_gateway_unless_the_spare_reports_that_down() {
+    for (is_reported, stays_ms, left_ms) in [(false, 450, 500), (true, 160, 180)] {
+        let mut world = World { keep_alive_ms: 150, ..World::new() };
+        world.run(3_000);
+        world.health[NEAREST.index()] = Health::Paused;
+        world.send();
+        world.report([Some(0), (!is_reported).then_some(0), Some(0), Some(0)]);
+        world.run(stays_ms);
+        assert_eq!(world.route.current(), Some(NEAREST));
+        world.run(left_ms - stays_ms);
+        assert_eq!(world.route.current(), Some(SPARE));
+    }
+}
+
+#[test]
+fn after_a_blackout_one_of_a_crowd_finds_a_far_replica_too() {
+    for (back, within_ms) in [(NEAREST, 2_100), (ReplicaId(3), 6_200)] {
+        let mut world = World { keep_alive_ms: 150, ..World::new() };
+        world.run(3_000);
+        world.health = [Health::Dead; 4];
+        world.run(30_000);
+        world.health[back.index()] = Health::Well;
+        world.run(within_ms);
+        assert_eq!(world.route.current(), Some(back));
+    }
+}
+
+#[test]
+fn after_a_short_blackout_one_of_a_crowd_shakes_hands_only_with_the_two_that_it_keeps() {
+    let mut world = World { keep_alive_ms: 150, ..World::new() };
+    world.run(3_000);
+    world.health = [Health::Dead; 4];
+    world.run(1_500);
+    (world.health, world.keep_alive_ms) = ([Health::Well; 4], 0);
+    for _ in 0..10_000 {
+        world.run(1);
+        assert!(world.links[0].is_none() && world.links[3].is_none());
+    }
+    assert_eq!(world.route.usable(), [NEAREST, SPARE]);
+    assert!(stays_through(&mut world, 450), "the rest of the crowd may still be connecting");
+}
+
+#[test]
 fn it_moves_to_the_replica_through_which_a_transfer_takes_least_time() {
     let mut world = World::settled();
     world.report([Some(100), Some(200), Some(150), Some(10)]);
@@ -340,6 +389,25 @@ fn it_connects_in_the_end_however_slow_a_crowd_makes_the_handshake() {
         }
     }
     panic!("every handshake was given up before it could end");
+}
+
+/// E6: the replica wakes from a long pause, says that it serves, and loses power before its first pong.
+#[test]
+fn a_replica_that_has_spoken_is_dialled_again_after_the_shortest_silence() {
+    let mut now = Instant::now();
+    let (mut replica, mut detector) = (Replica::new(now), Detector::new(now));
+    for _ in 0..90 {
+        now += Duration::from_secs(1);
+        _ = replica.tend(now, Need::Urgent, 0.5);
+    }
+    replica.opened(now);
+    replica.heard(now, true, &mut detector);
+    let hangs_up_after = (1..=30).find(|_| {
+        now += Duration::from_secs(1);
+        replica.observe(now, &mut detector);
+        replica.tend(now, Need::Urgent, 0.5) == Ok(Action::HangUp)
+    });
+    assert_eq!(hangs_up_after, Some(5));
 }
 
 #[test]
