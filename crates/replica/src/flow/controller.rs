@@ -19,7 +19,7 @@ use std::{cmp::Reverse, collections::VecDeque, fmt, ops::RangeInclusive, time::D
 use kestrel_types::{Height, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use super::{amount_in, time_for};
+use super::{amount_in, next_departure, time_for};
 
 /// A block may take this much longer than the network needs before it counts as late. That covers
 /// its execution and two syncs of a poor disk.
@@ -179,8 +179,8 @@ pub(crate) struct FlowController {
 struct Cut {
     at: Duration,
     transfers: u64,
-    /// How long the link takes to send the block.
-    sending: Duration,
+    /// When the link may be given the next block.
+    link_due: Duration,
 }
 
 struct InFlight {
@@ -285,7 +285,8 @@ impl FlowController {
         let work = time_for(transfers, rate.min(own_rate));
         self.batch_due = now + (work * DUTY_DIVISOR).clamp(interval, self.quantum());
         let sending = link_rate.map_or(Duration::ZERO, |rate| time_for(held.bytes as u64, rate));
-        self.last_cut = Cut { at: now, transfers, sending };
+        let link_due = next_departure(self.last_cut.link_due, now, sending);
+        self.last_cut = Cut { at: now, transfers, link_due };
         self.paced_until = self.pace();
     }
 
@@ -296,8 +297,8 @@ impl FlowController {
 
     /// When the last block's share of time is over, at the present rate.
     fn pace(&self) -> Duration {
-        let Cut { at, transfers, sending } = self.last_cut;
-        at + time_for(transfers, self.followers_rate().0).max(sending)
+        let Cut { at, transfers, link_due } = self.last_cut;
+        link_due.max(at + time_for(transfers, self.followers_rate().0))
     }
 
     /// Takes note that the blocks up to `height` are final.

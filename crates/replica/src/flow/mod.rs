@@ -31,3 +31,11 @@ pub(crate) fn amount_in(time: Duration, rate: u64) -> u64 {
 pub(crate) fn time_for(amount: u64, rate: u64) -> Duration {
     Duration::from_secs_f64(amount as f64 / rate.max(1) as f64)
 }
+
+/// When a paced link may be given more, after a message that was `due` then and takes it for `sending`.
+///
+/// The pace makes up for a few milliseconds in which nothing was sent. Each late timer would otherwise lower its rate.
+pub(crate) fn next_departure(due: Duration, now: Duration, sending: Duration) -> Duration {
+    const LATENESS_MAX: Duration = Duration::from_millis(8);
+    due.clamp(now.saturating_sub(LATENESS_MAX), now) + sending
+}

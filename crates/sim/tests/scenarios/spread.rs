@@ -138,6 +138,20 @@ fn others_carry_the_copies_of_an_end_site_that_sends_70_percent() {
     carries_a_million(|_| skewed([0, 6][seed::seed() as usize % 2]), 35);
 }
 
+/// Each protocol thread gets a core only every 7 ms, as on a busy machine.
+#[test]
+fn late_timers_do_not_slow_the_pace_of_an_end_site_that_sends_70_percent() {
+    let mut cluster = on_links(GIGABIT, full_size());
+    let since = cluster.now + 1500 * MS;
+    for ms in 0..2000 {
+        (0..7)
+            .filter(|site| (site + ms) % 7 == 0)
+            .for_each(|it| cluster.hold_up_protocol(it, MS * 69 / 10));
+        offer(&mut cluster, MS, MILLION, skewed(0));
+    }
+    assert_within(worst(&mut cluster, since, 99), 0..=200);
+}
+
 /// Its bytes start where the block does, so each carried copy makes a detour.
 #[test]
 fn others_carry_the_copies_of_a_leader_whose_own_site_sends_70_percent() {
