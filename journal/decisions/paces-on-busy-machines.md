@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers, and a follower that is only late keeps getting copies. Five latency targets are still missed.
+**Summary:** At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers. Five latency targets are still missed.
 
 ## The problem
 
@@ -47,8 +47,9 @@ The simulation's timers had been exact. We then held up each protocol thread at 
 
 The cost is that a link which has been idle may be given 8 ms more at once.
 
-**A follower that is only suspected still gets copies,** although it carries none. After a simulated pause of 80 ms it used to ask the leader for 260 to 450 kB, and now asks for nothing.
-With random pauses of up to 45 ms, the worst p99 fell from 271 to 255 ms. Real runs at a million suspected a live peer only once, so they show no gain.
+**[Copies for a follower that is only suspected](../../experiments/copies-for-suspects.patch) lost.** After a simulated pause of 80 ms a follower asks the leader for 260 to 450 kB, and with them it asked for nothing.
+With random pauses of up to 45 ms, the worst p99 fell from 271 to 255 ms. But a follower that was really cut off was then taken to hold far more copies that it lacked, and the scenario of catching up at a million failed on 6 of 8 seeds.
+Real runs at a million suspected a live peer only once. The patch applies to `27c1afb7`.
 
 ## Failover at the peak
 

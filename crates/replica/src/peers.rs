@@ -467,13 +467,8 @@ impl Peers {
 
     /// Whether a peer is live, takes part in Raft, and is not suspected of having just failed.
     pub(crate) fn takes_blocks(&self, id: ReplicaId, now: Duration) -> bool {
-        self.may_take_blocks(id, now) && !self.is_suspected(id, now)
-    }
-
-    /// Likewise, but one that is only a little late counts too.
-    pub(crate) fn may_take_blocks(&self, id: ReplicaId, now: Duration) -> bool {
         matches!(self.standing(id, now), Some(Standing::Active | Standing::Draining))
-            && self.peers[id].disconnected_at.is_none()
+            && !self.is_suspected(id, now)
     }
 
     /// The rules that each replica can run, going by those that are live.

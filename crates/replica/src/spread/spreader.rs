@@ -158,7 +158,7 @@ impl Spreader {
         let (Some(map), me) = (&self.map, cx.id()) else { return Vec::new() };
         let reach = cx.peers.last_heartbeat(leader).map(|it| it.reach).unwrap_or_default();
         let follows = |id: &ReplicaId| match cx.peers.live_heartbeat(*id, cx.now) {
-            Some(_) => cx.peers.may_take_blocks(*id, cx.now),
+            Some(_) => cx.peers.takes_blocks(*id, cx.now),
             None => reach.contains(*id),
         };
         let mut ids = Vec::from_iter(
@@ -171,8 +171,7 @@ impl Spreader {
             let through = |other| Some(map.delay(me, other)? + map.delay(other, id)?);
             let lateness = |other| Some(through(other)?.saturating_sub(through(leader)?));
             let carried = |&carrier: &ReplicaId| {
-                let open = cx.peers.live_heartbeat(carrier, cx.now)?.link.open;
-                (open.contains(id) && !cx.peers.is_suspected(carrier, cx.now)).then_some(())?;
+                cx.peers.live_heartbeat(carrier, cx.now).filter(|it| it.link.open.contains(id))?;
                 Some((Way::Carrier(carrier), lateness(carrier).filter(|it| *it <= detour_max)?))
             };
             let direct = lateness(me).filter(|_| is_open(id, cx)).map(|late| (Way::Direct, late));
@@ -202,5 +201,5 @@ fn share(own: &LinkLoad, link: &LinkLoad) -> f64 {
 
 /// Whether a copy that is sent to `peer` now can be expected to arrive and to be used.
 fn is_open(peer: ReplicaId, cx: &Context<'_>) -> bool {
-    cx.peers.may_take_blocks(peer, cx.now) && cx.has_room(peer)
+    cx.peers.takes_blocks(peer, cx.now) && cx.has_room(peer)
 }

@@ -279,14 +279,3 @@ fn a_replica_that_catches_up_at_a_million_keeps_the_others_within_their_target()
     assert!(cluster.status(away).serving);
     assert_within(super::worst_latency(&mut cluster, |it| it.made_at >= back_at), 0..=150);
 }
-
-/// Site 6 needs its vote, and its own members need its blocks.
-#[test]
-fn a_follower_that_is_suspected_for_a_moment_still_gets_its_copies() {
-    let mut cluster = loaded();
-    let since = cluster.now;
-    cluster.pause(4, 80 * MS);
-    offer(&mut cluster, 800 * MS, MILLION, USUAL);
-    assert_within(worst(&mut cluster, since, 100), 0..=200);
-    assert_eq!(bytes(&cluster, SpreadStep::Requested), 0);
-}
