@@ -364,3 +364,28 @@ fn a_leader_that_caught_up_while_the_date_was_ahead_counts_all_its_time() {
     leader.follow_blocks((&header, pulled.id), [&pulled].into_iter(), clock);
     assert_eq!(leader.block_time(clock).elapsed_us, counted, "H20: holds end late");
 }
+
+/// A stolen replica supplies ten blocks that claim a minute each. They are judged again every second.
+#[test]
+fn judging_blocks_again_never_excuses_time_that_has_not_passed() {
+    let cases = [0, 60].into_iter().flat_map(|step| [0, HOUR_MS, -HOUR_MS].map(|it| (step, it)));
+    for (date_step_s, error_ms) in cases {
+        let mut cluster = Cluster::with_errors(&[error_ms, 0, 0]);
+        let header = Header { time: timestamp(cluster.now), ..Header::default() };
+        let blocks = Vec::from_iter((1..=10).map(|nth| {
+            let time = timestamp(cluster.now + Duration::from_secs(nth * date_step_s));
+            let times = BlockTime { time, elapsed_us: micros(60 * SECOND) };
+            let id = BlockId { term: Term(1), height: kestrel_types::Height(nth) };
+            Block { id, bytes: Block::pack(times, &[0; 32], &[]) }
+        }));
+        let waited_s = (0..600).find(|_| {
+            let (clock, voter) = (cluster.clock(0), cluster.clocks[0].as_mut().unwrap());
+            voter.follow_blocks((&header, blocks[9].id), blocks.iter(), clock);
+            let may_vote = voter.may_vote(clock);
+            cluster.run(1);
+            may_vote
+        });
+        // The tolerance and its margin excuse 100 s, and the leak one part in a hundred.
+        assert!(matches!(waited_s, Some(494..=501)), "{waited_s:?}: {date_step_s}, {error_ms}");
+    }
+}
