@@ -76,3 +76,8 @@ The disk that can lose its unsynced writes has only 8 GiB, which is why the thir
 - **A killed gateway's 1,400 members** waited up to 4.4 s. We did not trace that.
 
 Not run: a killed or emptied replica at the whole target, and a rebuild that fetches a snapshot of this size. The emptied replica replayed the short log from the genesis each time.
+
+## The third question
+
+Clients now send less often as their gateway gets busy, and stay with one that is alive. In the timed simulation that ends the collapse, but only these machines have shown the collapse itself.
+What do they carry of the whole target now? Do a killed and an emptied replica come back under a heavy load? And how soon do 10,000 members connect after a blackout?
