@@ -9,6 +9,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 <!-- `check/docs --write` generates the rest of this page. -->
 
 - [Changed tests: the review of T6's test](T6-members-reads.md).
+- [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests changed for the relaxed interval and for coalesced votes](batching.md).
 - [Tests that demanded four copies](copies-become-parity.md).
@@ -20,6 +21,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
+- [The id of a row that names its payee by IBAN](ids-of-files.md). `the_ids_that_are_made_never_change` expects the payee's IBAN in one of its four names, where it expected the account. It is as strict.
 - [Tests that changed with the keyed sums](keyed-sums.md). The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
 - [The simulator's operator corrects the clocks, and its check of recency is exact](mistimed-blocks-and-recency.md). The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
