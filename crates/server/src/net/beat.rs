@@ -43,12 +43,15 @@ pub(crate) trait Parcels: Send + Sync {
 /// The poller of one runtime.
 pub(crate) struct Beat {
     registry: Registry,
+    poller: Mutex<(mio::Poll, Events)>,
     /// One for each open [`BeatStream`].
     readers: Mutex<HashMap<Token, Arc<Reader>, foldhash::fast::RandomState>>,
     parcels: OnceLock<Arc<dyn Parcels>>,
     /// The runtime's threads that have tasks to run. A sweep is done when none has.
     busy_threads: AtomicUsize,
     is_sweeping: AtomicBool,
+    /// Whether the sweep has yet to look for the input that has come since it began.
+    is_first_pass: AtomicBool,
     /// How long the sockets had gone unwatched when the last sweep began.
     unwatched: Mutex<Duration>,
 }
@@ -67,10 +70,12 @@ impl Beat {
         let poller = mio::Poll::new()?;
         let beat = Arc::new(Self {
             registry: poller.registry().try_clone()?,
+            poller: Mutex::new((poller, Events::with_capacity(EVENTS_MAX))),
             readers: Mutex::default(),
             parcels: OnceLock::new(),
             busy_threads: AtomicUsize::new(threads),
             is_sweeping: AtomicBool::new(false),
+            is_first_pass: AtomicBool::new(false),
             unwatched: Mutex::default(),
         });
         let (parking, waking) = (beat.clone(), beat.clone());
@@ -78,14 +83,14 @@ impl Beat {
             .worker_threads(threads)
             .on_thread_park(move || {
                 if parking.busy_threads.fetch_sub(1, SeqCst) == 1 {
-                    parking.end_sweep();
+                    parking.end_pass();
                 }
             })
             .on_thread_unpark(move || _ = waking.busy_threads.fetch_add(1, SeqCst))
             .build()?;
         let timer = Timer::new()?;
         let expiry = runtime.block_on(async { watch(&timer, Interest::READABLE) })?;
-        runtime.spawn(beat.clone().keep_sweeping(poller, timer, expiry));
+        runtime.spawn(beat.clone().keep_sweeping(timer, expiry));
         Ok((runtime, beat))
     }
 
@@ -103,22 +108,17 @@ impl Beat {
         &**self.parcels.get().expect("it is set before any socket joins")
     }
 
-    async fn keep_sweeping(
-        self: Arc<Self>,
-        mut poller: mio::Poll,
-        timer: Timer,
-        expiry: AsyncFd<OwnedFd>,
-    ) {
-        let mut events = Events::with_capacity(EVENTS_MAX);
+    async fn keep_sweeping(self: Arc<Self>, timer: Timer, expiry: AsyncFd<OwnedFd>) {
         loop {
             until_readable(&self.registry).await;
             let (mut swept_at, mut due) = (Instant::now(), Instant::now());
             loop {
                 let now = Instant::now();
                 *self.unwatched.lock() = now - std::mem::replace(&mut swept_at, now);
-                if !self.sweep(&mut poller, &mut events) {
+                if !self.sweep() {
                     break self.parcels().on_beat(true);
                 }
+                self.is_first_pass.store(true, SeqCst);
                 self.is_sweeping.store(true, SeqCst);
                 // A late beat does not move the next, unless that would follow too closely.
                 let interval = self.parcels().interval();
@@ -133,7 +133,8 @@ impl Beat {
     }
 
     /// Wakes the readers that have input, and says whether there were any.
-    fn sweep(&self, poller: &mut mio::Poll, events: &mut Events) -> bool {
+    fn sweep(&self) -> bool {
+        let (poller, events) = &mut *self.poller.lock();
         let mut woken = Vec::new();
         while poller.poll(events, Some(Duration::ZERO)).is_ok() {
             let readers = self.readers.lock();
@@ -151,7 +152,15 @@ impl Beat {
         !woken.is_empty()
     }
 
+    /// Input that came during the first pass would otherwise wait for a whole interval and a sweep besides.
+    fn end_pass(&self) {
+        if !(self.is_first_pass.swap(false, SeqCst) && self.sweep()) {
+            self.end_sweep();
+        }
+    }
+
     fn end_sweep(&self) {
+        self.is_first_pass.store(false, SeqCst);
         if self.is_sweeping.swap(false, SeqCst) {
             self.parcels().on_beat(false);
         }
