@@ -37,7 +37,7 @@ The leader's own gateway sent 230 kB at once in that way, which is 190 ms of suc
 | Before, on seed 0 | 6 | 2,855 |
 | After, on seeds 0 to 3 | 0 | 5,376 to 5,514 |
 
-Links that are **not configured** still fail, with 4 to 6 elections and 1,300 to 1,800 a second. A replica keeps a queue of 200 to 300 ms at its measured pace.
+Links that are **not configured** still fail, with 2 to 7 elections, and 1,300 to 1,800 a second on seed 0. A replica keeps a queue of 200 to 300 ms at its measured pace.
 And after a second without a queue it doubts that pace, and sends at seven times the link's rate. That doubt is what frees a fast link from a false measurement, so we left it. A pace that follows the delay would have to replace both.
 
 ## A file closed the far windows
