@@ -65,7 +65,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Observers](observers.md) | An observer is a catch-up that never ends. It asks for everything that it gets, and learns how recent it is from surveys that a current peer confirms. So it needs no new way to move blocks, and no voter waits for it. |
 | [Offers that the payee accepts](offers.md) | The offer's row is all that makes an answer count. A repeated answer is resolved from the history. |
 | [One floor, as ledger state](one-floor.md) | Replicas delete history only below one first retained height, which `set_floor` raises through the log. A nearly full majority refuses members, a ballast file lets a full disk start, and `/readyz` waits for copies of the history. |
-| [What binds spreading and failover on real processes](paces-on-busy-machines.md) | At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers, and a follower that is only late keeps getting copies. Five latency targets are still missed. |
+| [What binds spreading and failover on real processes](paces-on-busy-machines.md) | At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers. Five latency targets are still missed. |
 | [Packages, and one JSON form](packages.md) | debhelper packs the release binary into two Debian packages that restart nothing and own no data. The containers are tested without an engine. The command line writes the contract's messages as its JSON. |
 | [Parity in place of copies](parity.md) | While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages. |
 | [What a refusal may tell](private-refusals.md) | To learn that another's account can be paid, pay it. |
@@ -81,6 +81,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Short blocks under any load](short-blocks.md) | A block holds 4 ms of execution, and a file leaves room in its gateway's window. That cut the others' p99 during a file from about 172 to 138 ms. The ceiling, the step and the peak's CPU time did not clearly improve, and a backlog can drain too slowly. |
 | [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution. |
 | [The simulator](simulator.md) | Our own event queue, with the truth taken from the signers, and planted bugs to show its strength. |
+| [Spending the near sites' spare time, and what still binds](spare-time.md) | Near gateways batch more under heavy load, a sweep looks twice, and votes are checked from tables. A step to a million a second then had a p99 of 148 to 149 ms on a calm, warm machine, against 153 to 155. The peak's three targets, the file's, the flood's and four million a second are still missed. |
 | [Speed under loss, failover and catch-up](speed-under-faults.md) | QUIC packed small datagrams together, which made single losses look like outages, so each now has its own packet. A follower's backlog is paced, and no longer slows new blocks. The election is unchanged. |
 | [Spreading batches past the leader's link](spreading.md) | A busy gateway sends the followers copies of what it forwards, named by their hash, and appends leave those bytes out. Other followers carry what its link cannot. Logs hold whole blocks. |
 | [Streaming blocks through the executor](streaming-executor.md) | One thread applies while others decode the next block and hash the last. The controller keeps two blocks in it, and has a plain window. |
