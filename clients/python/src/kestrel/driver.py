@@ -199,12 +199,17 @@ class Driver:
         since: int | None = None,
         batch_size: int | None = None,
     ) -> list[End]:
-        """Sends requests until each has an end: as one batch, or as several of `batch_size`."""
+        """Sends requests until each has an end: as one batch, or as several of `batch_size`.
+
+        Each batch has `deadline_s` from the end of the one before, as if they were sent in turn.
+        """
         size = batch_size or max(len(requests), 1)
         parts = [requests[first : first + size] for first in range(0, len(requests), size)]
         return shielded(
-            lambda deadline: self._submit(client, parts, timeline, after_height, since, deadline),
-            deadline_s,
+            lambda whole: self._submit(
+                client, parts, timeline, after_height, since, whole, deadline_s
+            ),
+            deadline_s * len(parts),
         )
 
     def _submit(
@@ -214,7 +219,8 @@ class Driver:
         timeline: int | None,
         after_height: int,
         since: int | None,
-        deadline: Deadline,
+        whole: Deadline,
+        each_s: float,
     ) -> list[End]:
         batches = list[Batch]()
         try:
@@ -228,8 +234,11 @@ class Driver:
                     batches[-1].first_signature = signature
                     self._advance()
             for batch in batches:
-                while (left_s := deadline.left_s()) and not batch.is_done.is_set():
+                own = Deadline(each_s)
+                while (left_s := min(own.left_s(), whole.left_s())) and not batch.is_done.is_set():
                     batch.is_done.wait(min(left_s, DEADLINE_TICK_S))
+                if not batch.is_done.is_set():
+                    break
         finally:
             if not all(batch.is_done.is_set() for batch in batches):
                 with self._lock:

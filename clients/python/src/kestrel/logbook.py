@@ -27,8 +27,8 @@ from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
 
 BATCH_REQUESTS_MAX = 1024
-# A round is one check, and then batches that are sent together under one deadline. So rounds grow
-# only while they are brief.
+# A round is one check, and then batches that are sent together. Rounds grow only while they are
+# brief, since a longer one saves little and lets its `since` go stale.
 ROUND_BATCHES_MAX, BRIEF_ROUND_S = 16, 2.0
 
 # The ledger no longer knows how far a retired client's numbers went, so nothing shows that the file
@@ -221,6 +221,8 @@ class Logbook:
         retried = (Recovered,) if is_retry else (Recovered, TooOld)
         doubtful = [nth for nth, end in enumerate(ends) if isinstance(end, retried)]
         if checked and doubtful:
+            # A name may come twice, and one batch may have had it refused before a recovery.
+            self._record_refusals(requests, ends)
             again = self._check()
             is_same = again is not None and again.timeline == checked.timeline
             if not (is_same and is_retry):
