@@ -54,6 +54,14 @@ fn its_history_is_read_as_it_is() -> Result<()> {
         for pinned in release.history()? {
             let found = history.reader().block(pinned.header.height)?.executed;
             ensure!(found == pinned && found.request_tree().root() == pinned.header.requests_root);
+            let skimmed = found.block.skim(found.header.rules);
+            ensure!(
+                skimmed.is_some() || found.body.unread_bytes > 0 || found.block.bytes.is_empty()
+            );
+            if let Some(skimmed) = skimmed {
+                let whole = found.body.requests().map(|(client, it)| (client, codec::encode(it)));
+                ensure!(whole.eq(skimmed.iter().map(|it| (it.client, it.bytes.to_vec()))));
+            }
         }
         Ok(())
     })
