@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers. Five latency targets are still missed.
+**Summary:** At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers, which has gained only in simulation. Five latency targets are still missed.
 
 ## The problem
 
@@ -46,6 +46,9 @@ The simulation's timers had been exact. We then held up each protocol thread at 
 | `late_timers_do_not_slow_the_pace_…`, on four seeds | 443 to 533 | | 146 |
 
 The cost is that a link which has been idle may be given 8 ms more at once.
+
+**Real processes have shown no gain.** Single runs afterwards gave a p99 of 265 ms with 70% from site 0, and 313 with 1, 3 and 4 down. The usual load gave 595, while the host withheld 11% of the CPU time.
+All are worse than above. They had another VM and other changes too, so they neither blame this change nor clear it.
 
 **[Copies for a follower that is only suspected](../../experiments/copies-for-suspects.patch) lost.** After a simulated pause of 80 ms a follower asks the leader for 260 to 450 kB, and with them it asked for nothing.
 With random pauses of up to 45 ms, the worst p99 fell from 271 to 255 ms. But a follower that was really cut off was then taken to hold far more copies that it lacked, and the scenario of catching up at a million failed on 6 of 8 seeds.
