@@ -62,6 +62,7 @@ class Desk(Cluster):
     def forget_history(self, height: str) -> None:
         """Raises the floor to this height, once the ledger's own table has forgotten the ids below it."""
         time.sleep(ID_MEMORY_S)
+        self.next_height()  # The table forgets old ids only as it takes new ones.
         self.raise_floor(height)
 
     def next_height(self) -> str:
