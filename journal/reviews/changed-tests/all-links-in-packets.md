@@ -10,4 +10,4 @@ That test is unchanged. Two more run its cases in packets, with the same load, t
 | Configured | It passes, [after a fix](../../decisions/late-copies.md#five-copies-held-up-the-heartbeats). |
 | Not configured | It is expected to fail, and is among the [known issues](../../../docs/known-issues.md#overloaded-links-whose-rate-is-not-configured). |
 
-No second reader has checked this yet.
+A second reader has checked this in the diff. It is stricter: the old cases and limits are unchanged, and the expected failure must be for too many elections.

@@ -37,7 +37,10 @@ Seed 1005770 still failed when this was written, by the older check of recency t
 
 ## A second reader's verdict
 
-The check of recency is stricter, since nothing is told before it is final at some replica.
+The check of recency is stricter, and while a restored machine runs it is the old one. Acting on a follower's doubt follows the runbook, and needs clocks that agree on a date over a day ahead.
 
 **The operator makes the demand for progress weaker,** but only in the stall that exception E28 names. Its three conditions are as stated, and safety is judged as before. Another cause of a stall would be excused
 only if it met all three and ended when the clocks were set. Before, that seed was expected to fail, and now no seed may.
+
+**Two of the three changes for restored machines are not as strict.** Each calls off a fault on which a seed had failed. Both lie within exception E16, which was widened for the last, and the changelog says so.
+No test that is expected to fail keeps those two histories, or the two seeds that still fail.
