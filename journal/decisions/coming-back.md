@@ -67,6 +67,24 @@ By these rates a rebuild takes about 75 s: 3 for the genesis, 25 for a new seal 
 
 The archiver took 7.3 million transfers among 3 million accounts in 5.9 s, its first snapshot included. That is 1.2 million a second, and nearly all of the gain is that of the keyed sums. Keeping freed memory gave at most a tenth.
 
+## Seven large ledgers on one machine
+
+These are single runs at 1,000,000 transfers a second, of `14e4468f` or of a test build soon after it. Those on the busy machine had real-time priority.
+
+| Machine | Replicas; accounts | Result |
+|---|---|---|
+| Quiet, and newly started | 7; 100 million, for 8 s | The worst site's p99 was 6,837 ms, and a replica took at most 8,839 MiB. |
+| The same | 7; 100 million, for 30 s, with a restart at 5 s and an emptied disk at 15 s | 695,000 a second were carried, with a p99 of 34 s and no wrong answer. The restart took 13.6 s and 9,165 MiB. The rebuild took 13.9 s and 9,453 MiB, from a log that was only 15 s long. |
+| Busy | 1; 3 million, and 1; 50 million, with no network | Both had a p99 of 44 ms. So the size alone costs little. |
+| Busy | 7; 40 million | The p99 was 210 ms. It was 145 outside the snapshot, during which a round of the log took 8 ms. |
+
+The first two snapshots are whole, all seven replicas write them at the same height, and at this rate each is urgent after 2 s. With 100 million accounts they wrote 500 to 800 MB a second to the one disk that also holds their logs.
+That, and the slow first touch of a new machine's memory, are our two suspects for the 6.8 s. Neither is proved.
+
+We [tried](../../experiments/snapshot-rest.patch) letting an urgent snapshot rest for twice the time by which its last slice was late. With 40 million accounts on the busy machine the p99 was 1,382 ms with that and 534 without,
+and a replica took 300 MiB more. Builds shared the disk, so the latencies say little, but nothing spoke for keeping it.
+We also considered making the first snapshot of a large ledger due later. That would only have moved it out of an 8 s benchmark.
+
 ## What failed
 
 - A fetch that passed over snapshots of little use delayed the next fetch by 3 s, even when the blocks were gone. The replica then ended its catch-up and began the same again (seed 778).

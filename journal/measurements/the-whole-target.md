@@ -81,3 +81,35 @@ Not run: a killed or emptied replica at the whole target, and a rebuild that fet
 
 Clients now send less often as their gateway gets busy, and stay with one that is alive. In the timed simulation that ends the collapse, but only these machines have shown the collapse itself.
 What do they carry of the whole target now? Do a killed and an emptied replica come back under a heavy load? And how soon do 10,000 members connect after a blackout?
+
+These are single runs of `97432a59`, on machines of the same sizes, with 250 million accounts and 10,000 members who sign offers and acceptances. Most of each replica's memory had been touched once beforehand.
+Every answer and every balance was checked, and **none was wrong or missing.** The benchmark now puts a member's offers and acceptances into the same batches, as the client does, so not all of the gain is the ledger's.
+
+| Load | Faults | Result |
+|---|---|---|
+| **The whole target,** for 10 s | none | **Still missed.** The 9,962,354 operations took 39 s, so 258,000 a second, against 140,000 before. The worst site's p99 was 33 s. |
+| 200,000 operations a second, for 70 s | A replica is killed at 20 s, and another is emptied at 35 s | All were answered within 73 s. The two served again after 28 and 38 s. The worst site's p99 was 19 s. |
+
+Beside the first run, the bare probe had a median of 126 ms at the farthest site. Its p99 was 125 to 231 ms by site, and it lost up to 1.1% of its datagrams. No replica took more than 22,455 MiB when we looked.
+
+- **The collapse is gone.** Five sites changed gateways once between them. The other two did so 4,300 times, which we did not trace.
+- **Before the faults,** from 4 to 15 s, the second run had a median of 173 ms at the farthest site, and the p99 of its median tenth of a second was 228 ms. Its first payments waited up to 2 s.
+- **A catch-up costs the others seconds here.** Waits rose from under 1 s to 19 s while both replicas pulled blocks. The leader's tunnel was then at 97% of its core. It probably carries less than the 1 Gbit/s by which the replicas pace a catch-up.
+- **Execution is next.** In the first run its rounds took 3.2 µs an operation, of which about half was processor time. In the second, the leader's execution thread ran for 38 s and waited 18 s for a core, while the tunnels took over two of the eight.
+  We first guessed that it waited for a lock. Sixty samples of a follower's stack, taken in the five seconds before it was killed, had no lock among their seven commonest places, and fetching rows from memory came first.
+- **Members took 24 s to connect** for the first time.
+
+We did not run the blackout, nor faults at the whole target, which the cluster does not carry without them. The emptied replica again replayed the log from the genesis, so no snapshot of this size has been fetched.
+
+## What would bind at ten times the size
+
+That is ten million operations a second, 2.5 billion accounts and 100,000 members. These are calculations from the figures above, in the order in which each limit is reached.
+
+| Limit | Reached at about | What it would take |
+|---|---|---|
+| One thread applies operations, at 1 to 1.5 µs for an offer or an acceptance | 0.7 to 1 million a second | Payment ids and offers belong to one payer, so they could be split by payer. Balances would then be next, at about 4 million. |
+| The filters of payment ids fill, and each new id then needs the disk | 13 minutes at a million a second | Ids that name their creation time, which need no search |
+| Every replica receives every byte | 1.8 million a second on 1 Gbit/s | Links of 10 Gbit/s |
+| A member's message costs its gateway 50 to 100 µs | 14,000 members at each gateway, who send every 100 ms, take 7 to 14 cores | Gateways that are not voters |
+| The history grows by 112 bytes an operation | 10 TB a day at a million a second, on every replica | A history that is split among machines |
+| One machine holds the state, and one thread writes its snapshot | 200 GB, and over four minutes for a whole snapshot | Several threads for snapshots, and then ledgers that are split by account |
