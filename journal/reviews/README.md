@@ -24,6 +24,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [Review of returns, funding and the close](review-of-returns-and-the-close.md). Nothing lost or doubled money. One mistyped date could bar a day's close, a gap hid the days above it, and two named seeds no longer guard their bugs.
 - [A review of seals, balance proofs and coming back](review-of-seals.md).
 - [A review of signatures, roles and orders](review-of-signing.md). A refused order could still give a newcomer another member's money, and one stolen key could bar the order that revokes it. Both are fixed. No way to forge or repeat a signed request was found.
+- [A review of the fixes to stalls, returns and link pacing](review-of-stalls-and-pacing.md). No loss, wrong answer, crash or stall was found. The changelog understated what the limit on positions does to a migrated ledger.
 - [A review of the fixes to retention, backups and starts](review-of-store-fixes.md).
 - [A review of the archive and the floor](review-of-the-archive.md).
 - [A review of the repairs at the edge](review-of-the-edge.md).
