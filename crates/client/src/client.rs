@@ -54,7 +54,7 @@ pub struct Stats {
     pub failovers: u64,
     /// The longest that a busy replica has asked it to leave between sends.
     pub send_interval_max: Duration,
-    /// The longest time from losing its last usable replica to having one again.
+    /// The longest time from losing its last usable replica to having one again, or until now.
     pub unconnected_max: Duration,
 }
 
@@ -194,7 +194,7 @@ impl Client {
     pub fn stats(&self) -> Stats {
         let routes = self.0.routes.borrow();
         Stats {
-            unconnected_max: routes.unconnected_max,
+            unconnected_max: routes.unconnected_max(),
             replica: routes.view.usable.first().copied(),
             overloads: self.0.shared.overloads.load(Ordering::Relaxed),
             failovers: self.0.shared.failovers(),

@@ -59,6 +59,18 @@ async fn one_replica_holds_ten_thousand_members_and_has_them_all_back_after_a_re
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_counts_in_a_clients_stats_before_it_has_ended() -> Result<()> {
+    let cluster = Cluster::launch(Spec::with_accounts(1, &[(1, 1, 100)])).await?;
+    let client = cluster.client_at(0, MemberId(1), Options::default())?;
+    client.ready().await?;
+    let before = client.stats().unconnected_max;
+    cluster.kill(ID);
+    let counts = || async { (client.stats().unconnected_max > before).then_some(()) };
+    eventually(counts).await.expect("a member that never came back would pass for the best");
+    Ok(())
+}
+
 /// Half of them use the client, which dials every replica, and half make one plain call.
 #[tokio::test(flavor = "multi_thread")]
 async fn members_that_connect_anew_for_each_payment_are_all_served_and_leave_nothing_open()

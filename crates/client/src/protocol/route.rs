@@ -32,6 +32,9 @@ const BETTER_BY: Duration = Duration::from_micros(1500);
 pub(crate) const KEPT: usize = 2;
 /// More are kept for this long after a read last needed them. It outlasts one attempt of a read.
 const KEPT_FOR_READS: Duration = Duration::from_secs(10);
+/// After a blackout, a crowd that dialled every replica as often as the nearest would make seven
+/// handshakes each, and keep two.
+const FALLBACK_REDIAL: Duration = Duration::from_secs(6);
 
 /// A replica's cost, with its id to break ties: pongs that are read at one moment measure alike.
 type Distance = (Duration, ReplicaId);
@@ -48,6 +51,8 @@ pub(crate) struct Route {
     replace_within: Duration,
     /// Since when it has had fewer sound replicas than it keeps.
     short_since: Option<Instant>,
+    /// The farthest replica that it kept before that.
+    last_spare: Option<ReplicaId>,
     /// Entry `n` says until when reads need the nearest `n + 1` replicas.
     needed_until: [Option<Instant>; REPLICAS_MAX],
     /// How things stood at the last [`Route::take_changed`].
@@ -68,6 +73,7 @@ impl Route {
             spread,
             replace_within: Duration::ZERO,
             short_since: None,
+            last_spare: None,
             needed_until: [None; _],
             shown: Shown::default(),
         }
@@ -186,9 +192,13 @@ impl Route {
         wake = wake.into_iter().chain(needed.map(|(_, until)| until)).min();
         let reach = self.reach(now, needed.map_or(KEPT, |(count, _)| count.max(KEPT)));
         let is_in_crowd = self.short_since.is_some() && self.all().any(|(_, it)| it.is_crowded());
-        let usual_reach = if is_in_crowd { self.nth_nearest(KEPT, |_| true) } else { FARTHEST };
+        self.last_spare = if self.short_since.is_none() { Some(reach.1) } else { self.last_spare };
+        let usual_reach = if is_in_crowd { self.usual_reach() } else { FARTHEST };
         let is_nearer_connecting = is_in_crowd
             && self.all().any(|(id, it)| it.is_connecting() && (it.cost(), id) <= usual_reach);
+        let pause = FALLBACK_REDIAL * if is_nearer_connecting { 2 } else { 1 };
+        let turn = if is_stranded { self.fallback_turn(usual_reach, pause) } else { None };
+        wake = wake.into_iter().chain(turn.map(|(_, at)| at).filter(|at| now < *at)).min();
         for (id, slot) in (0..).map(ReplicaId).zip(&mut self.replicas) {
             let Some(replica) = slot else { continue };
             if self.current.is_some() && replica.abandon_if_unusable(now) {
@@ -196,10 +206,13 @@ impl Route {
             }
             let can_wait = replace_at.is_some() && replica.is_closed_for_being_far();
             let is_near = (replica.cost(), id) <= reach;
+            let has_turn = turn.is_some_and(|(next, at)| next == id && at <= now);
+            let is_fallback = (replica.cost(), id) > usual_reach && !has_turn;
+            if is_stranded && is_fallback && replica.has_failed_again() {
+                continue;
+            }
             let need = match is_stranded || (is_near && !can_wait) || self.current == Some(id) {
-                true if (replica.cost(), id) > usual_reach => {
-                    Need::Fallback { is_nearer_connecting }
-                }
+                true if is_fallback => Need::Fallback { pause },
                 true if is_stranded => Need::Urgent,
                 true => Need::Wanted,
                 false => Need::None,
@@ -228,6 +241,22 @@ impl Route {
     /// when a replica fails, its clients should not all shake hands with every other.
     fn reach(&self, now: Instant, kept: usize) -> Distance {
         self.nth_nearest(kept, |replica| replica.is_promising(now) && !replica.is_on_probation())
+    }
+
+    /// The same before it fell short. Nearer replicas may have been down for long.
+    fn usual_reach(&self) -> Distance {
+        let spare = self.all().find(|(id, _)| Some(*id) == self.last_spare);
+        spare.map_or(FARTHEST, |(id, it)| (it.cost(), id).max(self.nth_nearest(KEPT, |_| true)))
+    }
+
+    /// Which replica beyond `reach` to dial next, and when. Those that keep failing take turns over the
+    /// `pause`: that makes no more dials than all at once, and finds sooner that the outage is over.
+    fn fallback_turn(&self, reach: Distance, pause: Duration) -> Option<(ReplicaId, Instant)> {
+        let far = || self.all().filter(|(id, it)| (it.cost(), *id) > reach);
+        let failing = far().filter(|(_, it)| it.has_failed_again());
+        let (next, _) = failing.min_by_key(|(_, it)| (it.dialled_at, it.cost()))?;
+        let gap = pause.mul_f64(0.5 + self.spread / 2.0) / far().count() as u32;
+        Some((next, far().map(|(_, it)| it.dialled_at).max()? + gap))
     }
 
     /// The distance of the `nth` nearest replica that `counts`, from one.

@@ -52,7 +52,7 @@ pub struct Report {
     /// Batches that were turned away for overload, and sent again.
     pub(super) overloads: u64,
     pub(super) failovers: u64,
-    /// The longest that a member had no usable replica. After a blackout, all were connected again by then.
+    /// The longest that a member had no usable replica. One that still has none counts until the end.
     pub(super) unconnected_ms_max: u64,
     /// The most answers that came in one second.
     pub(super) rate_best: u64,
@@ -145,7 +145,7 @@ impl fmt::Display for Report {
         let Self { settled, refused, repeats, height, digest, overloads, failovers, .. } = self;
         writeln!(f, "clients  {overloads} batches held back, {failovers} failovers")?;
         if let longest @ 1.. = self.unconnected_ms_max {
-            writeln!(f, "outage   every member had a gateway again within {longest} ms")?;
+            writeln!(f, "outage   no member was without a gateway for over {longest} ms")?;
         }
         writeln!(f, "log      {settled} settled, {refused} refused, {repeats} repeats")?;
         let checked = self.replicas_checked.len();

@@ -27,8 +27,6 @@ const PROBATION: Duration = Duration::from_secs(1);
 /// A stranded client's pause after a failed dial doubles from this. Any other takes the longest.
 const REDIAL_MIN: Duration = Duration::from_millis(50);
 const REDIAL_MAX: Duration = Duration::from_secs(2);
-/// After a blackout, a crowd that dialled every replica that often would make seven handshakes each, and keep two.
-const FALLBACK_REDIAL: Duration = Duration::from_secs(6);
 /// A replica that has restarted is at its slowest before it has counted its crowd again.
 const CROWD_RETURNS_WITHIN: Duration = Duration::from_secs(15);
 const KEEP_ALIVE_MAX: Duration = Duration::from_secs(1);
@@ -69,14 +67,14 @@ pub(super) enum Need {
     Urgent,
     /// It is wanted only because the nearest are unusable, and the client is one of a crowd.
     Fallback {
-        is_nearer_connecting: bool,
+        pause: Duration,
     },
 }
 
 /// What the client knows of one replica.
 pub(crate) struct Replica {
     connection: Connection,
-    dialled_at: Instant,
+    pub(super) dialled_at: Instant,
     /// `None` while it is usable, or is closed only for being far.
     pub(super) trouble: Option<Trouble>,
     round_trips: VecDeque<Duration>,
@@ -268,6 +266,11 @@ impl Replica {
         !matches!(self.connection, Connection::Closed { .. }) && self.heard_at <= self.dialled_at
     }
 
+    /// Whether it is closed, after more than one failure in a row.
+    pub(super) fn has_failed_again(&self) -> bool {
+        matches!(self.connection, Connection::Closed { .. }) && self.redial_pause > REDIAL_MIN
+    }
+
     /// Whether it had a crowd of members when it last spoke.
     pub(super) fn is_crowded(&self) -> bool {
         self.keep_alive > KEEP_ALIVE
@@ -370,8 +373,7 @@ impl Replica {
                 let pause = match need {
                     _ if self.redial_pause.is_zero() => Duration::ZERO,
                     Need::Urgent => self.redial_pause,
-                    Need::Fallback { is_nearer_connecting: true } => 2 * FALLBACK_REDIAL,
-                    Need::Fallback { .. } => FALLBACK_REDIAL,
+                    Need::Fallback { pause } => pause,
                     Need::Wanted | Need::None => REDIAL_MAX,
                 };
                 due(since + pause.mul_f64(0.5 + spread / 2.0))?;

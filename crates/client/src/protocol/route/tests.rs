@@ -328,6 +328,31 @@ fn after_a_blackout_one_of_a_crowd_finds_a_far_replica_too() {
 }
 
 #[test]
+fn one_of_a_crowd_that_has_done_without_its_nearest_two_is_soon_back_after_its_own_outage() {
+    let mut world = World { keep_alive_ms: 150, ..World::new() };
+    world.run(3_000);
+    let far_only = [Health::Well, Health::Dead, Health::Dead, Health::Well];
+    for (health, ms) in [(far_only, 10_000), ([Health::Dead; 4], 100), (far_only, 300)] {
+        world.health = health;
+        world.run(ms);
+    }
+    assert_eq!(world.route.current(), Some(ReplicaId(0)));
+}
+
+#[test]
+fn in_a_long_outage_one_of_a_crowd_dials_the_far_replicas_in_turn() {
+    for outage_ms in (10_000..16_000).step_by(500) {
+        let mut world = World { keep_alive_ms: 150, ..World::new() };
+        world.run(3_000);
+        world.health = [Health::Dead; 4];
+        world.run(outage_ms);
+        world.health = [Health::Well, Health::Dead, Health::Dead, Health::Well];
+        world.run(2_400);
+        assert!(world.route.current().is_some(), "after {outage_ms} ms");
+    }
+}
+
+#[test]
 fn after_a_short_blackout_one_of_a_crowd_shakes_hands_only_with_the_two_that_it_keeps() {
     let mut world = World { keep_alive_ms: 150, ..World::new() };
     world.run(3_000);
