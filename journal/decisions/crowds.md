@@ -65,7 +65,7 @@ It adds up to 16 ms to waits at six sites, and nothing at the farthest.
 The capacity is a cliff, so each probe beyond it builds a queue at once. It pays to approach slowly and retreat fast.
 
 The median member's delay does not show this overload by itself, because the fair queue lets small batches pass while they use up the executor. The oldest batch does show it, but so it does one member's flood.
-It therefore counts only while the gateway gets over 10,000 messages a second. **Above that rate, a flooder can lengthen the interval of its gateway's other members.**
+It therefore counts only while the gateway gets over 10,000 messages a second, and [others are answered](../reviews/review-of-crowds.md). **Above that rate, a flooder can lengthen the interval of its gateway's other members.**
 
 ## Leaving a gateway
 

@@ -1,6 +1,6 @@
 # A review of the changes for crowds
 
-**Summary:** A client whose nearest replicas were down could wait 12 s to redial the others, which is fixed. An election leaves a long send interval behind, which is open.
+**Summary:** A client whose nearest replicas were down could wait 12 s to redial the others, and an election left a long send interval behind. Both are fixed.
 
 A reader who had not written [these changes](../decisions/crowds.md) read the client, admission, the submit path and the lab, from `14e4468f` on. Nothing was found that loses money or gives a wrong answer.
 The first three findings were reproduced against scripted replicas and members. No crowd of real processes was run under faults.
@@ -11,7 +11,7 @@ The first three findings were reproduced against scripted replicas and members. 
 |---|---|---|
 | 1 | One of a crowd redialled only its nearest two replicas promptly, even if they had been down for hours. Then an outage of 100 ms on its own network cost 3 to 12 s. | Fixed. It promptly redials all up to the spare that it last had. |
 | 2 | In a long outage it dialled all far replicas at one moment, and then none for up to 12 s. | They take turns, at the same rate. The first redial still waits 3 to 12 s, so that remains the price of a short outage in which both replicas that it was using go down for good. |
-| 3 | Above 10,000 messages a second, the oldest batch counts as a queue even when nothing is answered at all. A stall of 400 ms gave a backoff of 135 ms, which was 64 ms after 5 s and above 30 ms for 16 s. The test's members ignore the interval, so real ones would see somewhat less. | Open, with a test that is expected to fail. |
+| 3 | Above 10,000 messages a second, the oldest batch counted as a queue even when nothing was answered at all. A stall of 400 ms gave a backoff of 135 ms, which was 64 ms after 5 s and above 30 ms for 16 s. The test's members ignore the interval, so real ones would see somewhat less. | Fixed. It counts only while other members get replies. A real queue still takes up to 20 s to be forgotten, and so may the backlog after a long stall. |
 | 4 | `unconnected_ms_max` counted only outages that had ended, so a member that never reconnected added nothing to it. | Fixed. One that had a payment due would have failed the run anyway. |
 | 5 | The manual said that events wait 100 ms at most, and that Python takes every option. It did not say that one member's flood can lengthen its neighbours' interval. | Corrected. Option B in `ledger.proto` still omits the Rust client's slower redials in a crowd. |
 

@@ -57,7 +57,8 @@ pub(crate) fn next(backoff: Duration, ordinary: Duration, period: Period) -> Dur
     let (steps, middle) = (length.div_duration_f64(STEP), delays.len() / 2);
     let median = (delays.len() >= SAMPLES_MIN).then(|| *delays.select_nth_unstable(middle).1);
     let is_crowded = messages > CROWDED_MESSAGES_PER_SECOND * length.as_secs_f64();
-    let delay = median.max(is_crowded.then_some(oldest));
+    // An old batch shows a queue only while others are answered. In an election it shows none.
+    let delay = median.map(|median| if is_crowded { median.max(oldest) } else { median });
     let target = match delay {
         _ if members < MEMBERS_MIN => Duration::ZERO,
         Some(delay) if delay > QUEUED_AFTER => (2 * delay)

@@ -336,7 +336,7 @@ fn one_of_a_crowd_that_has_done_without_its_nearest_two_is_soon_back_after_its_o
         world.health = health;
         world.run(ms);
     }
-    assert_eq!(world.route.current(), Some(ReplicaId(0)));
+    assert_eq!(world.route.usable().len(), KEPT);
 }
 
 #[test]
