@@ -65,7 +65,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Observers](observers.md) | An observer is a catch-up that never ends. It asks for everything that it gets, and learns how recent it is from surveys that a current peer confirms. So it needs no new way to move blocks, and no voter waits for it. |
 | [Offers that the payee accepts](offers.md) | The offer's row is all that makes an answer count. A repeated answer is resolved from the history. |
 | [One floor, as ledger state](one-floor.md) | Replicas delete history only below one first retained height, which `set_floor` raises through the log. A nearly full majority refuses members, a ballast file lets a full disk start, and `/readyz` waits for copies of the history. |
-| [What binds spreading and failover on real processes](paces-on-busy-machines.md) | At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers. Five latency targets are still missed. |
+| [What binds spreading and failover on real processes](paces-on-busy-machines.md) | At a million a second the executor and waits for a core bind, and not the links. Paces now make up for late timers, which has gained only in simulation. Five latency targets are still missed. |
 | [Packages, and one JSON form](packages.md) | debhelper packs the release binary into two Debian packages that restart nothing and own no data. The containers are tested without an engine. The command line writes the contract's messages as its JSON. |
 | [Parity in place of copies](parity.md) | While packets are being lost, each path's datagrams are followed by Reed-Solomon parity. Groups are as short as the uplink can afford, and a relay covers outages. |
 | [What a refusal may tell](private-refusals.md) | To learn that another's account can be paid, pay it. |

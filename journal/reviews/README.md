@@ -15,7 +15,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
 - [A review of observers and the data path](observers-and-the-data-path.md). Three defects were fixed: no observer could start in a restored cluster, one went on trusting a removed source, and one message could take about a hundred megabytes.
 - [A review of the tree for balance proofs, and of the fixes at the edge](review-of-balance-proofs.md).
-- [A review of the changes for crowds](review-of-crowds.md). A client whose nearest replicas were down could wait 12 s to redial the others, which is fixed. An election leaves a long send interval behind, which is open.
+- [A review of the changes for crowds](review-of-crowds.md). A client whose nearest replicas were down could wait 12 s to redial the others, and an election left a long send interval behind. Both are fixed.
 - [A second review of the last fixes to flow control and spreading](review-of-flow-and-spreading.md). Neither fix can lose or change a transfer. Four defects of latency or memory were fixed, and three small costs remain.
 - [Review of payment ids, logbooks, offers and funding](review-of-ids-and-offers.md). The rules held. The defects were in the conversion of old logbooks, the search's cursor, `since` and the command line's advice.
 - [A review of the links' windows and four other fixes](review-of-link-windows.md).

@@ -3,7 +3,8 @@
 **Summary:** A client whose nearest replicas were down could wait 12 s to redial the others, and an election left a long send interval behind. Both are fixed.
 
 A reader who had not written [these changes](../decisions/crowds.md) read the client, admission, the submit path and the lab, from `14e4468f` on. Nothing was found that loses money or gives a wrong answer.
-The first three findings were reproduced against scripted replicas and members. No crowd of real processes was run under faults.
+The first three findings were reproduced against scripted replicas and members.
+After the fixes, 3,300 members sent signed offers through three real replicas, with a pause and a blackout: none of 47,766 answers was wrong or missing. That was one run on four starved cores, where a member went up to 10.4 s without a gateway.
 
 ## Findings
 
