@@ -15,7 +15,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
 | [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
-| [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
+| [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
@@ -156,7 +156,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
-| [Losses that no replica can detect](recovery/undetectable-losses.md) | open |
+| [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 
 ## Retention
 

@@ -79,7 +79,6 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [The roster, and changing the voters](roster.md) | The voters and their keys change in one step, by closing an epoch, with no restart. In the timed simulator a change stalls 60,000 payments a second for 113 to 203 ms, also with three of seven dead. |
 | [What the operator sees of an attack](seeing-abuse.md) | Latency dated back by the thread's lag; late members are counted; a Misra-Gries sketch names the heaviest. |
 | [Short blocks under any load](short-blocks.md) | A block holds 4 ms of execution, and a file leaves room in its gateway's window. That cut the others' p99 during a file from about 172 to 138 ms. The ceiling, the step and the peak's CPU time did not clearly improve, and a backlog can drain too slowly. |
-| [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution. |
 | [The simulator](simulator.md) | Our own event queue, with the truth taken from the signers, and planted bugs to show its strength. |
 | [Spending the near sites' spare time, and what still binds](spare-time.md) | Near gateways batch more under heavy load, a sweep looks twice, and votes are checked from tables. A step to a million a second then had a p99 of 148 to 149 ms on a calm, warm machine, against 153 to 155. The peak's three targets, the file's, the flood's and four million a second are still missed. |
 | [Speed under loss, failover and catch-up](speed-under-faults.md) | QUIC packed small datagrams together, which made single losses look like outages, so each now has its own packet. A follower's backlog is paced, and no longer slows new blocks. The election is unchanged. |
@@ -92,7 +91,6 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [One judgement of the leader](unfit-leaders.md) | Gateways report where their work waits, and a leader makes way when most wait too long and another could do better. That replaces six timers. A replica that has lost the lead waits three times as long each time. |
 | [What a replica may conclude when digests differ](verdicts.md) | The build may be what is wrong: a verdict is a certificate in the log, which each start checks again, and a disputed header withholds votes. |
 | [What a proof says, and what it gives away](what-proofs-say.md) | A type for each meaning, currencies in the leaves, and blinds that never repeat. |
-| [Who may choose a number](who-numbers.md) | Only somebody who remembers every number given out. The ledger may veto, and never offers. A restore signs the history again. |
 | [No part of an answer passes for the whole](whole-answers.md) | `statement.csv` streams the whole period. Later pages of all balances are rewound to the first page's height from the history. A statement of a period that has not ended is `interim`. `kestrel hold confirm` finds its hold's reference in the feed. |
 
 ## Partly replaced
@@ -112,10 +110,12 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Packet loss](packet-loss.md) | While packets are being lost, messages go as QUIC datagrams, three times directly and once through a third replica. TCP repairs the rest. It was partly replaced by [parity](parity.md). |
 | [Payment ids](payment-ids.md) | The ledger remembers a minute of ids in a queue, and a gateway searches Bloom filters and an index for the older ones. Execution checks that the two cover every height. It was partly replaced by [a million offers](a-million-offers.md), which changed what a spent budget does. |
 | [One meaning, two transports](public-api.md) | One service under both gRPC and HTTP, with JSON and OpenAPI derived from the contract. It was partly replaced by [budgets](budgets.md), which took the place of its limits on connections and calls. |
+| [Signed batches](signed-batches.md) | A member signs each batch with Ed25519, and every replica verifies it as a rule of execution. It was partly replaced by [key tables](key-tables.md), which changed the verifier and its costs. |
 | [Snapshots: when, how fast, and from whom](snapshots.md) | At the same heights on all replicas, written in small syncs, fetched from several followers at once. It was partly replaced by [incremental snapshots](incremental-snapshots.md), which changed what is written and how often. |
 | [The state digest, and how the final state is read beneath speculation](state-digest.md) | Dense tables under Merkle trees of arity 4 with derived blinds, changed in place and undone from records. It was partly replaced by [keyed sums](keyed-sums.md). |
 | [Who waits for whom inside a replica](threads.md) | A plain thread for the protocol, apart from its sockets, with locked queues in place of channels. It was partly replaced by [senders that write to their own sockets](../measurements/tail.md), and by [running small blocks to completion](data-path.md). |
 | [Versions of the rules](versions.md) | Named in each header, attested by the leader, activated through the log, and pinned by golden files. It was partly replaced by [migration](migration.md). |
+| [Who may choose a number](who-numbers.md) | Only somebody who remembers every number given out. The ledger may veto, and never offers. A restore signs the history again. It was partly replaced by [logbooks on payment ids](logbooks-on-ids.md), which send no claims. |
 
 ## Replaced
 

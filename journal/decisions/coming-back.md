@@ -63,7 +63,7 @@ One peer gives bulk traffic half of its link, which is less than the log. So one
 | **32** | **64 MiB** | **7 and 7.25 s** |
 
 We guessed that 16 ranges would fill the link, but they all wait for the farthest peer. With 32 the replica reached the tip sooner, and then fell behind twice: 24 MiB is under 0.4 s of log, less than the hand-over to Raft takes.
-By these rates a rebuild takes about 75 s: 3 for the genesis, 25 for a new seal and its download, 3 to load, and the rest to catch up. It has not been run at that size.
+By these rates a rebuild takes about 75 s: 3 for the genesis, 25 for a new seal and its download, 3 to load, and the rest to catch up. At that size it has been run only [from a very short log](#seven-large-ledgers-on-one-machine).
 
 The archiver took 7.3 million transfers among 3 million accounts in 5.9 s, its first snapshot included. That is 1.2 million a second, and nearly all of the gain is that of the keyed sums. Keeping freed memory gave at most a tenth.
 
@@ -94,6 +94,6 @@ We also considered making the first snapshot of a large ledger due later. That w
 
 ## What binds next
 
-- A replay checks members' signatures again, so under signed load it is only as fast as that.
+- A catch-up checks members' signatures again, so under signed load it is only as fast as that. A restart [no longer does](key-tables.md#what-each-change-gave).
 - One thread encodes a snapshot. With 250 million accounts that takes longer than the 15 s between two, so the replay grows.
 - `init` parses its file on one thread.

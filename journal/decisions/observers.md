@@ -49,4 +49,4 @@ The 137 ms are not explained. The catch-up may sometimes ask a far peer for bloc
 
 ## What is left out
 
-`recover` does not read an observer's disk, so one that holds blocks which a recovery gave up halts. The outside check runs no observers. A Rust client of 0.1.0 rejects a profile that lists one.
+`recover` does not read an observer's disk, so one that holds blocks which a recovery gave up halts. A Rust client of 0.1.0 rejects a profile that lists one.

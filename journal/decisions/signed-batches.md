@@ -1,6 +1,6 @@
 # Signed batches
 
-**Status:** current, except for the verifier and its costs, which [key tables](key-tables.md) replaced.
+**Status:** partly replaced by [key tables](key-tables.md), which changed the verifier and its costs.
 
 **Summary:** A member signs each batch with Ed25519, and every replica verifies it as a rule of execution.
 

@@ -1,6 +1,6 @@
 # Who may choose a number
 
-**Status:** current.
+**Status:** partly replaced by [logbooks on payment ids](logbooks-on-ids.md), which send no claims.
 
 **Summary:** Only somebody who remembers every number given out. The ledger may veto, and never offers. A restore signs the history again.
 

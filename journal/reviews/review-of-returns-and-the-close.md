@@ -1,6 +1,6 @@
 # Review of returns, funding and the close
 
-**Status:** five findings are fixed, and three are open.
+**Status:** five findings are fixed, and three are open, one of them only for migrated ledgers.
 
 **Summary:** Nothing lost or doubled money. One mistyped date could bar a day's close, a gap hid the days above it, and two named seeds no longer guard their bugs.
 
@@ -14,7 +14,7 @@
 
 ## Open
 
-- A ledger that passes 100,000 positions before its first close can never close. The guide now says so.
+- A ledger that passes 100,000 positions before its first close can never close. That limit has [since been enforced](../decisions/reads.md#positions) from the genesis on, so only a migrated ledger can have more.
 - `long-pause` seed 35000398 pauses for 12 s, and its case needs over 15 s. At ce20f80f it paused for 5 s, so it was empty before. It guarded the simulator's own model of resets.
 - Withdrawals and settlements use up a currency's 2^63 for good, as the rules say. At 10^16 minor units a day, issues and settlements would be refused after two and a half years.
 

@@ -1,6 +1,6 @@
 # The third check of release 0.2
 
-**Status:** done. The last run broke P50, and that bug is open.
+**Status:** done. The last run broke P50, and that bug has [since been fixed](../decisions/returns.md#a-search-that-goes-out-of-date).
 
 **Summary:** The outside check now runs the default policy under faults. [The list](../../check/promise-list.md) gains 43 promises, on returns, business days, files, changes of the voters, leaders and time.
 

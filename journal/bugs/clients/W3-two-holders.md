@@ -2,6 +2,8 @@
 
 **Status:** fixed. A lease now [names its timeline](../../decisions/binding-to-timelines.md#leases). A sender that is cloned with its memory is a stated limit.
 
+The claims, bindings, marks and stars on this page have since been [replaced by payment ids](../../decisions/logbooks-on-ids.md).
+
 ## How it showed
 
 A standby opened an up-to-date copy of a logbook. Both gave the next number to equal payments, both were told "settled", and one was made. An old copy did

@@ -1,10 +1,10 @@
 # Losses that no replica can detect
 
-**Status:** open.
+**Status:** stated limit. Most restored machines are now [detected](../../decisions/restored-memory.md).
 
 ## How it showed
 
-The audit listed three kinds of loss that may have no fix. Five scripts in `check/cases` show them on real processes, and are expected to fail.
+The audit listed three kinds of loss that may have no fix. Five scripts in `check/cases` showed them on real processes.
 
 | Script | What happens |
 |---|---|
@@ -39,7 +39,7 @@ Members do hold evidence. [Timelines in requests and checked tokens](../../decis
 
 ## Test
 
-The five scripts and the test that are named above. All are expected to fail.
+The five scripts that are named above. All but `restored_memory_loses_payment.py` are expected to fail.
 
 ## Cost
 
