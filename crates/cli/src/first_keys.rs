@@ -9,8 +9,7 @@ use kestrel_types::{
 };
 
 use crate::{
-    init::FIRST_KEY,
-    key::{Registration, new_key},
+    key::{FIRST_KEY, Registration, new_key},
     layout::{Layout, create_private_dir},
 };
 

@@ -31,7 +31,6 @@ use crate::{
 };
 
 const GENESIS_FILE: &str = "genesis.snapshot";
-pub(crate) const FIRST_KEY: KeyId = KeyId(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

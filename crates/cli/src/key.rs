@@ -19,6 +19,9 @@ use tempfile::NamedTempFile;
 
 use crate::{layout::create_private_dir, member::session::read_key, output::show};
 
+/// The id of the key that a member is admitted with.
+pub(crate) const FIRST_KEY: KeyId = KeyId(1);
+
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Make a signing key, and print the registration by which the ledger can be given it.

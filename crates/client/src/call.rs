@@ -9,7 +9,7 @@ use kestrel_types::{Height, ReadToken, ReplicaId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Request, Response, Status, transport::Channel};
 
-pub(crate) use crate::link::ledger;
+pub(crate) use crate::tls::ledger;
 use crate::{Client, Error, Obstacle, driver::Routes, link, protocol::KEPT, session::ReadStart};
 
 /// A replica that has taken this long over a read is pinged, which shows whether it is still there.

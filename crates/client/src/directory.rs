@@ -9,8 +9,7 @@ use tonic::{Status, transport::Channel};
 
 use crate::{
     Client, Error, Profile,
-    link::ledger,
-    tls::{Dialer, Endpoint},
+    tls::{Dialer, Endpoint, ledger},
 };
 
 /// How long a replica that may be failing is asked for handovers.

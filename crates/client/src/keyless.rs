@@ -69,7 +69,7 @@ pub async fn ping_replica(
     replica: ReplicaId,
 ) -> Result<pb::PingResponse, Status> {
     let channel = connect(profile, certificate, replica).await?;
-    Ok(crate::link::ledger(channel).ping(pb::PingRequest {}).await?.into_inner())
+    Ok(crate::tls::ledger(channel).ping(pb::PingRequest {}).await?.into_inner())
 }
 
 async fn connect(

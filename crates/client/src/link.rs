@@ -7,10 +7,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use kestrel_api::{
-    Problem, ProblemCode,
-    pb::{self, ledger_client::LedgerClient},
-};
+use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_types::MemberKey;
 use tokio::sync::mpsc;
 use tokio_stream::{Stream, wrappers::ReceiverStream};
@@ -21,12 +18,8 @@ use crate::{
     error::Trouble,
     protocol::{BATCHES_MAX, Event},
     tcp::Answered,
-    tls::{Endpoint, WrongKey},
+    tls::{Endpoint, WrongKey, ledger},
 };
-
-pub(crate) fn ledger(channel: Channel) -> LedgerClient<Channel> {
-    LedgerClient::new(channel).max_decoding_message_size(kestrel_api::RESPONSE_BYTES_MAX)
-}
 
 /// The `authorization` of every call.
 #[derive(Clone)]

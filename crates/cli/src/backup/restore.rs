@@ -34,8 +34,8 @@ use serde_json::json;
 use super::{name_missing, warn_if_given_up};
 use crate::{
     archive::TimelineChoice,
-    init::{FIRST_KEY, ReplicaKeys, Sites, ensure_empty, found, signing_keys},
-    key::new_key,
+    init::{ReplicaKeys, Sites, ensure_empty, found, signing_keys},
+    key::{FIRST_KEY, new_key},
     layout::{Layout, create_private_dir},
     member::session::Cluster,
     output::show,

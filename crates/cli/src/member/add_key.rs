@@ -19,8 +19,7 @@ use super::{
     session::{Connection, Session, read_key},
 };
 use crate::{
-    init::FIRST_KEY,
-    key::{Registration, new_key, write_key},
+    key::{FIRST_KEY, Registration, new_key, write_key},
     layout::create_private_dir,
 };
 

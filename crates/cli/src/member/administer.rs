@@ -17,7 +17,7 @@ use super::{
     order::Proposal,
     session::Connection,
 };
-use crate::init::FIRST_KEY;
+use crate::key::FIRST_KEY;
 
 #[derive(clap::Args)]
 pub(crate) struct AccountArgs {

@@ -27,11 +27,13 @@ mod plain_words;
 mod policy;
 mod proof;
 mod read;
+mod request_key;
 mod returns;
 mod roster;
 mod roster_order;
 mod rules;
 pub(crate) mod session;
+mod state;
 mod unanswered;
 mod withdraw;
 

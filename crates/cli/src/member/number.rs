@@ -8,7 +8,7 @@
 //! later *steps* follow from that. So a repeat gets the first answer to every step that was taken, and
 //! takes only those that were not.
 
-use std::{env, fmt, path::PathBuf, process::ExitCode};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_api::{json::encode, pb};
@@ -16,7 +16,7 @@ use kestrel_client::{Decision, Error, Freshness, Lease, Recorded};
 use kestrel_types::{Answer, Operation, Outcome, PaymentId, Place, Seq, TimelineId};
 use serde_json::{Value, json};
 
-use super::{session::Session, unanswered::Unanswered};
+use super::{request_key::Key, session::Session, state::state_directory, unanswered::Unanswered};
 use crate::output::{digits, note};
 
 /// The client numbers of later steps lie from here to twice this, as those of orders do.
@@ -40,30 +40,6 @@ pub(super) struct Numbering {
     /// after a recovery has forgotten that the request was refused.
     #[arg(long, global = true)]
     timeline: Option<TimelineId>,
-}
-
-/// What makes a request safe to repeat.
-#[derive(Clone, Copy)]
-pub(super) struct Key {
-    pub(super) client: u64,
-    pub(super) seq: Seq,
-    pub(super) id: Option<PaymentId>,
-}
-
-impl Key {
-    fn has_number(self) -> bool {
-        self.id.is_none() || self.seq != Seq(0)
-    }
-}
-
-/// The options that repeat the request.
-impl fmt::Display for Key {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.id {
-            Some(id) if !self.has_number() => write!(f, "--id {id}"),
-            _ => write!(f, "--client {} --seq {}", self.client, self.seq),
-        }
-    }
 }
 
 /// A request and its end.
@@ -207,12 +183,6 @@ async fn send(
         }
     };
     session.wait(format!("the answer to {key}"), answer).await
-}
-
-pub(super) fn state_directory() -> Result<PathBuf> {
-    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
-    let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    Ok(state.context("there is no home directory")?.join("kestrel"))
 }
 
 fn take_lease(session: &Session) -> Result<Lease> {

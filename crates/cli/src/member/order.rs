@@ -18,8 +18,9 @@ use kestrel_types::{
 use serde_json::json;
 
 use super::{
-    number::{Key, Numbering, Submitted},
+    number::{Numbering, Submitted},
     order_file::OrderFile,
+    request_key::Key,
     session::{Connection, Session},
 };
 use crate::{

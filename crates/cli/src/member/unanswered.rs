@@ -16,10 +16,7 @@ use anyhow::{Context, Result, bail};
 use kestrel_types::{Admin, Operation};
 use tempfile::NamedTempFile;
 
-use super::{
-    number::{Key, state_directory},
-    session::Session,
-};
+use super::{request_key::Key, session::Session, state::state_directory};
 
 /// The records of the issues of one amount to one account.
 pub(super) struct Unanswered {

@@ -11,7 +11,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     cache::Decoded,
-    feed::{FeedEntry, FeedQuery},
+    page::{FeedEntry, FeedQuery},
 };
 use crate::history::index::mentions::mix;
 

@@ -1,12 +1,11 @@
 //! Finding the first attempt of a request, for a retry or a question about its status.
 
-use kestrel_types::{ClientId, Height, Seq};
-
-use super::{
-    originals::Originals,
-    payments::{AttemptsById, OfferEnds, UsedIds},
-    visit::Visit,
+use hashbrown::{HashMap, HashSet};
+use kestrel_types::{
+    AccountId, ClientId, Height, MemberId, OfferEnd, Original, PaymentId, Place, Seq,
 };
+
+use super::visit::Visit;
 use crate::{
     Disk,
     history::{
@@ -17,6 +16,19 @@ use crate::{
 
 /// What a lookup counts for even if it reads nothing.
 const LOOKUP_BYTES: usize = 64;
+
+/// The attempts of one payer in one block.
+pub(super) type AttemptsById = HashMap<(MemberId, PaymentId), Attempt>;
+
+/// The ids of one payer that one block mentions.
+pub(super) type UsedIds = HashSet<(MemberId, PaymentId)>;
+
+/// How and where the offers to one payee ended in one block, by payer, payee and id.
+pub(super) type OfferEnds = HashMap<(MemberId, MemberId, PaymentId), (OfferEnd, Place)>;
+
+/// What one member paid another in one block, by payer, payee, id, paying account and receiving account.
+pub(super) type Originals =
+    HashMap<(MemberId, MemberId, PaymentId, AccountId, AccountId), Original>;
 
 /// Looks up one number after another. It keeps what it last read, so the numbers of one batch cost
 /// little more than the first of them. It also keeps files open, so it should not live long.

@@ -12,7 +12,8 @@ use parking_lot::{Mutex, RwLock};
 use super::{
     by_member::{FeedBlock, Members, Scope},
     cache::Decoded,
-    feed::{Feed, FeedQuery, PageBuilder},
+    feed::PageBuilder,
+    page::{Feed, FeedQuery},
 };
 use crate::{Disk, history::HistoryReader};
 

@@ -8,6 +8,7 @@ pub(super) mod find;
 pub(super) mod live;
 pub(super) mod movement;
 mod originals;
+pub(super) mod page;
 pub(super) mod payments;
 pub(super) mod reader;
 pub(super) mod statement;

@@ -1,14 +1,12 @@
 //! Finding the payment that a return names.
 
-use hashbrown::HashMap;
-use kestrel_types::{AccountId, Amount, MemberId, Original, PaymentId, Return};
+use kestrel_types::{Amount, MemberId, Original, Return};
 
-use super::{cache::Decoded, find::Finder};
+use super::{
+    cache::Decoded,
+    find::{Finder, Originals},
+};
 use crate::{Disk, history::Unavailable};
-
-/// What one member paid another in one block, by payer, payee, id, paying account and receiving account.
-pub(super) type Originals =
-    HashMap<(MemberId, MemberId, PaymentId, AccountId, AccountId), Original>;
 
 impl<D: Disk> Finder<'_, D> {
     /// The payment to `payee` that `sent` would return. `None` means that no retained block has it.

@@ -3,15 +3,15 @@
 
 use std::ops::RangeInclusive;
 
-use hashbrown::{HashMap, HashSet};
 use kestrel_types::{EventKind, Height, MemberId, OfferEnd, PaymentId, Place};
 use memchr::memmem;
 use rangemap::RangeInclusiveSet;
 
 use super::{
     cache::Decoded,
-    feed::{Feed, FeedQuery, PageBuilder},
-    find::Finder,
+    feed::PageBuilder,
+    find::{AttemptsById, Finder, OfferEnds, UsedIds},
+    page::{Feed, FeedQuery},
 };
 use crate::{
     Disk,
@@ -46,15 +46,6 @@ pub struct PaymentQuery<'a> {
     /// The first place to include.
     pub from: Place,
 }
-
-/// The attempts of one payer in one block.
-pub(super) type AttemptsById = HashMap<(MemberId, PaymentId), Attempt>;
-
-/// The ids of one payer that one block mentions.
-pub(super) type UsedIds = HashSet<(MemberId, PaymentId)>;
-
-/// How and where the offers to one payee ended in one block, by payer, payee and id.
-pub(super) type OfferEnds = HashMap<(MemberId, MemberId, PaymentId), (OfferEnd, Place)>;
 
 impl<D: Disk> Finder<'_, D> {
     /// Whether a retained block has the request that used up this id, or the end of its offer. Were the id

@@ -6,7 +6,7 @@ use kestrel_types::{
     Credential, Executed, FinalBlock, Finality, Header, Height, Receipt, ReceiptTree, Timestamp,
 };
 
-use super::{by_member::FeedBlock, cache::Decoded, feed::FeedQuery, visit::Visit};
+use super::{by_member::FeedBlock, cache::Decoded, page::FeedQuery, visit::Visit};
 use crate::{
     Disk,
     history::{

@@ -7,7 +7,7 @@ use kestrel_types::{ClientId, Height, Seq};
 use super::{
     by_member::{FeedBlock, Members, Scope},
     cache::{Decoded, SKIMS_PER_DECODE},
-    feed::FeedQuery,
+    page::FeedQuery,
 };
 use crate::{
     Disk, File,

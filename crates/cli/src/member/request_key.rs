@@ -1,0 +1,29 @@
+//! The number or the payment id under which a request is sent.
+
+use std::fmt;
+
+use kestrel_types::{PaymentId, Seq};
+
+/// What makes a request safe to repeat.
+#[derive(Clone, Copy)]
+pub(super) struct Key {
+    pub(super) client: u64,
+    pub(super) seq: Seq,
+    pub(super) id: Option<PaymentId>,
+}
+
+impl Key {
+    pub(super) fn has_number(self) -> bool {
+        self.id.is_none() || self.seq != Seq(0)
+    }
+}
+
+/// The options that repeat the request.
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.id {
+            Some(id) if !self.has_number() => write!(f, "--id {id}"),
+            _ => write!(f, "--client {} --seq {}", self.client, self.seq),
+        }
+    }
+}
