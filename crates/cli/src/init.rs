@@ -15,7 +15,7 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_server::{Authority, CLUSTER_SIZES, write_approvers, write_secret};
 use kestrel_store::RealDisk;
 use kestrel_types::{
-    ClusterId, Digest, KeyId, MemberId, MemberLimits, PublicKey, ReplicaId, SigningKey, Timestamp,
+    ClusterId, Digest, MemberId, MemberLimits, PublicKey, ReplicaId, SigningKey, Timestamp,
     VerifyingKey,
 };
 use serde_json::json;

@@ -4,18 +4,15 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::ExitCode,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
 use kestrel_api::{json, pb};
-use kestrel_types::{ClusterId, Power, Timestamp, Warrant};
+use kestrel_types::{ClusterId, Expiry, Power, Timestamp, Warrant};
 use serde_json::{Value, json};
 
-use crate::{
-    certificate::replace,
-    member::{expiry, time},
-    output::show,
-};
+use crate::{certificate::replace, member::describe::time, output::show};
 
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "Approval")]
@@ -57,6 +54,13 @@ impl WarrantOptions {
     pub(crate) fn given(&self) -> Result<Option<Warrant>> {
         self.order.as_deref().map(read).transpose()
     }
+}
+
+/// This many hours from now.
+pub(crate) fn expiry(hours: u16) -> Expiry {
+    Expiry(
+        (UNIX_EPOCH.elapsed().unwrap_or_default() + Duration::from_hours(hours.into())).as_secs(),
+    )
 }
 
 /// Whether a file holds such an order, and not commands for the ledger.

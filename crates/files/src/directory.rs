@@ -6,7 +6,7 @@ use iban::{BaseIban, ParseBaseIbanError};
 use kestrel_sheet::{Columns, whole_number};
 use kestrel_types::{AccountId, MemberId};
 
-use crate::{FileError, read::decode};
+use crate::{FileError, text::decode};
 
 const COLUMNS: Columns =
     Columns { required: &["member", "account"], optional: &["iban", "bic", "name"] };

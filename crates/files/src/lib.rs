@@ -8,6 +8,7 @@ mod directory;
 mod file;
 mod read;
 mod send;
+mod text;
 pub mod write;
 
 pub use directory::Directory;

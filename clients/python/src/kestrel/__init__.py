@@ -6,7 +6,7 @@ other `KestrelError` the outcome is not known, and the only safe thing to do is 
 operation under the same number again.
 """
 
-from .client import Client, Feed, Freshness
+from .client import Client, Feed
 from .days import (
     Day,
     DayPosition,
@@ -48,6 +48,7 @@ from .fact import (
     Unpaid,
     Withdrawn,
 )
+from .freshness import Freshness
 from .logbook import Logbook
 from .model import (
     Accept,

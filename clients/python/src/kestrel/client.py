@@ -7,7 +7,7 @@ import uuid
 import weakref
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from typing import Any, Literal, Self
+from typing import Any, Self
 
 from google.protobuf.message import Message
 
@@ -16,6 +16,7 @@ from .continuity import Continuity, height_of
 from .driver import ROUND_PAUSE_S, Driver, M
 from .events import FeedPage, FoundPayments, feed_page
 from .finality import epoch_of
+from .freshness import Freshness
 from .model import (
     Accept,
     Account,
@@ -41,19 +42,6 @@ from .proof import BalanceProof, Receipt
 from .reports import Reports
 from .signing import MemberKey
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
-
-Freshness = Literal["session", "linearizable"] | int
-"""How recent the state behind a read must be. Whichever is chosen, it is final.
-
-`"session"` includes everything that this client has been told, and its gateway answers
-alone. But the first such read is linearizable, so that it includes what earlier runs were
-told, and so is the first after an error that tells of the ledger, such as a conflict. After
-a recovery it includes what was kept. If the ledger has lost blocks in any other way, it
-raises `Forked`.
-`"linearizable"` includes everything acknowledged to anyone, and takes as long as a
-transfer. A number is a height to reach at least, such as another client's `token`. It may
-also be a `checked_token`, which raises `Forked` if the ledger lacks that very block.
-"""
 
 # How long a replica waits for news before it sends an empty page of a feed.
 FEED_WAIT_S = 1.0

@@ -4,17 +4,15 @@ import datetime
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from . import days, model
 from .days import DayStatement, TrialBalance
 from .driver import M
 from .errors import KestrelError
+from .freshness import Freshness
 from .model import Account, OpenHold, Position, Transfer
 from .v1 import day_pb2, ledger_pb2, listing_pb2
-
-if TYPE_CHECKING:
-    from .client import Freshness
 
 
 @dataclass(frozen=True)
@@ -47,7 +45,7 @@ class Reports(ABC):
     other than itself.
     """
 
-    def members(self, freshness: "Freshness" = "session") -> Iterator[ListedMember]:
+    def members(self, freshness: Freshness = "session") -> Iterator[ListedMember]:
         """Every member in the order of admission, for the operator."""
         request, reply = ledger_pb2.ListMembersRequest(), ledger_pb2.ListMembersResponse
         for page in self._pages(freshness, "Operator/ListMembers", request, reply):
@@ -55,7 +53,7 @@ class Reports(ABC):
                 yield ListedMember(it.id, it.name, it.suspended, model.positions(it), page.height)
 
     def accounts(
-        self, member: int | None = None, freshness: "Freshness" = "session"
+        self, member: int | None = None, freshness: Freshness = "session"
     ) -> Iterator[Account]:
         """The member's accounts, in the order in which they were opened."""
         request, reply = (
@@ -66,7 +64,7 @@ class Reports(ABC):
             yield from (model.account(it, page.height) for it in page.accounts)
 
     def holds(
-        self, member: int | None = None, freshness: "Freshness" = "session"
+        self, member: int | None = None, freshness: Freshness = "session"
     ) -> Iterator[OpenHold]:
         """The member's open holds. The first to expire comes first."""
         request, reply = listing_pb2.ListHoldsRequest(member=member), listing_pb2.ListHoldsResponse
@@ -75,7 +73,7 @@ class Reports(ABC):
                 yield OpenHold(it.id, model.read_transfer(it.transfer), it.expires_us, page.height)
 
     def offers(
-        self, member: int | None = None, freshness: "Freshness" = "session"
+        self, member: int | None = None, freshness: Freshness = "session"
     ) -> Iterator[OpenOffer]:
         """The open offers that the member has made or may answer. A feed tells of them sooner."""
         request, reply = (
@@ -93,7 +91,7 @@ class Reports(ABC):
         self,
         date: datetime.date | str | None = None,
         member: int | None = None,
-        freshness: "Freshness" = "session",
+        freshness: Freshness = "session",
     ) -> DayStatement:
         """The member's statement of the closed day of this date, or else of the unfinished day.
 
@@ -106,7 +104,7 @@ class Reports(ABC):
         return days.statement(self._fetch(freshness, "Ledger/GetDayStatement", request, reply))
 
     def trial_balance(
-        self, date: datetime.date | str | None = None, freshness: "Freshness" = "session"
+        self, date: datetime.date | str | None = None, freshness: Freshness = "session"
     ) -> TrialBalance:
         """All positions in the closed day of this date, or else in the last, for the operator."""
         request = day_pb2.GetTrialBalanceRequest(date=None if date is None else str(date))
@@ -121,7 +119,7 @@ class Reports(ABC):
         return days.trial_balance(whole)
 
     def _pages(
-        self, freshness: "Freshness", method: str, request: Any, reply: type[M]
+        self, freshness: Freshness, method: str, request: Any, reply: type[M]
     ) -> Iterator[M]:
         while True:
             page: Any = self._fetch(freshness, method, request, reply)
@@ -131,5 +129,5 @@ class Reports(ABC):
             request.cursor, freshness = page.next, "session"
 
     @abstractmethod
-    def _fetch(self, freshness: "Freshness", method: str, request: Any, reply: type[M]) -> M:
+    def _fetch(self, freshness: Freshness, method: str, request: Any, reply: type[M]) -> M:
         """Gives `request` its token, makes the call, and notes the height of the reply."""

@@ -14,7 +14,7 @@ use super::{
     limits,
     list::{self, Whose},
     number::Numbering,
-    order::Proposal,
+    proposal::Proposal,
     session::Connection,
 };
 use crate::key::FIRST_KEY;

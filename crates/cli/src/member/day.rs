@@ -15,7 +15,7 @@ use super::{
     describe::time,
     list::Whose,
     number::Numbering,
-    order::Proposal,
+    proposal::Proposal,
     session::{Connection, FIRST_MEMBER},
 };
 use crate::output::show;

@@ -9,7 +9,7 @@ mod add_key;
 mod administer;
 mod date;
 pub(crate) mod day;
-mod describe;
+pub(crate) mod describe;
 mod file;
 mod find;
 mod floor;
@@ -26,6 +26,7 @@ mod pay;
 mod plain_words;
 mod policy;
 mod proof;
+mod proposal;
 mod read;
 mod request_key;
 mod returns;
@@ -45,7 +46,6 @@ use clap::Subcommand;
 pub(crate) use self::{
     describe::{describe_request, time},
     history::{parse_time, place},
-    order::expiry,
     plain_words::policy as describe_policy,
     proof::write_proof,
 };

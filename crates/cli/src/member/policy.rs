@@ -8,7 +8,7 @@ use kestrel_api::{json::encode, pb};
 use kestrel_client::Freshness;
 use kestrel_types::{APPROVALS_MAX, Admin, MemberId, Policy};
 
-use super::{number::Numbering, order::Proposal, plain_words, session::Connection};
+use super::{number::Numbering, plain_words, proposal::Proposal, session::Connection};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

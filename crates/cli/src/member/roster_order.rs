@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::{
     number::Numbering,
-    order::Proposal,
+    proposal::Proposal,
     session::{Connection, Session},
 };
 use crate::{certificate, layout::Layout};

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::{
     number::Numbering,
-    order::Proposal,
+    proposal::Proposal,
     session::{Connection, Session},
 };
 use crate::output::note;

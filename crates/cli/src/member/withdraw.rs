@@ -7,7 +7,7 @@ use kestrel_types::{AccountId, Amount, Operation, Withdrawal};
 
 use super::{
     number::Numbering,
-    order::earlier_funding,
+    proposal::earlier_funding,
     session::{Connection, FIRST_MEMBER},
 };
 

@@ -50,7 +50,7 @@ fn files_read_the_same_however_they_were_saved() {
         let saved = [
             marked.encode_utf16().flat_map(u16::to_be_bytes).collect(),
             text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
-            WINDOWS_1252.encode(text).0.into_owned(),
+            encoding_rs::WINDOWS_1252.encode(text).0.into_owned(),
             marked.into_bytes(),
         ];
         saved.iter().for_each(|bytes| assert_eq!(meaning(bytes), meaning(text)));

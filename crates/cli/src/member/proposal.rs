@@ -1,0 +1,137 @@
+//! `--propose`: a command of the operator's is either sent at once, or written as an order.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Result, ensure};
+use kestrel_client::{Freshness, Member};
+use kestrel_types::{
+    Admin, Approval, Identity, MemberId, ORDER_CLIENTS, Operation, PaymentId, Place, Request, Seq,
+};
+use serde_json::json;
+
+use super::{number::Numbering, order_file::OrderFile, session::Session};
+use crate::warrant::expiry;
+
+/// The options of a command that may need approvals.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Approval")]
+pub(crate) struct Proposal {
+    /// Send nothing, but write an order to this new file, for `kestrel order approve`.
+    #[arg(long, global = true, value_name = "FILE", conflicts_with_all = ["seq", "timeline"])]
+    propose: Option<PathBuf>,
+    /// For how many hours the order can be submitted.
+    #[arg(long, global = true, default_value_t = 72, value_name = "HOURS")]
+    valid_hours: u16,
+}
+
+/// A note for an issue or a withdrawal whose id is already used, since its answer will be that of the first.
+pub(super) async fn earlier_funding(
+    session: &Session,
+    id: Option<PaymentId>,
+) -> Option<(&'static str, String)> {
+    let first = session.client.payment(id?, Freshness::Linearizable);
+    let Place { height, index } = session.wait("the funding", first).await.ok()??.decision.place;
+    let text = format!(
+        "this funding was already decided at {height}:{index}, so this moves no more money. \
+ Another funding needs its own --reference or --id"
+    );
+    Some(("note", text))
+}
+
+pub(super) async fn operator(session: &Session) -> Result<Member> {
+    let operator = session.client.member(MemberId::OPERATOR, Freshness::Linearizable);
+    Ok(session.wait("the policy", operator).await?.value)
+}
+
+impl Proposal {
+    pub(super) fn is_wanted(&self) -> bool {
+        self.propose.is_some()
+    }
+
+    /// Sends one command and reports its end, or else writes it as an order.
+    pub(super) async fn or_submit(
+        &self,
+        session: &Session,
+        numbering: &Numbering,
+        admin: Admin,
+    ) -> Result<ExitCode> {
+        let earlier = earlier_funding(session, numbering.given().and_then(|it| it.id)).await;
+        let more = earlier.as_slice();
+        let Identity { member, key } = session.client.identity();
+        if self.is_wanted() {
+            let (command, id) =
+                (Operation::Admin(admin.into()), numbering.given().and_then(|it| it.id));
+            ensure!(id.is_none() || command.takes_id(), "this command takes no --id");
+            ensure!(
+                id.is_some() || !command.takes_id(),
+                "give the issue a --reference or an --id, so that it is paid once however often it is proposed"
+            );
+            return self
+                .write_operations(
+                    session,
+                    vec![id.into_iter().fold(command, Operation::with_id)],
+                    more,
+                )
+                .await;
+        } else if admin.needs_approval() && admin != (Admin::RevokeKey { member, key }) {
+            Self::ensure_needless(session).await?;
+        }
+        numbering.submit(session, Operation::Admin(admin.into())).await?.report(session, more)
+    }
+
+    /// Fails if the operator is about to send alone what the ledger is known to take only as an order.
+    pub(super) async fn ensure_needless(session: &Session) -> Result<()> {
+        if session.client.signs() && session.client.identity().member == MemberId::OPERATOR {
+            let needed = operator(session).await.map_or(0, |it| it.policy.approvals);
+            ensure!(
+                needed == 0,
+                "nothing was sent: this takes {needed} approvals. Run it with --propose FILE, have each \
+                 approver run `kestrel order approve FILE --key KEY`, and then run `kestrel order submit FILE`"
+            );
+        }
+        Ok(())
+    }
+
+    /// Writes the commands as an order, and reports that with `more` fields.
+    pub(super) async fn write(
+        &self,
+        session: &Session,
+        commands: Vec<Admin>,
+        more: &[(&str, String)],
+    ) -> Result<ExitCode> {
+        let operations = commands.into_iter().map(|it| Operation::Admin(it.into()));
+        self.write_operations(session, operations.collect(), more).await
+    }
+
+    async fn write_operations(
+        &self,
+        session: &Session,
+        commands: Vec<Operation>,
+        more: &[(&str, String)],
+    ) -> Result<ExitCode> {
+        let path = self.propose.as_ref().expect("a proposal is wanted");
+        ensure!(!path.exists(), "{} exists: name a new file", path.display());
+        let needed = operator(session).await?.policy.approvals;
+        let request = |(seq, operation)| Request { seq: Seq(seq), operation };
+        let file = OrderFile {
+            cluster: session.client.cluster(),
+            timeline: session.client.timeline(),
+            client: rand::random_range(ORDER_CLIENTS),
+            requests: (1..).zip(commands).map(request).collect(),
+            approval: Approval { expires: expiry(self.valid_hours), signatures: Vec::new() },
+        };
+        file.write(path)?;
+        let mut summary = json!({ "verdict": "proposed", "order_file": path, "approvals": needed });
+        let mut text = format!(
+            "{}\n\nNothing was sent. Have {needed} of the approvers run `kestrel order approve {path} --key KEY`, \
+             and then run `kestrel order submit {path}`.",
+            file.in_words(),
+            path = path.display(),
+        );
+        for (name, value) in more {
+            summary[name] = json!(value);
+            text += &format!("\n  {}: {value}", name.replace('_', " "));
+        }
+        session.show(&summary, text)
+    }
+}
