@@ -4,12 +4,23 @@ use kestrel_types::ReplicaId;
 use rayon::prelude::*;
 
 use crate::{
-    Mark,
+    Mark, Violation,
     nemesis::{Fault, Mischief},
     rng::{Rng, ms},
     trace::Trace,
     world::{Happening, World},
 };
+
+/// Runs each scenario with so many dice, until one leaves a client's errands open.
+fn find_starved(scenarios: &[u64], dice: u64) -> Option<(u64, u64, Violation)> {
+    let runs = (0..dice).flat_map(|rng| scenarios.iter().map(move |&seed| (seed, rng)));
+    Vec::from_iter(runs).par_iter().with_max_len(1).find_map_any(|&(seed, rng)| {
+        let mut world = World::new(seed, Trace::new(false));
+        world.rng = Rng::new(rng);
+        let violation = world.run().err()?;
+        violation.evidence.contains("errands open").then_some((seed, rng, violation))
+    })
+}
 
 /// Whether one seed fails depends on every message and every byte, so almost any change moves it. This
 /// keeps only the scenarios of three seeds that have failed, and runs each with many other dice.
@@ -19,14 +30,7 @@ use crate::{
 fn no_client_starves_under_tiny_bounds() {
     const SCENARIOS: [u64; 3] = [6_017_924, 6_029_662, 6_069_132];
     const RUNS: u64 = 300;
-    let runs = Vec::from_iter((0..RUNS).flat_map(|rng| SCENARIOS.map(|seed| (seed, rng))));
-    let starved = runs.par_iter().with_max_len(1).find_map_any(|&(seed, rng)| {
-        let mut world = World::new(seed, Trace::new(false));
-        world.rng = Rng::new(rng);
-        let violation = world.run().err()?;
-        violation.evidence.contains("errands open").then_some((seed, rng, violation))
-    });
-    assert_eq!(starved, None, "H11: a client starves");
+    assert_eq!(find_starved(&SCENARIOS, RUNS), None, "H11: a client starves");
 }
 
 /// In this scenario one client is left with some 2,900 batches, behind gateways of 2 KiB and a window of
@@ -41,6 +45,16 @@ fn a_backlog_behind_tiny_gateways_and_a_narrow_window_drains_in_time() {
         violation.evidence.contains("errands open").then_some((rng, violation))
     });
     assert_eq!(late, None, "H11: a backlog outlasts the deadline");
+}
+
+/// In these scenarios a window of 1 KiB meets long links. One member's retries wait for over 15 s to be
+/// ordered, and its client gives each request up after 3 s and sends it again. About one run in five fails.
+#[test]
+#[should_panic(expected = "H11: retries keep a queue full")]
+fn a_members_retries_behind_a_narrow_window_drain_in_time() {
+    const SCENARIOS: [u64; 2] = [2_045_103, 2_051_966];
+    const RUNS: u64 = 40;
+    assert_eq!(find_starved(&SCENARIOS, RUNS), None, "H11: retries keep a queue full");
 }
 
 /// This one is fixed. In the scenario of seed 94 a window holds about a hundred transfers, and gateways
