@@ -46,7 +46,7 @@ The roofline is for 100 million accounts, a million operations a second and 1 Gb
 | | Bound | Measured |
 |---|---|---|
 | Loading the state | 1.7 GB to read, 2 s of CPU to hash, 2.5 s to index | 12 s of CPU, in 3.8 s |
-| Downloading it | 14 s | not measured |
+| Downloading it | 14 s | 20 s for 1.13 GB, at 60,000 a second |
 | Replaying | 8 million a second, on the thread that applies | 1.0 million at first. 2.3 million with runs of 65,536 requests and the history on another thread, which were not timed apart |
 | Writing a snapshot | about 7 s of one core | 23 s under overload, while each chunk waited for execution's lock. Chunks are now copied eight at a time, which was not timed at this size |
 | A restart | 2 s, and the replay | 18 s, of which 11.5 replayed 27 million transfers |
@@ -63,7 +63,7 @@ One peer gives bulk traffic half of its link, which is less than the log. So one
 | **32** | **64 MiB** | **7 and 7.25 s** |
 
 We guessed that 16 ranges would fill the link, but they all wait for the farthest peer. With 32 the replica reached the tip sooner, and then fell behind twice: 24 MiB is under 0.4 s of log, less than the hand-over to Raft takes.
-By these rates a rebuild takes about 75 s: 3 for the genesis, 25 for a new seal and its download, 3 to load, and the rest to catch up. At that size it has been run only [from a very short log](#seven-large-ledgers-on-one-machine).
+By these rates a rebuild takes about 75 s: 3 for the genesis, 25 for a new seal and its download, 3 to load, and the rest to catch up. At that size and rate it has been run only [from a very short log](#seven-large-ledgers-on-one-machine). At 60,000 a second, [one that fetched a snapshot](#a-large-rebuild-that-fetches-a-snapshot) took 40 s.
 
 The archiver took 7.3 million transfers among 3 million accounts in 5.9 s, its first snapshot included. That is 1.2 million a second, and nearly all of the gain is that of the keyed sums. Keeping freed memory gave at most a tenth.
 
@@ -84,6 +84,25 @@ That, and the slow first touch of a new machine's memory, are our two suspects f
 We [tried](../../experiments/snapshot-rest.patch) letting an urgent snapshot rest for twice the time by which its last slice was late. With 40 million accounts on the busy machine the p99 was 1,382 ms with that and 534 without,
 and a replica took 300 MiB more. Builds shared the disk, so the latencies say little, but nothing spoke for keeping it.
 We also considered making the first snapshot of a large ledger due later. That would only have moved it out of an 8 s benchmark.
+
+## A large rebuild that fetches a snapshot
+
+This is one run of the release build of `5ed294cf`. The machine was busy, with a load of 80 to 125 on 32 cores. The three replicas and the load generator had ordinary priority, and shared eight cores with other work. The data was on a tmpfs.
+
+    kestrel-lab bench --replicas 3 --accounts 100000000 --rate 60000 --link-mbit 1000 --dir /dev/shm \
+        --retention-mib 16 --seconds 240 --fault 110:wipe:2 --seed 1166249379
+
+The emptied replica's log shows that it fetched the snapshot of height 23,016, and then pulled 22,936 blocks.
+
+| | Measured | Target |
+|---|---|---|
+| Serving again after | 40.0 s, of which 6.2 loaded the genesis, 20.4 downloaded the snapshot, 4.5 loaded it and 7.2 caught up | 2 minutes |
+| Its peak memory | 8,515 MiB, which is at most 1.01 times its peers' 8,451 and 8,527 | 1.2 times |
+| Wrong or missing answers | none of 14,400,000, with all three replicas checked | none |
+
+The worst site's p99 was 65 ms before the fault, and 158 ms over the whole run. The longest stall was 165 ms, the longest wait 390 ms, and latency was normal again after 43 s. With a million accounts, such a rebuild took 1.8 s.
+
+The targets are for seven replicas at a million a second, so this run does not show that they are met. There the log grows 17 times as fast during the download, and a real disk must take both.
 
 ## What failed
 

@@ -86,3 +86,20 @@ The bugs were switched on in one build, and the counts move with any change to t
 | A client's sequence numbers | A restored client uses them again. Another payment is told `conflict`, but an equal one is taken for a retry ([W3](../bugs/clients/W3-two-holders.md)). |
 
 The simulator cannot copy a process. It takes a snapshot by running the same seed again up to that moment. `check/machines` has two cases for real QEMU machines. QEMU 7.2 has no VMClock, so that check has only met a file that stands in for the device.
+
+## On real machines
+
+Both cases held on the release build of `5ed294cf`, under QEMU 7.2.22 with Debian's kernel 6.1.197. The host's load was 120 to 140 on 32 cores.
+
+| Case | Verdict | What happened |
+|---|---|---|
+| `restored_gateway_invents_a_payment.py` | holds | The restored gateway answered `settled`, and the 777 did move. The replica restarted once for the snapshot's pause, and once after the restore, because a later process of its own had run. |
+| `restored_machine_loses_a_payment.py`, first run | none | The guest's kernel crashed on a corrupt list just after the restore, before the replica had met a peer. The case failed while waiting for all seven to be ready. |
+| The same, second run | holds | The replica found that its clock had lost 3.4 s, and restarted as untrusted. No leader was elected until the three holders returned. Then all seven showed the payment. |
+
+The first run was also set up wrongly, which is why it was repeated. Its temporary directory was on the tmpfs of the boot markers, so every restart outside the guest counted as a reboot, and the case could not have shown the loss.
+The second had its data on a disk, and the case was unchanged. The gateway's case ran on that tmpfs too, but it restarts no replica outside the guest.
+
+We suspect QEMU for the crash, and have not proved it. Its emulator has had a bug by which a live snapshot misses pages that were written meanwhile. Nothing was done about that, so the case may again end with no verdict.
+
+In the gateway's case the peers gave the restore away, so this run says nothing of the comparison of a batch's bytes. The simulator's `answers-by-ticket` covers that.

@@ -75,7 +75,7 @@ The disk that can lose its unsynced writes has only 8 GiB, which is why the thir
   Once new load had stopped, the backlog drained at over 300,000 answers a second. The send interval stays at 30 ms or less, however long the queue is.
 - **A killed gateway's 1,400 members** waited up to 4.4 s. We did not trace that.
 
-Not run: a killed or emptied replica at the whole target, and a rebuild that fetches a snapshot of this size. The emptied replica replayed the short log from the genesis each time.
+Not run: a killed or emptied replica at the whole target, and a rebuild that fetches a snapshot of this size. The emptied replica replayed the short log from the genesis each time. A snapshot of 100 million accounts was [fetched later, at 60,000 a second](../decisions/coming-back.md#a-large-rebuild-that-fetches-a-snapshot).
 
 ## The third question
 
