@@ -13,6 +13,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [Following the manual from a fresh clone](following-the-manual.md). The guides and the runbook for a lost site work, and no slip lost or doubled money. Copied `curl` lines could give a signing key away, and three pieces of advice in an emergency were wrong. All are fixed.
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
+- [The new fault seeds of release 0.2.0](new-seeds-of-release-0-2.md). Of the 200,000 seeds that were planned, 60,000 had run when this was written, and 3 failed. None lost a payment or gave a wrong answer.
 - [A review of observers and the data path](observers-and-the-data-path.md). Three defects were fixed: no observer could start in a restored cluster, one went on trusting a removed source, and one message could take about a hundred megabytes.
 - [A review of the tree for balance proofs, and of the fixes at the edge](review-of-balance-proofs.md).
 - [A review of the changes for crowds](review-of-crowds.md). A client whose nearest replicas were down could wait 12 s to redial the others, and an election left a long send interval behind. Both are fixed.

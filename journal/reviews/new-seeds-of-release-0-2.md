@@ -1,0 +1,29 @@
+# The new fault seeds of release 0.2.0
+
+**Summary:** Of the 200,000 seeds that were planned, 60,000 had run when this was written, and 3 failed. None lost a payment or gave a wrong answer.
+
+Someone who wrote none of the code traced each failure. The seeds have no `--hardship`. `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one. No product code was changed for them.
+
+| Build | Seeds | How many |
+|---|---|---|
+| `61f4444f` | 2,000,000 to 2,011,999 | 12,000 |
+| `5ed294cf` | 2,012,000 to 2,059,999 | 48,000 |
+
+## The failures
+
+| Seed | Kind | Cause | What the trace shows | How sure |
+|---|---|---|---|---|
+| 2045103 | Stall | Retries | 36 errands are left. One member's batches take 16 s, and the others' 0.4 s. With more time, 18 make no progress for 150 s. | The wait is measured, and the window's part inferred |
+| 2045556 | Stated limit | Backlog | 1,425 errands drain steadily, and one is left at the deadline. With more time, the run passes 3 s later. | Proved |
+| 2051966 | Stall | Retries | 18 errands are left. One member's batches take 19 s, and the others' under 1 s. With more time, the run passes after 174 s. | The wait is measured, and the window's part inferred |
+
+## The causes
+
+- **Backlog.** One client's batches drain too slowly through gateways of 2 KiB or a window of 1 KiB. This is [the stated limit H11](../bugs/consensus/H11-leader-wakes-and-serves.md#still-open).
+- **Retries.** Behind a window of 1 KiB, [a member's retries keep its own queue longer than its clients wait](../bugs/consensus/H11-retries-behind-a-narrow-window.md#still-open).
+  That bug was thought to be fixed. It is open again, with a test that is expected to fail.
+
+## Method
+
+A private build also printed what the cluster owed, and each decision of admission. "With more time" means the same run in another private build, whose limits of 15 and 30 s were ten times as long.
+The first three seeds also pass with the real bounds. That proves little, because another bound makes another run, and most runs of the two scenarios that stall pass anyway.
