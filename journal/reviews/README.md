@@ -11,6 +11,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
 - [Review: payment files, live feeds and the filters of payment ids](files-feeds-and-id-filters.md).
 - [Following the manual from a fresh clone](following-the-manual.md). The guides and the runbook for a lost site work, and no slip lost or doubled money. Copied `curl` lines could give a signing key away, and three pieces of advice in an emergency were wrong. All are fixed.
+- [The fourth check of release 0.2](fourth-check-of-release-0-2.md). Aimed cases found four bugs, of which two paid twice. All four are fixed. On the final code no answer was wrong, at a million transfers a second too, but one run gave up waiting for a flood.
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
 - [The new fault seeds of release 0.2.0](new-seeds-of-release-0-2.md). Of the 200,000 seeds that were planned, 60,000 had run when this was written, and 3 failed. None lost a payment or gave a wrong answer.

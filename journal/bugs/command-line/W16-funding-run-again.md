@@ -26,6 +26,8 @@ Each run drew a new number and a new id. Nothing that the user had typed named t
 
 The record cannot stop a run on another machine. That takes a reference.
 
+At first a command that was given a number took no id from its reference. [The fourth check](../../reviews/fourth-check-of-release-0-2.md) found that, and that a reference holds only while its funding is retained.
+
 ## Test
 
 `an_issue_that_is_run_again_after_an_unknown_outcome_is_paid_once`, `a_withdrawal_needs_a_name_and_is_paid_once_under_it` and `a_funding_that_is_proposed_and_approved_twice_is_applied_once`.
