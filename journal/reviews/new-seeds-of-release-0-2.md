@@ -1,13 +1,13 @@
 # The new fault seeds of release 0.2.0
 
-**Summary:** Of the 200,000 seeds that were planned, 60,000 had run when this was written, and 3 failed. None lost a payment or gave a wrong answer.
+**Summary:** Of the 200,000 seeds that were planned, 76,000 had run when this was written, and 6 failed. None lost a payment or gave a wrong answer.
 
 Someone who wrote none of the code traced each failure. The seeds have no `--hardship`. `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one. No product code was changed for them.
 
 | Build | Seeds | How many |
 |---|---|---|
 | `61f4444f` | 2,000,000 to 2,011,999 | 12,000 |
-| `5ed294cf` | 2,012,000 to 2,059,999 | 48,000 |
+| `5ed294cf` | 2,012,000 to 2,075,999 | 64,000 |
 
 ## The failures
 
@@ -16,10 +16,13 @@ Someone who wrote none of the code traced each failure. The seeds have no `--har
 | 2045103 | Stall | Retries | 36 errands are left. One member's batches take 16 s, and the others' 0.4 s. With more time, 18 make no progress for 150 s. | The wait is measured, and the window's part inferred |
 | 2045556 | Stated limit | Backlog | 1,425 errands drain steadily, and one is left at the deadline. With more time, the run passes 3 s later. | Proved |
 | 2051966 | Stall | Retries | 18 errands are left. One member's batches take 19 s, and the others' under 1 s. With more time, the run passes after 174 s. | The wait is measured, and the window's part inferred |
+| 2063455 | Stated limit | Backlog | 2,092 errands drain at 63 a second through gateways that hold 16 transfers, and 202 are left. With more time, the run passes 8 s later. | Proved |
+| 2066065 | Stall | Retries | 7 errands are left. One member's batches take 9 s. With more time, the run passes 10 s later. | The wait is measured, and the window's part inferred |
+| 2075300 | Stall | Retries | 105 errands are left. Two members' batches take 9 and 22 s, and the others' 0.4 s. With more time, 40 make no progress for 150 s. | The wait is measured, and the window's part inferred |
 
 ## The causes
 
-- **Backlog.** One client's batches drain too slowly through gateways of 2 KiB or a window of 1 KiB. This is [the stated limit H11](../bugs/consensus/H11-leader-wakes-and-serves.md#still-open).
+- **Backlog.** One client's batches drain too slowly through gateways of 2 KiB or 16 transfers. This is [the stated limit H11](../bugs/consensus/H11-leader-wakes-and-serves.md#still-open).
 - **Retries.** Behind a window of 1 KiB, [a member's retries keep its own queue longer than its clients wait](../bugs/consensus/H11-retries-behind-a-narrow-window.md#still-open).
   That bug was thought to be fixed. It is open again, with a test that is expected to fail.
 
