@@ -1,13 +1,13 @@
 # The new fault seeds of release 0.2.0
 
-**Summary:** Of the 200,000 seeds that were planned, 76,000 had run when this was written, and 6 failed. None lost a payment or gave a wrong answer.
+**Summary:** Of the 200,000 seeds that were planned, 112,000 had run when this was written, and 8 failed. None lost a payment or gave a wrong answer.
 
 Someone who wrote none of the code traced each failure. The seeds have no `--hardship`. `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one. No product code was changed for them.
 
 | Build | Seeds | How many |
 |---|---|---|
 | `61f4444f` | 2,000,000 to 2,011,999 | 12,000 |
-| `5ed294cf` | 2,012,000 to 2,075,999 | 64,000 |
+| `5ed294cf` | 2,012,000 to 2,111,999 | 100,000 |
 
 ## The failures
 
@@ -19,12 +19,18 @@ Someone who wrote none of the code traced each failure. The seeds have no `--har
 | 2063455 | Stated limit | Backlog | 2,092 errands drain at 63 a second through gateways that hold 16 transfers, and 202 are left. With more time, the run passes 8 s later. | Proved |
 | 2066065 | Stall | Retries | 7 errands are left. One member's batches take 9 s. With more time, the run passes 10 s later. | The wait is measured, and the window's part inferred |
 | 2075300 | Stall | Retries | 105 errands are left. Two members' batches take 9 and 22 s, and the others' 0.4 s. With more time, 40 make no progress for 150 s. | The wait is measured, and the window's part inferred |
+| 2077487 | Error of the simulator | Frozen clock | "Replica 2 gave up blocks for no reason." It had lost 2.0 s against its peers, because its raw clock stood still while it ran. | Proved |
+| 2099566 | Open bug: holds end late | [H20](../bugs/consensus/H20-catch-up-counts-as-a-lead.md) | Block 525 counts none of 30 ms. The clocks had been set back 12 minutes, and the new leader had just copied a log of 522 blocks. | Inferred: all of H20's conditions hold, but the lead was not printed |
 
 ## The causes
 
 - **Backlog.** One client's batches drain too slowly through gateways of 2 KiB or 16 transfers. This is [the stated limit H11](../bugs/consensus/H11-leader-wakes-and-serves.md#still-open).
 - **Retries.** Behind a window of 1 KiB, [a member's retries keep its own queue longer than its clients wait](../bugs/consensus/H11-retries-behind-a-narrow-window.md#still-open).
   That bug was thought to be fixed. It is open again, with a test that is expected to fail.
+- **Frozen clock.** The simulator paused a machine from 1.0 to 6.2 s, restarted it meanwhile, and left its raw clock standing. The replica recovered at 4.4 s, so the oracle stopped excusing it, and the clock went on losing time.
+  At 11.1 s the replica withdrew its blocks above 34 and started again untrusted, as [a paused leader should](../../docs/runbooks.md#paused-and-restored-machines).
+  With that check off, the check at its next start fails for the same reason: the oracle takes the machine for intact. If the oracle is told of the pause, no check of safety fails.
+  The two healed replicas then wait for a vouch, which the simulated operator never gives to a paused machine. So this seed does not show the blocks being taken back. The simulator is not fixed, since that would change other seeds.
 
 ## Method
 
