@@ -58,3 +58,11 @@ The simulator alone takes 12 minutes of all 32 cores, and the real-time steps 3.
 An earlier run shared the machine with several builds, at load averages of 100 to 430. There an attack test and the outside check's flood gave up, and the simulator made little progress.
 
 With everything built, `.ci/quick` took 29 s.
+
+## Since then
+
+Signatures, clearing, changing voters and the packages each added tests, and **both targets are now missed**. A cold run at `14e4468f` took 31 min 22 s, against a target of 25. A run at `7381e5a5`, with the dependencies built, took 26 min 33 s, against 15.
+The steps for packages and generated clients have since added about 750 s of CPU time.
+
+Processor time binds. At `61f4444f` the scenarios' twenty seeds took 13,400 s of it and the overloads 6,200, and 25 minutes of 32 cores are 48,000 s.
+We profiled 100 fault seeds again, in search of a cheaper simulator, and found nothing large. BLAKE3 takes 9%, allocation 9% and copying 5%, and no other function takes 3%. We dropped no seed.

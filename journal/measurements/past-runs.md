@@ -109,7 +109,7 @@ accounts, 900 members, new seeds, and every answer checked. In each run below ev
 Two kinds of virtual machine with 32 vCPUs were used, each holding all seven replicas, the load and the delay proxy: **A** (AMD EPYC) and
 **B** (Intel Xeon). Both share their hosts. Unless stated the commit is `5578263`, after which only documents and the outside check changed.
 
-![Wait against load for the three pipelines](../../docs/figures/load.svg)
+![Wait against load for the three pipelines](past-runs/load.svg)
 
 At peak, speculation waits 120 ms where executing after the commit waits 175 and one block at a time 302. Each point is one run of
 15 s on B that starts at its full rate on a cold cluster. From 500,000/s up, **that first second sets the p99**; the medians show the rest.
@@ -177,7 +177,7 @@ Flags are those of `kestrel-lab bench`. One run each, unless several figures are
 | Undoing 100 blocks | 10 ms | 4.5 ms (B) | met | `kestrel-lab exec` |
 | Eight threads against one, blocks of 5,000 | 3 times | 2.0 to 3.4 by workload, and never over 2% slower than one thread (B); [an earlier, whole table](../decisions/executors.md) | **missed** | `kestrel-lab exec` |
 
-![The loss of a leader at peak](../../docs/figures/leader-loss.svg)
+![The loss of a leader at peak](past-runs/leader-loss.svg)
 
 ## Rebuilding a replica
 
