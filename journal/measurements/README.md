@@ -9,6 +9,7 @@ These runs are of earlier commits. [Performance](../../docs/performance.md) has 
 - [The baseline](baseline.md). The first commit that did the whole job, against which later work is measured.
 - [The cost of ending the known losses](cost-of-ending-the-known-losses.md). Against `bf15cd4`, commit `67a57eef` used about 7% more CPU at peak, and its median stall after a silent leader was 18 ms longer. No other median was worse. Three runs of each cannot establish differences this small.
 - [Runs up to `041183e`](past-runs.md). Every target with its figure on earlier commits, what the audit's fixes cost, the three pipelines, rebuilds, overloads and attacks.
+- [The figures of release 0.2.0](release-0-2.md). Every run behind the manual's figures, beside release 0.1.0 and the first baseline, and where each other target stands.
 - [On separate machines](separate-machines.md). The same load and faults over real TCP, which showed ten bugs that the proxy and the simulator had hidden.
 - [Short blocks and the table verifier](short-blocks-and-tables.md). Against `ce20f80f`, signed load and the others' wait beside a file are better, a million with references is worse in two runs of three, and the peak is unchanged.
 - [From the baseline to the floor, and to a million a second](speed.md). One sync a block, fewer wake-ups, a beat that slows with the load, and link-time optimisation.
