@@ -87,3 +87,11 @@ fn the_blocks_after_a_snapshot_outlast_its_fetch() {
     let most = installed.max().unwrap_or_default();
     assert!((1..5).contains(&most), "Q5: a replica fetches one snapshot after another: {most}");
 }
+
+/// The simulator starts a paused machine again, and leaves its raw clock standing. Any change to the protocol
+/// may move this seed.
+#[test]
+#[should_panic(expected = "gave up blocks for no reason")]
+fn a_machine_that_restarts_during_a_pause_has_a_running_clock() {
+    assert_eq!(crate::run_seed(2_077_487, false).failures, []);
+}
