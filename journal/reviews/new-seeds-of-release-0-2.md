@@ -1,13 +1,13 @@
 # The new fault seeds of release 0.2.0
 
-**Summary:** Of the 200,000 seeds that were planned, 112,000 had run when this was written, and 8 failed. None lost a payment or gave a wrong answer.
+**Summary:** Of the 200,000 seeds that were planned, 164,000 had run when this was written, and 9 failed. None lost a payment or gave a wrong answer.
 
 Someone who wrote none of the code traced each failure. The seeds have no `--hardship`. `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one. No product code was changed for them.
 
 | Build | Seeds | How many |
 |---|---|---|
 | `61f4444f` | 2,000,000 to 2,011,999 | 12,000 |
-| `5ed294cf` | 2,012,000 to 2,111,999 | 100,000 |
+| `5ed294cf` | 2,012,000 to 2,163,999 | 152,000 |
 
 ## The failures
 
@@ -21,6 +21,7 @@ Someone who wrote none of the code traced each failure. The seeds have no `--har
 | 2075300 | Stall | Retries | 105 errands are left. Two members' batches take 9 and 22 s, and the others' 0.4 s. With more time, 40 make no progress for 150 s. | The wait is measured, and the window's part inferred |
 | 2077487 | Error of the simulator | Frozen clock | "Replica 2 gave up blocks for no reason." It had lost 2.0 s against its peers, because its raw clock stood still while it ran. | Proved |
 | 2099566 | Open bug: holds end late | [H20](../bugs/consensus/H20-catch-up-counts-as-a-lead.md) | Block 525 counts none of 30 ms. The clocks had been set back 12 minutes, and the new leader had just copied a log of 522 blocks. | Inferred: all of H20's conditions hold, but the lead was not printed |
+| 2142761 | Open bug: holds end late | H20 | Block 467 counts none of 191 ms. The date was 115 s ahead of the clocks, and the new leader had just pulled 450 blocks. | Inferred likewise |
 
 ## The causes
 
