@@ -1,13 +1,13 @@
 # The new fault seeds of release 0.2.0
 
-**Summary:** Of the 200,000 seeds that were planned, 180,000 had run when this was written, and 10 failed. None lost a payment or gave a wrong answer.
+**Summary:** Of 200,000 new seeds, 12 failed. None lost a payment or gave a wrong answer.
 
 Someone who wrote none of the code traced each failure. The seeds have no `--hardship`. `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one. No product code was changed for them.
 
 | Build | Seeds | How many |
 |---|---|---|
 | `61f4444f` | 2,000,000 to 2,011,999 | 12,000 |
-| `5ed294cf` | 2,012,000 to 2,179,999 | 168,000 |
+| `5ed294cf` | 2,012,000 to 2,199,999 | 188,000 |
 
 ## The failures
 
@@ -23,7 +23,8 @@ Someone who wrote none of the code traced each failure. The seeds have no `--har
 | 2099566 | Open bug: holds end late | [H20](../bugs/consensus/H20-catch-up-counts-as-a-lead.md) | Block 525 counts none of 30 ms. The clocks had been set back 12 minutes, and the new leader had just copied a log of 522 blocks. | Inferred: all of H20's conditions hold, but the lead was not printed |
 | 2142761 | Open bug: holds end late | H20 | Block 467 counts none of 191 ms. The date was 115 s ahead of the clocks, and the new leader had just pulled 450 blocks. | Inferred likewise |
 | 2170230 | Stated limit | Backlog | 2,033 errands drain steadily through gateways of 2 KiB, and one is left. With more time, the run passes 3 s later. | Proved |
-| 2182536 | Holds end late, by design | What [H19](../bugs/consensus/H19-new-peer-voids-a-pause.md) leaves | Block 439 counts 0.54 of 2.35 s. Its leader was paused for 1.04 s just after a start. Only one of the two peers that it had heard could bear that out, so after a second it forgot its own count. The oracle does not allow for that. | Inferred: the heartbeats and times match the code |
+| 2182536 | Stated limit: holds end late | What [H19](../bugs/consensus/H19-new-peer-voids-a-pause.md) leaves | Block 439 counts 0.54 of 2.35 s. Its leader was paused for 1.04 s just after a start. Only one of the two peers that it had heard could bear that out, so after a second it forgot its own count. The oracle does not allow for that. | Inferred: the heartbeats and times match the code |
+| 2192803 | Stall | A wrong vote and a partition | Nothing becomes final for 15 s. The lead stays with replicas 1 and 2, which reach replica 4 but not the other healed ones, 0 and 3. Replicas 1, 2 and 4 vote for the same block, but no certificate forms: 1 and 4 had each been made to miscompute. With more time, the run passes at 91 s. | The links and votes are traced. That one header differs is inferred |
 
 ## The causes
 
