@@ -74,3 +74,4 @@ Other clusters shared the disk during the first five, so we repeated the two slo
 | A close moves the p99 by under 5 ms | met | [business days](../decisions/business-days.md#the-close) |
 | A payroll of 100,000 in 3 s | met | [short blocks](short-blocks-and-tables.md) |
 | 10,000 crash-safe payments a second from Python | met | [reads](../decisions/reads.md#python) |
+| The archiver keeps up with a million a second | met | [the archive](../decisions/archive.md) |

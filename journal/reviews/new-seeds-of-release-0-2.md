@@ -7,7 +7,7 @@ Someone who wrote none of the code traced each failure. The seeds have no `--har
 | Build | Seeds | How many |
 |---|---|---|
 | `61f4444f` | 2,000,000 to 2,011,999 | 12,000 |
-| `5ed294cf` | 2,012,000 to 2,199,999 | 188,000 |
+| `5ed294cf` | 2,000,000 to 2,199,999 | 200,000 |
 
 ## The failures
 
