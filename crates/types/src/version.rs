@@ -21,8 +21,11 @@ impl RulesVersion {
     /// The oldest rules that a replica runs. `kestrel migrate` brings an older ledger to them.
     pub const V2: Self = Self(2);
 
+    /// The rules of release 0.3.0. They add no operation, so they read a block as version 2 does.
+    pub const V3: Self = Self(3);
+
     /// The newest rules of this release.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// For rehearsing an upgrade on a cluster that will be thrown away: the newest rules, except
     /// that a transfer of one minor unit is refused. A replica runs them only if configured to.
