@@ -109,7 +109,9 @@ impl Authorisation {
             _ => 0,
         };
         let beside = requests.chunks(GROUP_LEAVES).nth(position / GROUP_LEAVES)?;
-        let own_leaf = tree.leaves - block.body.signed_batches().count() + nth;
+        // The signatures' leaves end the tree, but for the leaf of a day that the block closes.
+        let signatures_end = tree.leaves - usize::from(block.close.is_some());
+        let own_leaf = signatures_end - block.body.signed_batches().count() + nth;
         Some(Self {
             key: batch.key,
             public_key: credential.public_key?,

@@ -107,7 +107,8 @@ pub(super) fn describe_receipt(receipt: &Receipt, fact: &Fact) -> (Value, String
         json["payment_id"] = json!(id.to_string());
         sender += &format!(", payment id {id}");
     }
-    if !matches!(receipt.content, Content::Event(_)) {
+    // An event has a sender only if a request caused it, as its signature shows.
+    if receipt.authorisation.is_some() || !matches!(receipt.content, Content::Event(_)) {
         lines.push(sender);
         if let Some(signed) = &receipt.authorisation {
             let Authorisation { key, public_key, approvers, .. } = &**signed;
