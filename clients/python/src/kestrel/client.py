@@ -107,7 +107,8 @@ class Client(Reports):
         )
         self._date = own.date
         self._close = weakref.finalize(self, self._driver.close)
-        self._token, self._token_lock = 0, threading.Lock()
+        # A signal handler may call the client while its own thread holds the lock.
+        self._token, self._token_timeline, self._token_lock = 0, 0, threading.RLock()
         # How many things the application was told that have no height, and how many of them the
         # token covers. Only a linearizable read that began later covers one. All that earlier runs
         # were told counts as the first.
@@ -128,8 +129,10 @@ class Client(Reports):
 
     @property
     def token(self) -> int:
-        """The highest block that this client has been told of."""
-        return self._token
+        """The highest block that this client has been told of, in the latest timeline it knows."""
+        with self._token_lock:
+            self._drop_void_token()
+            return self._token
 
     @property
     def checked_token(self) -> int:
@@ -137,7 +140,7 @@ class Client(Reports):
 
         Save it, and a later read at it shows that the ledger has lost nothing that this client saw.
         """
-        return self._continuity.token(self._token)
+        return self._continuity.token(self.token)
 
     def timeline(self) -> int:
         """The cluster's timeline, read linearizably. Each recovery or restore begins a new one."""
@@ -346,7 +349,12 @@ class Client(Reports):
         If the retained history has none and older history is gone, it raises `TooOld`.
         """
         found = self.find_payments(payment_id, payer=self.member, freshness=freshness)
-        return next((it.sent for it in found.entries if it.sent and it.sent.payment_id), None)
+        # The search also gives the payment's returns.
+        id = str(uuid.UUID(str(payment_id)))
+        own = next((it.sent for it in found.entries if it.sent and it.sent.payment_id == id), None)
+        if own is None and found.truncated_before:
+            raise errors.TooOld(f"payment {id} may have settled, but is past retention")
+        return own
 
     def find_payments(
         self,
@@ -578,15 +586,27 @@ class Client(Reports):
         if isinstance(freshness, int):
             return freshness
         with self._token_lock:
+            self._drop_void_token()
             return self._token if freshness == "session" and self._covered == self._told else None
 
     def _observe(self, height: int, covers: int = 0) -> int:
         with self._token_lock:
-            self._token = max(self._token, height)
-            for read, highest in self._heights_since.items():
-                self._heights_since[read] = max(highest, height)
-            self._covered = max(self._covered, covers)
+            self._drop_void_token()
+            # A signal handler can run after any call, so `max` could overwrite its higher value.
+            if height > self._token:
+                self._token = height
+            for read in list(self._heights_since):
+                if height > self._heights_since[read]:
+                    self._heights_since[read] = height
+            if covers > self._covered:
+                self._covered = covers
         return height
+
+    def _drop_void_token(self) -> None:
+        """A height of an ended timeline may lie above the ledger, and must not serve as `since`."""
+        if self._token_timeline != self._continuity.timeline:
+            self._told += self._token > 0
+            self._token, self._token_timeline = 0, self._continuity.timeline
 
     def _note_error(self, error: errors.KestrelError) -> errors.KestrelError:
         if not isinstance(error, errors.Unknown):

@@ -13,7 +13,8 @@ class Directory:
 
     def __init__(self, profile: Profile) -> None:
         self.profile = profile
-        self._lock = threading.Lock()
+        # A signal handler may ask for a receipt while its own thread holds the lock.
+        self._lock = threading.RLock()
 
     def learn(self, ask: Callable[[GetHandoversRequest], GetHandoversResponse]) -> None:
         """Verifies and keeps all the handovers that `ask` gives. It need not be trusted."""

@@ -19,12 +19,13 @@ from typing import NoReturn, Self
 
 from . import model
 from .client import Client
-from .errors import Conflict, KestrelError, LogbookError, Recovered, Retired, TooOld
+from .errors import Conflict, Invalid, KestrelError, LogbookError, Recovered, Retired, TooOld
 from .logbook_file import CONVERSION, FIND_THEM, REFUSAL, WITH_ID, WITHOUT_ID, LogbookFile
 from .logbook_v4 import missing_fence
 from .model import Decision, Operation, Recorded, whole
 from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
+from .validity import flaw_in
 
 BATCH_REQUESTS_MAX = 1024
 # A round is one check, and then batches that are sent together. Rounds grow only while they are
@@ -99,10 +100,17 @@ class Logbook:
     def submit_many(self, payments: Iterable[tuple[str, Operation]]) -> list[End]:
         """As `submit` for any number of names, with one sync. It gives each one's result.
 
-        If it raises, some may have been paid: call it again.
+        A malformed payment is `Invalid` by itself, and takes no number.
+        If the call raises, some may have been paid: call it again.
         """
-        requests, ends = self._enter(list(payments)), list[End]()
-        batches = 1
+        named = list(payments)
+        flaws = [flaw_in(model.wire_request(0, operation)) for _, operation in named]
+        sound = [it for it, flaw in zip(named, flaws, strict=True) if flaw is None]
+        ends = iter(self._send_in_rounds(self._enter(sound)))
+        return [next(ends) if flaw is None else Invalid(flaw) for flaw in flaws]
+
+    def _send_in_rounds(self, requests: Sequence[Request]) -> list[End]:
+        ends, batches = list[End](), 1
         while (first := len(ends)) < len(requests):
             part, began = requests[first : first + batches * BATCH_REQUESTS_MAX], time.monotonic()
             ends += self._settle(part, self._check())

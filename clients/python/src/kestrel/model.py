@@ -20,6 +20,7 @@ CHANGED_NOTHING = (
     operation_pb2.VERDICT_FORGED,
     operation_pb2.VERDICT_SIGNATURE_EXPIRED,
     operation_pb2.VERDICT_NOT_PERMITTED,
+    operation_pb2.VERDICT_MISTIMED,
 )
 
 

@@ -5,7 +5,6 @@ These are the rules for sending and retrying, from the comment on `Submit` in le
 
 import itertools
 import math
-import struct
 import threading
 from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -147,7 +146,8 @@ class Outbox:
                 batch.obstacle = f"replica {gateway.id} has not answered"
             try:
                 signature = self._signature(batch)
-            except (errors.KestrelError, struct.error) as error:
+            except Exception as error:
+                # Whatever is wrong with one caller's batch must not stop the thread that sends all.
                 self.fail(batch, errors.Invalid(f"the batch cannot be signed: {error}"))
                 continue
             held, room = held + batch.transfers, room - batch.size_bytes
@@ -171,7 +171,7 @@ class Outbox:
             return None
         try:
             return self._sign(timeline, client, requests)
-        except (errors.KestrelError, struct.error):
+        except Exception:
             # The batch fails for the same reason when its turn comes.
             return None
 
