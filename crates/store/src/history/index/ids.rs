@@ -14,11 +14,12 @@
 use std::ops::RangeInclusive;
 
 use kestrel_types::{
-    Effect, EventKind, Executed, MemberId, Outcome, PaymentId, TEXT_BYTES_MAX, Transfer,
+    Effect, EventKind, Executed, MemberId, Operation, Outcome, PaymentId, TEXT_BYTES_MAX, Transfer,
     merkle::{Domain, HASHES_AT_ONCE, Node},
 };
 
 use super::mentions::{BLOCKS_MAX, Posting, mix};
+use crate::history::Movement;
 
 const DOMAIN: Domain = Domain::named("kestrel payment index v1");
 const NAME_BITS: u32 = 28;
@@ -29,7 +30,7 @@ const PAYER_BITS: u32 = 18;
 pub enum PaymentName<'a> {
     /// Its id.
     Id(PaymentId),
-    /// The reference of any of its transfers.
+    /// The reference of any of its transfers, or that of an issue or a withdrawal.
     Reference(&'a str),
 }
 
@@ -40,11 +41,18 @@ pub(in crate::history) struct Mention<'a> {
     pub(in crate::history) id: PaymentId,
     /// Those whose references it is also found by.
     pub(in crate::history) transfers: &'a [Transfer],
+    /// The reference of an issue or a withdrawal, which has no transfer.
+    pub(in crate::history) funding_reference: Option<&'a str>,
 }
 
 impl<'a> Mention<'a> {
+    fn by_id_alone(index: u32, payer: MemberId, id: PaymentId) -> Self {
+        Self { index, payer, id, transfers: &[], funding_reference: None }
+    }
+
     pub(in crate::history) fn names(&self) -> impl Iterator<Item = PaymentName<'a>> + use<'a> {
         let references = self.transfers.iter().filter_map(|transfer| transfer.reference.as_deref());
+        let references = references.chain(self.funding_reference);
         [PaymentName::Id(self.id)].into_iter().chain(references.map(PaymentName::Reference))
     }
 }
@@ -63,12 +71,13 @@ pub(in crate::history) fn ids_of<'a>(executed: &'a Executed, mut note: impl FnMu
                     payer: batch.client.member,
                     id,
                     transfers: request.operation.transfers(),
+                    funding_reference: funding_reference(&request.operation),
                 });
                 // A payment's id finds its returns too.
                 if let Some(it) = request.operation.as_return()
                     && executed.effects[index as usize] == Effect::Recorded(Outcome::Settled)
                 {
-                    note(Mention { index, payer: it.payer, id: it.of.payment_id, transfers: &[] });
+                    note(Mention::by_id_alone(index, it.payer, it.of.payment_id));
                 }
             }
             index += 1;
@@ -77,8 +86,16 @@ pub(in crate::history) fn ids_of<'a>(executed: &'a Executed, mut note: impl FnMu
     // The end of an offer is found only by its id, which saves a row for each payment.
     for event in &executed.events {
         if let EventKind::OfferEnded(id, _) = event.kind {
-            note(Mention { index: event.index, payer: event.payer, id, transfers: &[] });
+            note(Mention::by_id_alone(event.index, event.payer, id));
         }
+    }
+}
+
+#[inline]
+fn funding_reference(operation: &Operation) -> Option<&str> {
+    match operation.transfers() {
+        [] => Movement::of(operation).next()?.reference,
+        _ => None,
     }
 }
 

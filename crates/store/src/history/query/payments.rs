@@ -254,26 +254,26 @@ impl<D: Disk> HistoryReader<D> {
                 };
                 let is_named = match name {
                     PaymentName::Id(id) => id == it.id,
-                    PaymentName::Reference(text) => it
-                        .transfers
-                        .iter()
-                        .any(|leg| leg.reference.as_deref() == Some(text) && is_shown(leg.to)),
+                    PaymentName::Reference(text) => {
+                        it.funding_reference == Some(text)
+                            || it.transfers.iter().any(|leg| {
+                                leg.reference.as_deref() == Some(text) && is_shown(leg.to)
+                            })
+                    }
                 };
                 if is_named && payer.is_none_or(|payer| payer == it.payer) {
-                    found.push((decoded.place(it.index), it.index, it.payer));
+                    let member = if reader == MemberId::OPERATOR { it.payer } else { reader };
+                    found.push((decoded.place(it.index), it.index, member));
                 }
             });
-            found.sort_unstable();
-            found.dedup();
-            for (place, index, payer) in found.into_iter().filter(|(place, ..)| *place >= from) {
+            // A return under its payment's own id is mentioned twice, and first for its sender.
+            found.sort_by_key(|(place, ..)| *place);
+            found.dedup_by_key(|(place, ..)| *place);
+            for (place, index, member) in found.into_iter().filter(|(place, ..)| *place >= from) {
                 if page.is_full() {
                     return Ok(page.cut(place));
                 }
-                page.add_for(
-                    if reader == MemberId::OPERATOR { payer } else { reader },
-                    &decoded,
-                    index,
-                );
+                page.add_for(member, &decoded, index);
             }
             (next, scanned) = (height.next(), scanned + decoded.cost());
         }
