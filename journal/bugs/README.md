@@ -19,6 +19,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
+| [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | partly fixed |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
@@ -74,6 +75,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W5: a restarted client's read missed its own transfer](clients/W5-restarted-client.md) | fixed |
 | [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
+| [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
+| [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
+| [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
+| [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
+| [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
+| [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
+| [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 
 ## Command line
 
@@ -95,6 +103,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W13: `kestrel request` called the operator's number unused](command-line/W13-request-of-the-operator.md) | fixed |
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
 | [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
+| [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 
 ## Consensus
 
@@ -244,6 +253,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y4: Without a majority, a replica that was told to stop answered nothing that it held](server/Y4-drain-without-a-majority.md) | fixed |
 | [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
+| [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
 
 ## Storage
 
@@ -259,6 +269,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [L14: A skip index was finished from blocks that had been given up](storage/L14-skip-index-of-blocks-given-up.md) | fixed |
 | [R8: A replica still forgot its newest final blocks for a passing read error](storage/R8-bad-sector-in-a-file-filled-downwards.md) | fixed |
 | [V1: A replica forgot its newest final blocks for a passing read error](storage/V1-read-error-hides-the-newest-blocks.md) | fixed |
+| [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | partly fixed |
+| [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
 
 ## Tests
 
