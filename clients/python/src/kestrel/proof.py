@@ -107,6 +107,15 @@ class Receipt:
         self.payment_id: str | None = wire.request.payment_id or wire.event.payment_id or None
         self.place = place
         self.fact = fact
+        # The payment that it gave back, if it is a return that settled.
+        self.returns: model.ReturnOf | None = None
+        if (
+            decision.settled
+            and not wire.HasField("event")
+            and wire.request.HasField("return_payment")
+        ):
+            back = wire.request.return_payment
+            self.returns = model.ReturnOf(back.payment_id, back.reason)
         self.time_us: int = header.time_us
         self._wire = wire
 
