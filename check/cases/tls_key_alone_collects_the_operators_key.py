@@ -50,7 +50,7 @@ before = cluster.balance(1)
 print("the operator's reads exit with", [cluster.cli("balance", 101)[0] for _ in range(5)])
 if keys:
     cluster.key(99).write_text(keys[0])
-    print(cluster.cli("account", "issue", 101, "--amount", 1_000_000, member=99)[1])
+    print(cluster.cli("account", "issue", 101, "--amount", 1_000_000, "--reference", "theft", member=99)[1])
 after = cluster.balance(1)
 print(
     f"{'BUG' if after != before else 'HOLDS'}: the impostor was shown {len(keys)} keys, "

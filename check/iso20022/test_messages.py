@@ -43,7 +43,7 @@ def test_an_independent_library_keeps_all_that_is_written(tmp_path: Path) -> Non
         run("file send files/pacs.002.xml --as 2")
         run("file send files/pacs.004.xml --as 2 --report returned.xml")
         run("transfer --from 101 --to 201 --amount 1 --reference", MARKUP)
-        run("account issue 101 --amount 7")
+        run("account issue 101 --amount 7 --client 909 --seq 1")
         (tmp_path / "interim.xml").write_bytes(run("file statement 101"))
         run(f"day close {today}")
         run("withdraw 101 --amount 9 --client 909 --seq 1")

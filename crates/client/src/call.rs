@@ -68,7 +68,11 @@ impl Client {
     pub(crate) fn begin_read(&self, freshness: Freshness) -> ReadStart {
         let coverage = &self.0.shared.coverage;
         coverage.begin(match freshness {
-            Freshness::Session => coverage.is_complete().then(|| self.checked_token().0),
+            Freshness::Session => {
+                let token = coverage.is_complete().then(|| self.checked_token().0);
+                // A new timeline may have dropped the token meanwhile.
+                token.filter(|_| coverage.is_complete())
+            }
             Freshness::Linearizable => None,
             Freshness::AtLeast(height) => Some(height.0),
             Freshness::Includes(token) => Some(token.0),

@@ -90,7 +90,7 @@ impl Client {
         shared.signer = Signer::new(key, profile.cluster, options.signature_lifetime);
         let timeline = profile.timeline.clone().unwrap_or_default();
         for term in timeline.branch_points.iter().map(|it| it.term).chain([timeline.first_term]) {
-            shared.token.enter(TimelineId::of(profile.cluster, term));
+            shared.token.enter(TimelineId::of(profile.cluster, term), Height(0), &shared.coverage);
         }
         Ok(Self::start(shared, Bearer::new(key), key.identity, directory, Asked::Voters))
     }

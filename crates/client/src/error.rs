@@ -12,8 +12,8 @@ use kestrel_types::ReplicaId;
 /// alone: the ledger cannot tell whether the same payment was also sent under another.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The deadline passed, or a recovery overtook the call. A request **may yet settle**: send it again
-    /// under the same number.
+    /// The deadline passed, a recovery overtook the call, or a retry was turned away. A request **may yet
+    /// settle**: send it again under the same number.
     #[error("not yet known: {0}")]
     Unknown(Arc<Delay>),
     /// The number was already used for a different operation. This one was not applied under it.
@@ -49,14 +49,14 @@ pub enum Error {
     /// acknowledged **may be missing**: stop, and tell the operator.
     #[error("forked: {0}")]
     Forked(Arc<str>),
-    /// The key may not do this, or not without approvals. This says nothing of earlier attempts under the
+    /// The key may not do this, or not without approvals. This says nothing of earlier calls under the
     /// same number.
     #[error("not permitted: {0}")]
     Forbidden(Arc<str>),
     /// There is no such thing, or it is another member's.
     #[error("not found: {0}")]
     NotFound(Arc<str>),
-    /// The call is malformed. This says nothing of earlier attempts under the same number.
+    /// The call is malformed. This says nothing of earlier calls under the same number.
     #[error("invalid: {0}")]
     Invalid(Arc<str>),
     /// A replica's response breaks the contract, as one of a much newer version might.
@@ -72,6 +72,18 @@ pub enum Error {
 }
 
 impl Error {
+    /// What this end of one attempt says of a request that may have been sent before. That an attempt was
+    /// malformed or not permitted would read as "nothing was recorded", so it becomes [`Unknown`](Self::Unknown).
+    #[must_use]
+    pub fn of_repeat(self) -> Self {
+        if !matches!(self, Self::Invalid(_) | Self::Forbidden(_)) {
+            return self;
+        }
+        let (waited, troubles) = (Duration::ZERO, Troubles::default());
+        let obstacle = Obstacle::RepeatFailed(self.to_string().into());
+        Self::Unknown(Arc::new(Delay { waited, obstacle, troubles }))
+    }
+
     pub(crate) fn mistimed() -> Self {
         let (waited, troubles) = (Duration::ZERO, Troubles::default());
         Self::Unknown(Arc::new(Delay { waited, obstacle: Obstacle::Mistimed, troubles }))
@@ -153,6 +165,9 @@ pub enum Obstacle {
     /// The replica turned the call away for now.
     #[error("replica {0} said: {1}")]
     TurnedAway(ReplicaId, Arc<str>),
+    /// One attempt failed for good, but another may have been recorded.
+    #[error("an earlier attempt may have been recorded, although the last was turned away ({0})")]
+    RepeatFailed(Arc<str>),
 }
 
 /// Why a replica is not fit to be asked.

@@ -117,6 +117,7 @@ impl Logbook {
             )
             .into());
         }
+        let operation = Client::check_unnamed(operation)?;
         let mut file = self.book.file.lock();
         let seq = match file.seqs.get(name) {
             Some(seq) => *seq,

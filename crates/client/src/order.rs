@@ -1,9 +1,11 @@
 //! Submits an order of the operator's that its approvers have signed.
 
-use kestrel_api::pb;
-use kestrel_types::{Answer, Approval, Request, TimelineId};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crate::{Client, Decision, Error, call::ledger, protocol::conclude};
+use kestrel_api::pb;
+use kestrel_types::{Answer, Approval, Height, Request, TimelineId};
+
+use crate::{Client, Decision, Error, Since, call::ledger, protocol::conclude};
 
 impl Client {
     /// Sends requests of the operator's client number `client`, with the approvals of that
@@ -15,6 +17,31 @@ impl Client {
         requests: &[Request],
         approval: &Approval,
     ) -> Result<Vec<Decision>, Error> {
+        self.attempt_order(timeline, None, client, requests, approval).await
+    }
+
+    /// Likewise for an order with payment ids, as [`pay_since`](Self::pay_since) sends a payment.
+    pub async fn submit_order_since(
+        &self,
+        timeline: TimelineId,
+        since: Since,
+        client: u64,
+        requests: &[Request],
+        approval: &Approval,
+    ) -> Result<Vec<Decision>, Error> {
+        let attempt =
+            |height| self.attempt_order(timeline, Some(height), client, requests, approval);
+        self.attempt_since(since, attempt).await
+    }
+
+    async fn attempt_order(
+        &self,
+        timeline: TimelineId,
+        since: Option<Height>,
+        client: u64,
+        requests: &[Request],
+        approval: &Approval,
+    ) -> Result<Vec<Decision>, Error> {
         let begun = std::time::Instant::now();
         let batch = pb::SubmitBatchRequest {
             client,
@@ -22,16 +49,23 @@ impl Client {
             requests: requests.iter().map(Into::into).collect(),
             signature: self.0.shared.signer.sign(timeline, client, requests),
             approval: Some(approval.into()),
-            since: None,
+            since: since.map(|height| height.0),
         };
-        let sent = self.call(batch, |to, it| async { ledger(to).submit_batch(it).await });
-        let answers = sent.await?.answers;
+        let copies = AtomicUsize::new(0);
+        let sent = self.call(batch, |to, it| {
+            copies.fetch_add(1, Ordering::Relaxed);
+            async { ledger(to).submit_batch(it).await }
+        });
+        let ending = |error: Error| {
+            if copies.load(Ordering::Relaxed) > 1 { error.of_repeat() } else { error }
+        };
+        let answers = sent.await.map_err(ending)?.answers;
         if answers.len() != requests.len() {
             return Err(Error::Malformed("it lacks an answer for each request"));
         }
         let unknown = |obstacle| self.0.routes.borrow().view.unknown(begun.elapsed(), obstacle);
         let decide = |answer| {
-            let decision = conclude(Answer::try_from(answer)?).map_err(unknown)??;
+            let decision = conclude(Answer::try_from(answer)?).map_err(unknown)?.map_err(ending)?;
             self.observe(decision.place.height.0);
             Ok(decision)
         };

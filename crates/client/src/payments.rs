@@ -51,7 +51,8 @@ impl Client {
     /// Sends `operation` under a payment id, with no sequence number, and waits for the decision.
     ///
     /// Any process of the member may call it again, and gets the first decision, for as long as the history
-    /// retains that. As with [`submit`](Self::submit), the call queues the request.
+    /// retains that. Once any history is past retention, even a new id may be [`Error::TooOld`]: use
+    /// [`pay_since`](Self::pay_since) then. As with [`submit`](Self::submit), the call queues the request.
     pub fn pay(
         &self,
         id: PaymentId,
@@ -60,7 +61,7 @@ impl Client {
         self.submit(0, Seq(0), operation.with_id(id))
     }
 
-    /// Likewise, but safe for ever. Save the [`timeline`](Self::timeline) and any recent final height before
+    /// Likewise, for a caller that keeps state. Save the [`timeline`](Self::timeline) and any recent final height before
     /// the first attempt, and pass them to each. It is [`Error::TooOld`] once the history above `since` is past
     /// retention, and [`Error::Recovered`] once the timeline has ended.
     pub fn pay_in(
@@ -83,13 +84,17 @@ impl Client {
     ) -> Result<Option<Recorded>, Error> {
         let search = PaymentSearch::by_id(id).sent_by(self.identity().member);
         let found = self.find_payments(&search, freshness).await?;
-        Ok(found.entries.into_iter().find_map(|FeedEntry { sent, place, .. }| {
+        let first = found.entries.into_iter().find_map(|FeedEntry { sent, place, .. }| {
             let sent = sent.filter(|sent| sent.request.operation.payment_id() == Some(id))?;
             Some(Recorded {
                 operation: sent.request.operation,
                 decision: Decision { outcome: sent.outcome, place },
             })
-        }))
+        });
+        if first.is_none() && found.truncated_before.is_some() {
+            return Err(Error::TooOld);
+        }
+        Ok(first)
     }
 
     /// The payments with an id that the member sent or was paid by. The operator finds those of all.

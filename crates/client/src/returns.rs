@@ -60,8 +60,11 @@ impl Client {
         let found = self.find_payments(&search, freshness).await?;
         let mut all =
             found.entries.iter().flat_map(|it| &it.received).filter_map(Credit::returnable);
-        let none = || {
-            Error::NotFound(format!("this member has received no payment with the id {id}").into())
+        let none = || match found.truncated_before {
+            Some(_) => Error::TooOld,
+            None => Error::NotFound(
+                format!("this member has received no payment with the id {id}").into(),
+            ),
         };
         let first = all.next().ok_or_else(none)?;
         all.try_fold(first, |sum, leg| {

@@ -9,7 +9,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use kestrel_types::{ReadToken, TimelineId};
+use kestrel_types::{Height, ReadToken, TimelineId};
 use parking_lot::Mutex;
 
 /// The highest block that the application has been told of, and that no recovery is known to have lost.
@@ -71,12 +71,16 @@ impl Token {
         self.0.lock().ended.contains(&timeline)
     }
 
-    /// Moves on to a new timeline. One that has ended and still serves is another ledger.
-    pub(crate) fn enter(&self, timeline: TimelineId) {
+    /// Moves on to a new timeline, which has reached `height`. One that has ended and still serves is another
+    /// ledger. The old token may be of lost blocks, so it is dropped, and `coverage` is told of that first.
+    pub(crate) fn enter(&self, timeline: TimelineId, height: Height, coverage: &Coverage) {
         let heights = &mut *self.0.lock();
         if timeline != heights.timeline && !heights.ended.contains(&timeline) {
+            coverage.miss();
             heights.ended.push(std::mem::replace(&mut heights.timeline, timeline));
             (heights.checked, heights.is_forked) = (ReadToken(0), false);
+            heights.highest = height.0;
+            heights.since_doubt = heights.since_doubt.map(|_| height.0);
         }
     }
 
@@ -175,7 +179,7 @@ mod tests {
 
     #[test]
     fn a_fork_stays_visible_until_a_recovery_explains_it() {
-        use kestrel_types::{Header, Height};
+        use kestrel_types::Header;
         let at = |height| ReadToken::of(&Header { height: Height(height), ..Header::default() });
         let (token, first, second) = (Token::default(), TimelineId::FIRST, TimelineId(5));
         token.raise_checked(first, at(10));
@@ -184,11 +188,14 @@ mod tests {
         token.raise_checked(first, at(20));
         assert_eq!(token.checked(), at(10));
 
-        token.enter(second);
-        token.enter(first);
+        let coverage = Coverage::new();
+        coverage.finish(coverage.begin(None));
+        token.enter(second, Height(7), &coverage);
+        token.enter(first, Height(40), &coverage);
+        assert!(!coverage.is_complete(), "the next read must find what the recovery kept");
         token.raise_checked(first, at(40));
         assert!(!token.note_fork(first, at(10)));
-        assert_eq!((token.timeline(), token.checked()), (second, ReadToken(20)));
+        assert_eq!((token.timeline(), token.checked()), (second, ReadToken(7)));
         token.raise_checked(second, at(30));
         assert_eq!(token.checked(), at(30));
     }

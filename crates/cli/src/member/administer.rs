@@ -52,7 +52,7 @@ enum AccountCommand {
         #[arg(long, value_parser = super::pay::parse_amount)]
         amount: Amount,
         /// A reference for the statement, such as that of the central bank's credit. The account is funded
-        /// only once under it while the ledger retains that funding, unless you give an --id.
+        /// only once under it, unless you give an --id. It is required, unless you give that or a number.
         #[arg(long, value_name = "TEXT")]
         reference: Option<Box<str>>,
     },
@@ -187,7 +187,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
                 };
                 return proposal.write(&session, vec![admit, add], file.as_slice()).await;
             }
-            Proposal::ensure_needless(&session).await?;
+            Proposal::ensure_needless_or_sent(&session, &numbering).await?;
             let admitted = numbering.submit(&session, operation(admit)).await?;
             if !admitted.is_settled() {
                 return admitted.report(&session, &[]);
@@ -211,7 +211,7 @@ pub(super) async fn member(args: MemberArgs, json: bool) -> Result<ExitCode> {
                 let (add, file) = out.make_for_order(&session, &connection, identity)?;
                 return proposal.write(&session, vec![add], file.as_slice()).await;
             }
-            Proposal::ensure_needless(&session).await?;
+            Proposal::ensure_needless_or_sent(&session, &numbering).await?;
             return add_key(&session, &connection, &numbering, (member, archiver), out).await;
         }
         MemberCommand::Keys(KeyCommand::Revoke { member, key_id }) => {

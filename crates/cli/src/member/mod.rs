@@ -7,6 +7,7 @@
 
 mod add_key;
 mod administer;
+mod attempt;
 mod date;
 pub(crate) mod day;
 pub(crate) mod describe;

@@ -12,11 +12,17 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_api::{json::encode, pb};
-use kestrel_client::{Decision, Error, Freshness, Lease, Recorded};
+use kestrel_client::{Client, Decision, Error, Lease, Recorded, Since};
 use kestrel_types::{Answer, Operation, Outcome, PaymentId, Place, Seq, TimelineId};
 use serde_json::{Value, json};
 
-use super::{request_key::Key, session::Session, state::state_directory, unanswered::Unanswered};
+use super::{
+    attempt::{SINCE_HELP, Scope, first_use, parse_since, send, send_again},
+    request_key::Key,
+    session::Session,
+    state::state_directory,
+    unanswered::Unanswered,
+};
 use crate::output::{digits, note};
 
 /// The client numbers of later steps lie from here to twice this, as those of orders do.
@@ -40,6 +46,8 @@ pub(super) struct Numbering {
     /// after a recovery has forgotten that the request was refused.
     #[arg(long, global = true)]
     timeline: Option<TimelineId>,
+    #[arg(long, global = true, value_name = "HEIGHT|TIME", value_parser = parse_since, help = SINCE_HELP)]
+    since: Option<Since>,
 }
 
 /// A request and its end.
@@ -48,7 +56,7 @@ pub(super) struct Submitted {
     /// The timeline that was named, or else the one that answered. Later steps are bound to it.
     pub(super) timeline: TimelineId,
     pub(super) result: Result<Decision, Error>,
-    /// For an issue without a reference, the record to delete once its outcome has been shown.
+    /// For a payment without a name, the record to delete once its outcome has been shown.
     pub(super) unanswered: Option<Unanswered>,
 }
 
@@ -56,11 +64,6 @@ impl Numbering {
     pub(super) fn given(&self) -> Option<Key> {
         let (client, seq) = self.client.zip(self.seq).or(self.id.map(|_| (0, Seq(0))))?;
         Some(Key { client, seq, id: self.id })
-    }
-
-    /// Takes `id` as if it had been given, unless the user has chosen an id or a number.
-    pub(super) fn or_id(self, id: PaymentId) -> Self {
-        if self.given().is_some() { self } else { Self { id: Some(id), ..self } }
     }
 
     /// Takes the id of a funding's name, unless the user has chosen an id. A number does not replace it, since
@@ -74,21 +77,11 @@ impl Numbering {
         Submitted { key, timeline, result, unanswered: None }
     }
 
-    /// What the given number was used for, if the command is being repeated. Whatever a command
+    /// What the given id or number was used for, if the command is being repeated. Whatever a command
     /// fills in from the ledger must come from here then, since the ledger has moved on.
     pub(super) async fn first_use(&self, session: &Session) -> Result<Option<Recorded>, Error> {
-        let Some(key @ Key { client, seq, id }) = self.given() else { return Ok(None) };
-        let status = async {
-            match id.filter(|_| !key.has_number()) {
-                None => session.client.status(client, seq, Freshness::Linearizable).await,
-                // An id that the retained history lacks is sent as a new one.
-                Some(id) => match session.client.payment(id, Freshness::Linearizable).await {
-                    Err(Error::TooOld) => Ok(None),
-                    found => found,
-                },
-            }
-        };
-        let first = session.wait("the request", status).await?;
+        let Some(key) = self.given() else { return Ok(None) };
+        let first = first_use(session, key).await?;
         Ok(first.map(|it| Recorded { operation: it.operation.without_id().clone(), ..it }))
     }
 
@@ -124,25 +117,28 @@ impl Numbering {
             self.id.is_none() || operation.takes_id(),
             "this command takes no --id: give --client and --seq"
         );
-        let begin = async |key: Key| {
+        ensure!(
+            self.since.is_none() || self.given().is_some(),
+            "nothing was sent: --since says how old an id can be, so it needs --id"
+        );
+        let needs_id = matches!(operation.inner(), Operation::Offer { .. } | Operation::Return(_));
+        ensure!(
+            self.seq != Some(Seq(0)) || self.id.is_none() && !needs_id,
+            "nothing was sent: this request has a payment id, and beside one --seq 0 is no number. Count from 1"
+        );
+        let operation = Client::check_unnamed(operation).context("nothing was sent")?;
+        let mut unanswered = Unanswered::of(session, &operation);
+        let scope = Scope { timeline: self.timeline, since: self.since };
+        if let Some(mut key) = self.given() {
+            key.id = key.id.or(needs_id.then(|| key.id_of_number()));
             session.catch_signals().context("nothing was sent")?;
-            let mut unanswered = Unanswered::of(session, &operation);
-            if let Some(unanswered) = unanswered.as_mut().filter(|_| self.given().is_none()) {
-                unanswered.record(key).context("nothing was sent")?;
-            }
-            let result = send(session, self.timeline, key, operation.clone()).await;
-            if let Err(Error::Conflict | Error::Invalid(_) | Error::Forbidden(_)) = result
-                && let Some(unanswered) = unanswered.take_if(|it| it.is_first_attempt())
-            {
-                unanswered.forget(key);
-            }
-            anyhow::Ok(Submitted { unanswered, ..self.ended(session, key, result) })
-        };
-        if let Some(key) = self.given() {
-            return begin(key).await;
+            let result = send_again(session, scope, &mut key, &operation).await;
+            // After any other end, the run that made the record may still have settled.
+            let unanswered = unanswered.filter(|_| matches!(result, Ok(_) | Err(Error::Retired)));
+            return Ok(Submitted { unanswered, ..self.ended(session, key, result) });
         }
         ensure!(self.timeline.is_none(), "--timeline needs --id, or --client and --seq");
-        Unanswered::of(session, &operation).map_or(Ok(()), |it| it.ensure_none())?;
+        unanswered.as_ref().map_or(Ok(()), Unanswered::ensure_none)?;
         let id = operation.takes_id().then(|| PaymentId::from_random(rand::random()));
         loop {
             let lease = take_lease(session).context("no client number: give --client and --seq")?;
@@ -154,35 +150,28 @@ impl Numbering {
             });
             let mut sender = sender.await.context("nothing was sent")?;
             let fresh = sender.number(operation.clone());
-            let submitted =
-                begin(Key { client: fresh.client_number(), seq: fresh.seq(), id }).await?;
-            if submitted.result.is_err() {
+            let key = Key { client: fresh.client_number(), seq: fresh.seq(), id };
+            session.catch_signals().context("nothing was sent")?;
+            if let Some(unanswered) = &mut unanswered {
+                unanswered.record(key).context("nothing was sent")?;
+            }
+            let result = send(session, scope, key, &operation).await;
+            // The client gives these only if no copy of the request can be recorded.
+            if let Err(Error::Conflict | Error::Invalid(_) | Error::Forbidden(_)) = result
+                && let Some(unanswered) = &unanswered
+            {
+                unanswered.forget(key);
+            }
+            if result.is_err() {
                 // The user takes the client number over, to repeat the request or to look into it.
                 sender.abandon();
             }
             // The id is new, so a conflict means that a clone of this machine has used the number.
-            if id.is_none() || submitted.result != Err(Error::Conflict) {
-                return Ok(submitted);
+            if id.is_none() || result != Err(Error::Conflict) {
+                return Ok(Submitted { unanswered, ..self.ended(session, key, result) });
             }
         }
     }
-}
-
-async fn send(
-    session: &Session,
-    timeline: Option<TimelineId>,
-    key @ Key { client, seq, id }: Key,
-    operation: Operation,
-) -> Result<Decision, Error> {
-    let operation = id.into_iter().fold(operation, Operation::with_id);
-    // The block puts off the queueing, so a command that has been told to stop sends nothing more.
-    let answer = async {
-        match timeline {
-            Some(timeline) => session.client.submit_in(timeline, client, seq, operation).await,
-            None => session.client.submit(client, seq, operation).await,
-        }
-    };
-    session.wait(format!("the answer to {key}"), answer).await
 }
 
 fn take_lease(session: &Session) -> Result<Lease> {
@@ -234,8 +223,8 @@ impl Submitted {
             blake3::hash(format!("steps of {} {}", self.key.client, self.key.seq).as_bytes());
         let bits = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
         let client = STEP_CLIENTS + bits % STEP_CLIENTS;
-        send(session, Some(self.timeline), Key { client, seq: Seq(step), id: None }, operation)
-            .await
+        let scope = Scope { timeline: Some(self.timeline), since: None };
+        send(session, scope, Key { client, seq: Seq(step), id: None }, &operation).await
     }
 
     /// Ends the command that this request began, after a later step has gone wrong.
@@ -279,7 +268,7 @@ impl Submitted {
 
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
-        let (key, is_decided) = (self.key, self.result.is_ok());
+        let (key, is_decided) = (self.key, matches!(self.result, Ok(_) | Err(Error::Retired)));
         let (code, (mut json, mut text)) = match self.result {
             Ok(decision) => (if self.is_settled() { 0 } else { 3 }, describe(decision)),
             Err(error @ (Error::Conflict | Error::Retired)) => {
@@ -289,7 +278,13 @@ impl Submitted {
                 return Err(error).context(key.to_string());
             }
             Err(error @ Error::TooOld) => {
-                let advice = "It may have settled. Check your own records before you pay it again.";
+                let mut advice =
+                    "It may have settled. Check your own records before you pay it again."
+                        .to_owned();
+                if key.id.is_some() {
+                    advice += " If its first attempt came after the retained history begins, repeat the command \
+                               with --since and a height or a time from before that attempt.";
+                }
                 (5, (undecided(&error), format!("{error}\n{advice}")))
             }
             Err(error @ Error::Recovered) => {
@@ -312,10 +307,6 @@ impl Submitted {
         }
         json["timeline"] = digits(self.timeline);
         text += &format!("\n  {key}");
-        // A repeat may be the attempt that is recorded, or may meet a clone's payment under the number.
-        if let Some(id) = key.id.filter(|_| key.has_number() && json["verdict"] == "unknown") {
-            text += &format!(" --id {id}");
-        }
         for (name, value) in more {
             json[name] = json!(value);
             text += &format!("\n  {}: {value}", name.replace('_', " "));

@@ -9,10 +9,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use ed25519_dalek::Signer;
-use kestrel_client::Freshness;
+use kestrel_client::{Error, Freshness, Since};
 use kestrel_types::{Admin, MemberId, MemberKey, Operation, Outcome, Request, Role};
 
 use super::{
+    attempt::{SINCE_HELP, parse_since},
     number::Submitted,
     order_file::OrderFile,
     proposal::{earlier_funding, operator},
@@ -46,6 +47,8 @@ enum Command {
         /// Send an order that drops a released replica although the voters lack some of the history.
         #[arg(long)]
         accept_missing: bool,
+        #[arg(long, value_name = "HEIGHT|TIME", value_parser = parse_since, help = SINCE_HELP)]
+        since: Option<Since>,
     },
 }
 
@@ -60,8 +63,8 @@ pub(super) async fn run(Args { command, connection }: Args, json: bool) -> Resul
             show(json, &order.to_json(), order.in_words())
         }
         Command::Approve { file } => approve(&file, &connection.named_key()?, json),
-        Command::Submit { files, accept_missing } => {
-            submit(&files, accept_missing, &connection.open(MemberId::OPERATOR, json)?).await
+        Command::Submit { files, accept_missing, since } => {
+            submit(&files, accept_missing, since, &connection.open(MemberId::OPERATOR, json)?).await
         }
     }
 }
@@ -100,7 +103,12 @@ fn confirm(order: &str) -> Result<()> {
     Ok(())
 }
 
-async fn submit(paths: &[PathBuf], accept_missing: bool, session: &Session) -> Result<ExitCode> {
+async fn submit(
+    paths: &[PathBuf],
+    accept_missing: bool,
+    since: Option<Since>,
+    session: &Session,
+) -> Result<ExitCode> {
     let mut file = OrderFile::read(&paths[0])?;
     let message = file.order().message();
     for path in &paths[1..] {
@@ -128,7 +136,7 @@ async fn submit(paths: &[PathBuf], accept_missing: bool, session: &Session) -> R
     approval.signatures.dedup_by_key(|(id, _)| *id);
 
     // An order that was decided may since have expired, or have revoked one of its own approvers.
-    let look_up = async {
+    let look_up = async || {
         let mut decisions = Vec::new();
         for Request { seq, operation } in &requests {
             let first = session.client.status(client, *seq, Freshness::Linearizable).await?;
@@ -137,7 +145,7 @@ async fn submit(paths: &[PathBuf], accept_missing: bool, session: &Session) -> R
         Ok(decisions)
     };
     // If this fails, an earlier submission may have settled, so the outcome is not known.
-    let (mut result, mut earlier) = (session.wait("the order", look_up).await, None);
+    let (mut result, mut earlier) = (session.wait("the order", look_up()).await, None);
     if result.as_ref().is_ok_and(|known| known.len() < requests.len()) {
         let (has, needs) = (approval.signatures.len(), operator.policy.approvals);
         ensure!(has >= needs.into(), "nothing was sent: the order has {has} of {needs} approvals");
@@ -153,8 +161,26 @@ async fn submit(paths: &[PathBuf], accept_missing: bool, session: &Session) -> R
             }
         }
         session.catch_signals().context("nothing was sent")?;
-        let sent = session.client.submit_order(timeline, client, &requests, &approval);
+        let sent = async {
+            match since {
+                Some(since) => {
+                    session
+                        .client
+                        .submit_order_since(timeline, since, client, &requests, &approval)
+                        .await
+                }
+                None => session.client.submit_order(timeline, client, &requests, &approval).await,
+            }
+        };
         result = session.wait("the answer to the order", sent).await;
+        // Another submission may have come first, and have changed who may approve.
+        if let Err(error @ Error::Forbidden(_)) = &result {
+            match session.wait("the order", look_up()).await {
+                Ok(known) if known.is_empty() => {}
+                Ok(known) if known.len() == requests.len() => result = Ok(known),
+                _ => result = Err(error.clone().of_repeat()),
+            }
+        }
     }
     let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);

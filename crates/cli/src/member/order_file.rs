@@ -35,6 +35,7 @@ impl OrderFile {
         let cluster = fields.as_object_mut().and_then(|it| it.remove("cluster"));
         let cluster = cluster.as_ref().and_then(Value::as_str).context("it names no cluster")?;
         let batch = json::decode::<pb::SubmitBatchRequest>(&fields)?;
+        ensure!(batch.since.is_none(), "its `since` is not signed: give --since to `order submit`");
         let (Some(timeline), Some(approval)) = (batch.timeline, batch.approval) else {
             bail!("it lacks its timeline or its expiry");
         };
@@ -46,6 +47,14 @@ impl OrderFile {
             approval: approval.try_into()?,
         };
         ensure!(order.commands().count() == order.requests.len(), "it holds more than commands");
+        for Request { seq, operation } in &order.requests {
+            ensure!(
+                seq.0 != 0,
+                "a command's `seq` is 0, so retiring its client might not withdraw it"
+            );
+            let is_dated = operation.identified().is_some_and(|it| it.created_s != 0);
+            ensure!(!is_dated, "a command has a `created_s`, but an order cannot be dated");
+        }
         Ok(order)
     }
 
@@ -84,14 +93,20 @@ impl OrderFile {
                 .operation
                 .payment_id()
                 .map(|id| format!(" (once, under the payment id {id})"));
-            format!("\n  {}{}", plain_words::command(command), id.unwrap_or_default())
+            format!(
+                "\n  {}: {}{}",
+                request.seq,
+                plain_words::command(command),
+                id.unwrap_or_default()
+            )
         });
         let approvers = Vec::from_iter(self.approval.signatures.iter().map(|(key, _)| key.0));
         format!(
-            "An order to cluster {}, in timeline {}:\n{}\n\nIt takes effect at most once, and not after {}. \
+            "An order to cluster {}, in timeline {}, under client number {}:\n{}\n\nIt takes effect at most once, and not after {}. \
              It bears the signatures of keys {approvers:?}.",
             self.cluster.0,
             self.timeline,
+            self.client,
             String::from_iter(commands),
             time(Timestamp(self.approval.expires.0.saturating_mul(1_000_000))),
         )

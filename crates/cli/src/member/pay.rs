@@ -192,7 +192,11 @@ async fn confirming(
         ended @ Err(Error::NotFound(_)) => ended,
         hold => Ok(hold?),
     };
-    let first = numbering.first_use(session).await?;
+    let first = match numbering.first_use(session).await {
+        // Only the ledger can tell whether the id is new.
+        Err(Error::TooOld) if hold.is_ok() => None,
+        first => first?,
+    };
     let Some(Recorded { operation: Operation::Confirm(first), decision }) = first else {
         return open_hold(session, id, hold?, defaults).await;
     };

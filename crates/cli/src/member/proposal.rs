@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
-use kestrel_client::{Freshness, Member};
+use kestrel_client::{Error, Freshness, Member};
 use kestrel_types::{
     Admin, Approval, Identity, MemberId, ORDER_CLIENTS, Operation, PaymentId, Place, Request, Seq,
 };
@@ -17,7 +17,7 @@ use crate::warrant::expiry;
 #[command(next_help_heading = "Approval")]
 pub(crate) struct Proposal {
     /// Send nothing, but write an order to this new file, for `kestrel order approve`.
-    #[arg(long, global = true, value_name = "FILE", conflicts_with_all = ["seq", "timeline"])]
+    #[arg(long, global = true, value_name = "FILE", conflicts_with_all = ["seq", "timeline", "since"])]
     propose: Option<PathBuf>,
     /// For how many hours the order can be submitted.
     #[arg(long, global = true, default_value_t = 72, value_name = "HOURS")]
@@ -74,9 +74,30 @@ impl Proposal {
                 )
                 .await;
         } else if admin.needs_approval() && admin != (Admin::RevokeKey { member, key }) {
-            Self::ensure_needless(session).await?;
+            Self::ensure_needless_or_sent(session, numbering).await?;
         }
+        ensure!(
+            admin.issue().is_none() || numbering.given().is_some(),
+            "nothing was sent: give the issue a --reference or an --id, so that it is safe to repeat. To finish an \
+             earlier run that had neither, give the options that it printed"
+        );
         numbering.submit(session, Operation::Admin(admin.into())).await?.report(session, more)
+    }
+
+    /// As [`Self::ensure_needless`], unless an earlier run may have been recorded before approvals were needed.
+    pub(super) async fn ensure_needless_or_sent(
+        session: &Session,
+        numbering: &Numbering,
+    ) -> Result<()> {
+        let Err(needed) = Self::ensure_needless(session).await else { return Ok(()) };
+        match numbering.first_use(session).await {
+            Ok(None) => Err(needed),
+            // Every new id is too old to look up once the floor has risen, and the order will have the same id.
+            Err(Error::TooOld) if numbering.given().is_some_and(|it| it.id.is_some()) => {
+                Err(needed)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Fails if the operator is about to send alone what the ledger is known to take only as an order.

@@ -13,6 +13,11 @@ pub(super) struct Key {
 }
 
 impl Key {
+    /// The id of an offer or a return that was given only this number.
+    pub(super) fn id_of_number(self) -> PaymentId {
+        PaymentId::from_name(&format!("kestrel request {} {}", self.client, self.seq))
+    }
+
     pub(super) fn has_number(self) -> bool {
         self.id.is_none() || self.seq != Seq(0)
     }
@@ -23,7 +28,8 @@ impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.id {
             Some(id) if !self.has_number() => write!(f, "--id {id}"),
-            _ => write!(f, "--client {} --seq {}", self.client, self.seq),
+            Some(id) => write!(f, "--client {} --seq {} --id {id}", self.client, self.seq),
+            None => write!(f, "--client {} --seq {}", self.client, self.seq),
         }
     }
 }

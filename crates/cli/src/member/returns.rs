@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use kestrel_client::{Freshness, Received};
+use kestrel_client::{Error, Freshness, Received};
 use kestrel_types::{AccountId, Amount, MemberId, PaymentId, Reason};
 
 use super::{
@@ -52,12 +52,26 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             .await
         {
             Ok(received) => received,
+            // Since an earlier run, the floor may have passed the payment, or another payer may have used its id.
+            Err(error @ (Error::TooOld | Error::Invalid(_))) => {
+                let first = numbering.first_use(&session).await;
+                let sent = first.iter().flatten().find_map(|it| it.operation.as_return());
+                match sent.zip(amount) {
+                    Some((sent, amount)) => {
+                        let (from, to) = (sent.transfer.to, sent.transfer.from);
+                        Received { payer: payer.unwrap_or(sent.payer), id, from, to, amount }
+                    }
+                    // A return comes after its payment, so it is retained if that is.
+                    None if matches!(first, Ok(None) | Err(Error::TooOld)) => {
+                        return numbering.give_up(&session, error);
+                    }
+                    None => return numbering.give_up(&session, error.of_repeat()),
+                }
+            }
             Err(error) => return numbering.give_up(&session, error),
         },
     };
     let mut returned = received.returning(amount.unwrap_or(received.amount), reason);
     returned.transfer.reference = reference.filter(|text| !text.is_empty());
-    // A return needs an id, so a number alone would not repeat it.
-    let numbering = numbering.or_id(PaymentId::from_random(rand::random()));
     numbering.submit(&session, returned.into()).await?.report(&session, &[])
 }

@@ -49,7 +49,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     if args.proposal.is_wanted() {
         return args.proposal.write(&session, vec![activate], &[]).await;
     }
-    Proposal::ensure_needless(&session).await?;
+    Proposal::ensure_needless_or_sent(&session, &args.numbering).await?;
     let submitted = args.numbering.submit(&session, Operation::Admin(activate.into())).await?;
     let unsupported = Outcome::Refused(Refusal::RulesUnsupported);
     if submitted.result.as_ref().is_ok_and(|decision| decision.outcome == unsupported)

@@ -1,4 +1,4 @@
-//! Where this machine keeps its leases and its records of unanswered issues.
+//! Where this machine keeps its leases and its records of unanswered payments.
 
 use std::{env, path::PathBuf};
 

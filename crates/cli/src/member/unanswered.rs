@@ -1,7 +1,7 @@
-//! A record, on this machine, of each issue of money that has no name and whose outcome was never shown.
+//! A record, on this machine, of each payment that has no name and whose outcome was never shown.
 //!
-//! Without a reference, an id or a number, the ledger cannot tell a repeat from a second issue of the same
-//! amount, and neither can the command. So it sends neither until the user has said which is meant.
+//! Without an id or a number, the ledger cannot tell a repeat from a second, equal payment, and neither can the
+//! command. So it sends neither until the user has said which is meant.
 //!
 //! A record is an empty file whose name says everything. It is durable before the request is sent, and is
 //! locked while its command runs.
@@ -13,12 +13,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use kestrel_types::{Admin, Operation};
+use kestrel_types::{Operation, codec};
 use tempfile::NamedTempFile;
 
 use super::{request_key::Key, session::Session, state::state_directory};
 
-/// The records of the issues of one amount to one account.
+/// The records of one member's equal payments.
 pub(super) struct Unanswered {
     directory: PathBuf,
     prefix: String,
@@ -27,33 +27,43 @@ pub(super) struct Unanswered {
 }
 
 impl Unanswered {
-    /// `None` for any other operation, and where the machine has no place for records or leases.
+    /// `None` for an operation that a second run cannot pay again, and where the machine has no place for
+    /// records or leases.
     pub(super) fn of(session: &Session, operation: &Operation) -> Option<Self> {
-        let Operation::Admin(admin) = operation else { return None };
-        let Admin::Issue { account, amount } = **admin else { return None };
-        let (cluster, member) = (session.client.cluster(), session.client.identity().member);
-        let prefix = format!("issue_{}_{member}_{account}_{amount}_", hex::encode(cluster.0.0));
+        let operation = operation.inner();
+        if !matches!(
+            operation,
+            Operation::Transfer(_)
+                | Operation::Linked(_)
+                | Operation::Offer { .. }
+                | Operation::Return(_)
+        ) {
+            return None;
+        }
+        let (cluster, member) = (session.client.cluster().0, session.client.identity().member);
+        let digest = blake3::hash(&codec::encode(operation)).to_hex();
+        let prefix = format!("payment_{cluster:.16}_{member}_{digest:.32}_");
         Some(Self { directory: state_directory().ok()?, prefix, own: None })
     }
 
-    /// Fails if an equal command has ended without an outcome. One that still runs is another issue.
+    /// Fails if an equal command has ended without an outcome. One that still runs is another payment.
     pub(super) fn ensure_none(&self) -> Result<()> {
         for (path, key) in self.list().with_context(|| self.directory.display().to_string())? {
             let is_running = File::open(&path).is_ok_and(|file| file.try_lock_shared().is_err());
-            if let Some(id) = key.id.filter(|_| !is_running && path.exists()) {
+            if !is_running && path.exists() {
                 bail!(
-                    "nothing more was sent: the same issue was sent before, and may have settled. To finish \
-                     that one, repeat the command with {key} --id {id}. To issue the amount a second time, \
-                     give it a --reference"
+                    "nothing was sent this time: the same payment was sent before, and may have settled. To finish \
+                     that one, repeat the command with {key}. To pay a second time, finish that one first, or give \
+                     this one its own --id or --reference"
                 );
             }
         }
         Ok(())
     }
 
-    /// Records that the issue is about to be sent under `key`.
+    /// Records that the payment is about to be sent under `key`.
     pub(super) fn record(&mut self, Key { client, seq, id }: Key) -> Result<()> {
-        let id = id.expect("an issue with a fresh number has a fresh id");
+        let id = id.expect("a payment with a fresh number has a fresh id");
         let path = self.directory.join(format!("{}{client}_{seq}_{id}", self.prefix));
         let create = || {
             let file = NamedTempFile::new_in(&self.directory)?;
@@ -64,11 +74,6 @@ impl Unanswered {
         };
         self.own = Some(create().with_context(|| path.display().to_string())?);
         Ok(())
-    }
-
-    /// Whether this command made the first attempt, so that no other can have settled.
-    pub(super) fn is_first_attempt(&self) -> bool {
-        self.own.is_some()
     }
 
     /// Deletes the record that `key` names. One that cannot be deleted only costs a needless refusal.

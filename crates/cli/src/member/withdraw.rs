@@ -18,8 +18,8 @@ pub(crate) struct Args {
     /// In minor units, such as cents.
     #[arg(long, value_parser = super::pay::parse_amount)]
     amount: Amount,
-    /// Your own reference, which the operator is shown. The account is debited only once under it while the
-    /// ledger retains that withdrawal, unless you give an --id. It is required, unless you give that or a number.
+    /// Your own reference, which the operator is shown. The account is debited only once under it,
+    /// unless you give an --id. It is required, unless you give that or a number.
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     reference: Box<str>,
     #[command(flatten)]

@@ -61,7 +61,7 @@ async fn each_read_is_answered_as_over_http() {
         &format!("transfer --from 10 --to 20 --amount 5 --reference rent --id {PAID}"),
         &format!("offer make --from 10 --to 20 --amount 3 --lifetime-ms 3600000 --id {OFFERED}"),
         "hold reserve 1 --from 10 --to 20 --amount 9 --lifetime-ms 3600000 --reference deposit",
-        "account issue 20 --amount 50",
+        "account issue 20 --amount 50 --client 7 --seq 1",
         "member cap 1 --limit 900",
     ] {
         kestrel(&cluster, words);

@@ -38,8 +38,8 @@ async fn the_operator_takes_a_member_and_an_account_through_their_lives() {
         ("member add 9 --name Nine", 0, "verdict", "settled"),
         ("member add 9 --name Nine", 3, "refusal", "member_exists"),
         ("account open 90 --owner 9", 0, "verdict", "settled"),
-        ("account issue 90 --amount 50 --as 9", 3, "refusal", "not_operator"),
-        ("account issue 90 --amount 50", 0, "verdict", "settled"),
+        ("account issue 90 --amount 50 --reference in --as 9", 3, "refusal", "not_operator"),
+        ("account issue 90 --amount 50 --reference in", 0, "verdict", "settled"),
         ("transfer --from 90 --to 20 --amount 60 --as 9", 3, "iso20022", "AM04"),
         ("account overdraft 90 --limit 10", 0, "verdict", "settled"),
         ("member cap 9 --limit 55", 0, "verdict", "settled"),
@@ -146,7 +146,8 @@ async fn a_client_number_is_used_again_unless_its_request_is_in_doubt() {
     cluster.kill(only);
     cluster.set(only, "execution.slowdown_ns=0");
     cluster.start(only).unwrap();
-    let [next, last] = [(); 2].map(|()| kestrel(&cluster, pay).1);
+    assert_eq!(kestrel(&cluster, pay).0, 1, "it may be a repeat");
+    let [next, last] = [(); 2].map(|()| kestrel(&cluster, &format!("{pay} --reference another")).1);
     assert_eq!((&last["client"], last["verdict"].as_str()), (&next["client"], Some("settled")));
     assert_ne!(next["client"], doubtful.unwrap().1["client"]);
 }

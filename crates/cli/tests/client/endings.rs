@@ -60,35 +60,45 @@ async fn a_command_that_is_stopped_while_it_waits_gives_unknown_and_its_number()
 }
 
 #[tokio::test]
-async fn an_issue_that_is_run_again_after_an_unknown_outcome_is_paid_once() {
-    const ISSUE: &str = "account issue 10 --amount 5";
+async fn a_payment_that_is_run_again_after_an_unknown_outcome_is_paid_once() {
     for signal in [Signal::INT, Signal::KILL] {
         // The command says what it waits for after two seconds, and the answer takes four.
         let slow = spec(1).set("execution.slowdown_ns=4000000000");
         let cluster = Cluster::launch(slow).await.unwrap();
-        let mut first = command(&cluster, ISSUE);
+        let mut first = command(&cluster, PAY);
         let mut first = first.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         let mut notes = BufReader::new(first.stderr.take().unwrap()).lines().map(Result::unwrap);
         notes.find(|line| line.contains("the answer to")).unwrap();
         kill_process(Pid::from_child(&first), signal).unwrap();
         assert!(!first.wait().unwrap().success());
 
-        let (exit, json) = kestrel(&cluster, ISSUE);
+        let (exit, json) = kestrel(&cluster, PAY);
         assert_eq!(exit, 1, "{json}");
         let (_, options) = json["error"].as_str().unwrap().split_once("command with ").unwrap();
         let (options, _) = options.split_once('.').unwrap();
-        assert_eq!(kestrel(&cluster, &format!("{ISSUE} {options}")).0, 0);
+        assert_eq!(kestrel(&cluster, &format!("{PAY} {options}")).0, 0);
         assert_eq!(
             kestrel(&cluster, "balance 10").1["account"]["balance"],
-            (FUNDS + 5).to_string()
+            (FUNDS - 1).to_string()
         );
 
-        assert_eq!(kestrel(&cluster, ISSUE).0, 0, "after an outcome, it is a new issue");
+        assert_eq!(kestrel(&cluster, PAY).0, 0, "after an outcome, it is a new payment");
         assert_eq!(
             kestrel(&cluster, "balance 10").1["account"]["balance"],
-            (FUNDS + 10).to_string()
+            (FUNDS - 2).to_string()
         );
     }
+}
+
+#[tokio::test]
+async fn an_issue_needs_a_name_and_is_paid_once_under_it() {
+    let cluster = launch(1).await;
+    let issue = |more: &str| kestrel(&cluster, &format!("account issue 10 --amount 5{more}")).0;
+    assert_eq!([issue(""), issue(" --reference in --client 7 --seq 0")], [1, 1]);
+    for name in [" --reference in", " --client 7 --seq 0"] {
+        assert_eq!([issue(name), issue(name)], [0, 0]);
+    }
+    assert_eq!(kestrel(&cluster, "balance 10").1["account"]["balance"], (FUNDS + 10).to_string());
 }
 
 #[tokio::test]

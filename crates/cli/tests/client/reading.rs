@@ -48,7 +48,7 @@ async fn a_number_is_found_with_the_key_that_its_command_took_by_default() {
         let verdict = json["answer"]["verdict"].as_str().unwrap_or("unused");
         format!("{verdict} {}", json["member"].as_str().unwrap())
     };
-    let issued = kestrel(&cluster, "account issue 10 --amount 5");
+    let issued = kestrel(&cluster, "account issue 10 --amount 5 --client 7 --seq 1");
     let paid = kestrel(&cluster, "transfer --from 10 --to 20 --amount 5");
     assert_eq!([ask(&issued, ""), ask(&paid, "")], ["settled 0", "settled 1"]);
     assert_eq!([ask(&issued, " --as 1"), ask(&paid, " --as 0")], ["unused 1", "unused 0"]);

@@ -44,7 +44,8 @@ async fn a_member_that_was_suspended_after_the_backup_cannot_pay_after_the_resto
     if what_to_do_again()?.contains("suspen") {
         run(&new, "member suspend 1")?;
     }
-    let paid = run(&new, pay);
+    // An equal command would not be sent, since the first has no outcome.
+    let paid = run(&new, &format!("{pay} --reference again"));
     ensure!(paid.is_err(), "the suspended member paid: {}", paid?);
     Ok(())
 }

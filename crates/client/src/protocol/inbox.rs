@@ -75,16 +75,18 @@ pub(crate) struct Draft {
     pub(crate) requests: Vec<Request>,
     /// One for each request.
     pub(crate) tags: Vec<u64>,
+    /// Whether a copy of any of the requests has left before the present attempt.
+    pub(crate) is_repeat: bool,
 }
 
 impl Draft {
     /// Cuts it into runs of consecutive numbers, or of requests that have none.
     pub(crate) fn into_runs(self) -> Vec<Self> {
-        let Self { sink, origin, begun, requests, tags } = self;
+        let Self { sink, origin, begun, requests, tags, is_repeat } = self;
         let mut tags = tags.into_iter();
         let run = |requests: &[Request]| {
             let tags = tags.by_ref().take(requests.len()).collect();
-            Self { sink: sink.clone(), origin, begun, requests: requests.to_vec(), tags }
+            Self { sink: sink.clone(), origin, begun, requests: requests.to_vec(), tags, is_repeat }
         };
         requests
             .chunk_by(|one, next| {
@@ -95,8 +97,14 @@ impl Draft {
             .collect()
     }
 
+    /// What the application is told when the present attempt ends with `error`.
+    pub(crate) fn ending(&self, error: Error) -> Error {
+        if self.is_repeat { error.of_repeat() } else { error }
+    }
+
     /// Ends every request with `error`.
     pub(crate) fn fail(self, error: &Error) {
+        let error = self.ending(error.clone());
         let failed = self.tags.iter().map(|&tag| Completion { tag, result: Err(error.clone()) });
         (self.sink)(&failed.collect::<Vec<_>>());
     }
@@ -158,6 +166,7 @@ impl Inbox {
                     begun: now,
                     requests,
                     tags,
+                    is_repeat: false,
                 });
             }
         }
