@@ -1,6 +1,9 @@
 //! Which member has a BIC, and which account an IBAN.
 
-use std::{collections::HashMap, hash::Hash};
+use std::{
+    collections::{BTreeSet, HashMap},
+    hash::Hash,
+};
 
 use iban::{BaseIban, ParseBaseIbanError};
 use kestrel_sheet::{Columns, whole_number};
@@ -21,6 +24,8 @@ pub struct Directory {
     members: HashMap<String, MemberId>,
     /// For a BIC, the account that stands for all its customers who have none in the ledger.
     settlement: HashMap<String, AccountId>,
+    /// Those accounts, by their member.
+    settlement_of: HashMap<MemberId, BTreeSet<AccountId>>,
 }
 
 /// What a file says of a payer or a payee.
@@ -33,9 +38,22 @@ pub(crate) struct Party<'a> {
     pub(crate) member: Option<MemberId>,
 }
 
+/// A party, and its account in the ledger.
+pub(crate) struct Resolved {
+    pub(crate) account: AccountId,
+    /// The file's own name for the account.
+    pub(crate) name: String,
+    /// That name and the BIC beside it. Two banks may each have a customer of one number.
+    pub(crate) written: String,
+    /// The member that the file names by its id.
+    pub(crate) member: Option<MemberId>,
+    /// If the directory chose the account: those that an earlier directory is likely to have chosen.
+    pub(crate) others: Option<Vec<AccountId>>,
+}
+
 impl Party<'_> {
     /// What tells it from others, whatever the directory says. Many customers may share a settlement account.
-    pub(crate) fn name(&self) -> String {
+    fn name(&self) -> String {
         let text = self.iban.or(self.number).or(self.bic).unwrap_or_default();
         whole_number(text).map_or_else(|| compact(text), |number| number.to_string())
     }
@@ -74,12 +92,16 @@ impl Directory {
                     .take_if(|first| *first != iban);
                 assign(&mut self.accounts, &iban, account, "account")
             }
-            (None, Some(bic)) => assign(&mut self.settlement, &bic, account, "settlement account"),
+            (None, Some(bic)) => {
+                self.settlement_of.entry(member).or_default().insert(account);
+                self.ibans.insert(account, None);
+                assign(&mut self.settlement, &bic, account, "settlement account")
+            }
             (None, None) => Err("the row needs an iban or a bic".into()),
         }
     }
 
-    /// The IBAN of an account, if it has exactly one.
+    /// The IBAN of an account, if it has exactly one and stands for no other customers.
     pub(crate) fn iban(&self, account: AccountId) -> Option<&str> {
         self.ibans.get(&account)?.as_deref()
     }
@@ -89,18 +111,43 @@ impl Directory {
         Ok(by_bic(&self.members, &checked_bic(bic)?))
     }
 
+    /// Whether it lists a BIC for this member, or with `None` for any.
+    pub(crate) fn has_bic(&self, member: Option<MemberId>) -> bool {
+        self.members.values().any(|listed| member.is_none_or(|member| member == *listed))
+    }
+
+    /// Whether it lists accounts, but not this one.
+    pub(crate) fn omits(&self, account: AccountId) -> bool {
+        !self.owners.is_empty() && !self.owners.contains_key(&account)
+    }
+
+    /// Finds a party's account.
+    pub(crate) fn resolve(&self, party: &Party<'_>) -> Result<Resolved, String> {
+        let (account, name) = (self.account(party)?, party.name());
+        let others = party.iban.or(party.bic).map(|_| {
+            let settlement = self.owners.get(&account).and_then(|it| self.settlement_of.get(it));
+            let mut others = settlement.cloned().unwrap_or_default();
+            others.extend(party.number.and_then(whole_number).map(AccountId));
+            others.into_iter().filter(|other| *other != account).collect()
+        });
+        let bic = party.bic.filter(|_| party.iban.is_none()).map(checked_bic).transpose()?;
+        let written = format!("{name}@{}", bic.unwrap_or_default());
+        Ok(Resolved { account, name, written, member: party.member, others })
+    }
+
     /// A party's account in the ledger. Beside a BIC, a number is that bank's own name for its customer's
     /// account, so it is never taken for a ledger's account unless the directory gives that to the same bank.
-    pub(crate) fn account(&self, party: &Party<'_>) -> Result<AccountId, String> {
+    fn account(&self, party: &Party<'_>) -> Result<AccountId, String> {
         let (iban, bic) =
             (party.iban.map(checked_iban).transpose()?, party.bic.map(checked_bic).transpose()?);
         let member = bic.as_ref().and_then(|bic| by_bic(&self.members, bic)).or(party.member);
         let is_listed =
             |account: &AccountId| member.is_some() && self.owners.get(account) == member.as_ref();
-        let numbered = party.number.and_then(whole_number).map(AccountId);
+        let numbered =
+            party.number.filter(|_| iban.is_none()).and_then(whole_number).map(AccountId);
         let account = (iban.as_ref().and_then(|iban| self.accounts.get(iban).copied()))
-            .or_else(|| by_bic(&self.settlement, bic.as_ref()?))
-            .or_else(|| numbered.filter(|account| bic.is_none() || is_listed(account)));
+            .or_else(|| numbered.filter(|account| bic.is_none() || is_listed(account)))
+            .or_else(|| by_bic(&self.settlement, bic.as_ref()?));
         let account = account.ok_or_else(|| match (&iban, &bic, party.number) {
             (Some(iban), Some(bic), _) => {
                 format!("the directory has neither {iban} nor a settlement account for {bic}")

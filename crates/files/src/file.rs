@@ -5,9 +5,11 @@ use std::{
     fmt::Display,
 };
 
-use jiff::{Timestamp, civil::Date};
+use jiff::Timestamp;
 use kestrel_sheet::SheetError;
 use kestrel_types::{Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
+
+use crate::ids::IdSource;
 
 /// A file that has passed every check that needs no ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +18,10 @@ pub struct PaymentFile {
     pub format: String,
     /// Its sender's name for it. A CSV file may have none.
     pub message_id: Option<String>,
+    /// The name that a message is sent under, if its own is another file's.
+    pub new_name: Option<String>,
+    /// The latest date that it asks to be paid on. It is not sent before then.
+    pub due: Option<Due>,
     /// When it was made, if that is known. It is not sent if any history since then may be past retention.
     pub created: Option<Timestamp>,
     /// Whether its sender vouches that the history that is past retention has none of it, whatever its date.
@@ -37,6 +43,51 @@ pub struct Item {
     pub names: Names,
     /// What it asks for.
     pub action: Action,
+    pub(crate) origin: Origin,
+}
+
+/// What tells a transaction from another that the ledger would take for the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Origin {
+    pub(crate) source: IdSource,
+    /// Its parties, references and date as the file has them. Claims hold a digest of it, so it must never change.
+    pub(crate) written: String,
+    /// The member that the file names as the debtor's bank, if it does so by id.
+    pub(crate) sender: Option<MemberId>,
+    /// Whether the directory chose either account.
+    pub(crate) uses_directory: bool,
+    /// Whether its reference is the creditor's structured one, which is no part of an id.
+    pub(crate) is_reference_structured: bool,
+}
+
+/// A date or a time that a file asks to be paid on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Due {
+    pub(crate) time: Timestamp,
+    pub(crate) line: u64,
+    /// The element and its text.
+    pub(crate) written: String,
+}
+
+impl Due {
+    /// Fails unless it has come by `now`.
+    pub fn check(&self, now: Timestamp) -> Result<(), FileError> {
+        let Self { time, line, written } = self;
+        if *time <= now {
+            return Ok(());
+        }
+        let why = format!("{written}, and it is now {now:.0}: send it then, or give --early");
+        Err(FileError::At(*line, why))
+    }
+}
+
+/// What an answer or a return says of its payment, besides the id.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Original {
+    /// The amount that was offered or paid.
+    pub money: Option<(Amount, Currency)>,
+    /// Its `EndToEndId`.
+    pub reference: Option<String>,
 }
 
 /// The identifiers that a file gives a transaction, by their names in ISO 20022.
@@ -55,15 +106,22 @@ pub enum Action {
     /// A payment. With a lifetime it is an offer.
     Pay { transfer: Transfer, currency: Currency, lifetime_ms: Option<u32> },
     /// The acceptance of an offer, or with a reason its rejection.
-    Answer { payer: Option<MemberId>, rejection: Option<Reason> },
+    Answer { payer: Option<MemberId>, rejection: Option<Reason>, original: Original },
     /// A return.
-    Return { payer: Option<MemberId>, of: ReturnOf, amount: Amount, currency: Currency },
+    Return {
+        payer: Option<MemberId>,
+        of: ReturnOf,
+        amount: Amount,
+        currency: Currency,
+        original: Original,
+    },
 }
 
 /// What the sender says of a file.
 #[derive(Clone, Debug, Default)]
 pub struct Terms {
-    /// The name of a CSV file, from which its rows that have no id get theirs.
+    /// The name of a CSV file, from which its rows that have no id get theirs. For a message, it replaces a
+    /// `MsgId` that another file has used.
     pub message_id: Option<String>,
     /// When a CSV file was made. None of its rows was sent before then.
     pub created: Option<Timestamp>,
@@ -79,8 +137,6 @@ pub struct Terms {
     pub offer_lifetime_ms: Option<u32>,
     /// The member whose payments a pacs.002 or a pacs.004 is about, where the file names none.
     pub payer: Option<MemberId>,
-    /// A file that asks to be paid after this date is refused.
-    pub today: Option<Date>,
 }
 
 /// Why a file cannot be used.

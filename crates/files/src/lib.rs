@@ -1,17 +1,18 @@
 //! Payment files: CSV and ISO 20022. All of this runs at a member's own end, and no replica depends on it.
 //!
 //! [`PaymentFile::read`] checks a whole file and gives each of its payments an id that follows from the file
-//! alone. [`send`] therefore keeps no state, and can be run again from anywhere. [`write`] has the reports
-//! and statements. `docs/files.md` describes the formats.
+//! alone. [`send`] binds the file's name to its content in the ledger, so it keeps no state of its own, and can be
+//! run again from anywhere. [`write`] has the reports and statements. `docs/files.md` describes the formats.
 
 mod directory;
 mod file;
+mod ids;
 mod read;
 mod send;
 mod text;
 pub mod write;
 
 pub use directory::Directory;
-pub use file::{Action, FileError, Item, Names, PaymentFile, Terms};
+pub use file::{Action, Due, FileError, Item, Names, Original, PaymentFile, Terms};
 pub use read::earliest_time;
-pub use send::{SendError, Sent, Status, send};
+pub use send::{Doubt, SendError, Sent, Status, send};

@@ -1,6 +1,6 @@
 //! From the bytes of a file to its text.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, str::Utf8Chunk};
 
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 
@@ -25,5 +25,42 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Cow<'_, str>, FileError> {
             "the file is not text in {name}: save it as CSV or XML, in UTF-8"
         )));
     }
+    if encoding == WINDOWS_1252 {
+        check_unmixed(bytes)?;
+    }
     Ok(text)
+}
+
+/// Refuses a file of which a part is UTF-8. Windows-1252 would garble that part, and so change its rows' ids.
+fn check_unmixed(bytes: &[u8]) -> Result<(), FileError> {
+    // A letter before a quotation mark, as in `ß“`, is valid UTF-8 by chance, but for one character of a rare script.
+    let is_utf_8 = |text: &str| {
+        let is_common = |it| matches!(it, '\u{a0}'..='\u{23f}' | '\u{300}'..='\u{33f}' | '\u{1e00}'..='\u{21ff}');
+        text.contains(is_common)
+            || text.split(|it: char| it.is_ascii()).any(|run| run.chars().nth(1).is_some())
+    };
+    let first_line = |has: &dyn Fn(Utf8Chunk<'_>) -> bool| {
+        let at = bytes.split(|it| *it == b'\n').position(|line| line.utf8_chunks().any(has));
+        at.map(|at| at as u64 + 1)
+    };
+    match first_line(&|it| is_utf_8(it.valid())).zip(first_line(&|it| !it.invalid().is_empty())) {
+        Some((valid, invalid)) => Err(FileError::at(
+            invalid,
+            format!(
+                "this is not in UTF-8, but text in line {valid} is: write the whole file in one encoding"
+            ),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// What `text` would be if UTF-8 had been taken for Windows-1252, or if that mistake were undone.
+pub(crate) fn other_readings(text: &str) -> Vec<String> {
+    if text.is_ascii() {
+        return Vec::new();
+    }
+    let garbled = WINDOWS_1252.decode_without_bom_handling(text.as_bytes()).0;
+    let (bytes, _, is_lossy) = WINDOWS_1252.encode(text);
+    let restored = str::from_utf8(&bytes).ok().filter(|_| !is_lossy);
+    [&*garbled].into_iter().chain(restored).map(|it| it.trim().into()).collect()
 }

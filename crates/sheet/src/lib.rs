@@ -3,10 +3,14 @@
 //! The file may be UTF-8 or marked UTF-16, have any usual delimiter, a title above the header, names
 //! in any case, and empty rows and columns. No cell that holds anything below the header is passed over.
 
+mod title;
+
 use std::io::{self, Cursor, Read};
 
 use csv::{ByteRecord, ReaderBuilder};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+
+use crate::title::{Title, is_value};
 
 const DELIMITERS: &[u8] = b",;\t|";
 /// The header must lie within this much of the start.
@@ -30,6 +34,22 @@ pub enum SheetError {
     UnnamedColumn { line: u64, column: usize, text: String },
     #[error("line {0} looks like a row of the table, but stands above the header: move it below")]
     AboveHeader(u64),
+    #[error(
+        "line {0} is a header, and another follows: give the file one header, above all of its rows"
+    )]
+    SecondHeader(u64),
+    #[error(
+        "line {0} has more cells than the header: put quotation marks around a cell that holds a comma"
+    )]
+    LongRow(u64),
+    #[error(
+        "line {line} says `{named}`, but a row that names no currency would be in {code}: add a `currency` column"
+    )]
+    TitleCurrency { line: u64, named: String, code: String },
+    #[error(
+        "line {line} says that amounts are in {unit}, but they would not be read so: convert them, and remove that line"
+    )]
+    TitleUnit { line: u64, unit: String },
     #[error("line {0} opens a quotation mark that takes in the rows below it: close or remove it")]
     OpenQuote(u64),
     #[error("line {line} has no {column}")]
@@ -50,6 +70,8 @@ pub struct Columns {
 pub struct Row<'a> {
     record: &'a ByteRecord,
     names: &'a [Option<&'static str>],
+    title: &'a Title,
+    delimiter: u8,
     /// The line on which it ends.
     pub line: u64,
 }
@@ -72,13 +94,14 @@ pub fn read<E: From<SheetError>>(
     // With a last newline, every record ends in one, and so has its line just before the reader's.
     let mut reader = reader(delimiter, Cursor::new(head).chain(input).chain(&b"\n"[..]));
     let mut record = ByteRecord::new();
+    let mut title = Title::default();
     for _ in 0..title_rows {
         reader.read_byte_record(&mut record).map_err(SheetError::from)?;
-        let is_number = |cell: &&[u8]| trim(cell).first().is_some_and(u8::is_ascii_digit);
-        if record.iter().filter(is_number).count() >= columns.required.len() {
-            return Err(SheetError::AboveHeader(reader.position().line() - 1).into());
-        }
+        let (line, text) = (reader.position().line() - 1, Vec::from_iter(&record).join(&delimiter));
+        columns.check_title(&record, &text, delimiter, line)?;
+        title.0.push((line, String::from_utf8_lossy(&text).into()));
     }
+    check_units(&title, &["thousands", "millions", "thousand", "million"])?;
     reader.read_byte_record(&mut record).map_err(SheetError::from)?;
     let names = columns.names_in(&record)?;
     let last_required =
@@ -103,14 +126,42 @@ pub fn read<E: From<SheetError>>(
             }
             is_empty = false;
         }
-        if !is_empty {
-            visit(Row { record: &record, names: &names, line })?;
+        // Some programs end each row with a delimiter. But a comma within a cell also moves the values to its right.
+        let surplus = record.len().saturating_sub(names.len());
+        let mut moved = record.iter().skip(last_required.unwrap_or(0) + 1).take(surplus);
+        if delimiter == b',' && moved.any(is_value) {
+            return Err(SheetError::LongRow(line).into());
+        } else if !is_empty {
+            visit(Row { record: &record, names: &names, title: &title, delimiter, line })?;
         }
     }
     Ok(())
 }
 
+fn check_units(title: &Title, wrong: &[&str]) -> Result<(), SheetError> {
+    let named = title.unit_among(wrong);
+    named.map_or(Ok(()), |(line, unit)| Err(SheetError::TitleUnit { line, unit: unit.into() }))
+}
+
 impl Row<'_> {
+    /// Fails if the table's title names another currency than that of this ISO 4217 code.
+    pub fn assume_currency(&self, code: &str) -> Result<(), SheetError> {
+        self.title.other_currency(code).map_or(Ok(()), |(line, named)| {
+            Err(SheetError::TitleCurrency { line, named: named.into(), code: code.into() })
+        })
+    }
+
+    /// Fails if the table's title says that its amounts are in minor units.
+    pub fn assume_whole_units(&self) -> Result<(), SheetError> {
+        check_units(self.title, &["cent", "cents", "pence", "fils", "minor"])
+    }
+
+    /// The cell to the right of a column's, if only a comma parts them, so that the two could be one number.
+    pub fn after_comma(&self, column: &str) -> Option<&str> {
+        let at = self.names.iter().position(|name| *name == Some(column))?;
+        str::from_utf8(self.record.get(at + 1).filter(|_| self.delimiter == b',')?).ok()
+    }
+
     /// The text in a column, unless the column is absent, or its cell is blank or not UTF-8.
     pub fn text(&self, column: &str) -> Option<&str> {
         str::from_utf8(self.cell(column)).ok().filter(|text| !text.is_empty())
@@ -170,6 +221,31 @@ impl Columns {
             }
         }
         best
+    }
+
+    /// Refuses a record above the header that is, or takes in, a header or a row. `text` is all of its cells.
+    fn check_title(
+        &self,
+        record: &ByteRecord,
+        text: &[u8],
+        delimiter: u8,
+        line: u64,
+    ) -> Result<(), SheetError> {
+        let cells = text.split(|it| DELIMITERS.contains(it) || b"\"\n".contains(it));
+        let names = Vec::from_iter(cells.filter_map(|cell| self.name_of(cell)));
+        // A title may have commas of its own, as in a date.
+        let parts = |it: &u8| DELIMITERS.contains(it) && *it != b',';
+        let values = record.iter().flat_map(|cell| cell.split(parts)).filter(|it| is_value(it));
+        let swallowed = text.split(|it| *it == b'\n').skip(1);
+        let swallowed =
+            swallowed.map(|row| row.split(|it| *it == delimiter).filter(|it| is_value(it)).count());
+        if self.required.iter().all(|name| names.contains(name)) {
+            Err(SheetError::SecondHeader(line))
+        } else if swallowed.chain([values.count()]).any(|count| count >= self.required.len()) {
+            Err(SheetError::AboveHeader(line))
+        } else {
+            Ok(())
+        }
     }
 
     /// An unknown column is an error, because it may be an optional one that is misspelt.

@@ -1,7 +1,7 @@
 //! `kestrel file`.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     io::{self, BufWriter},
     path::{Path, PathBuf},
@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use jiff::{Timestamp, tz::TimeZone};
+use jiff::Timestamp;
 use kestrel_files::{
     Action, Directory, Item, PaymentFile, Sent, Status, Terms,
     write::{self, AccountDay},
@@ -74,7 +74,8 @@ struct Input {
     /// Refuse the file unless its amounts add up to this, such as 1234.50.
     #[arg(long, value_name = "SUM")]
     total: Option<String>,
-    /// CSV: your name for this file, from which rows with no id get theirs. Give the same at every run.
+    /// CSV: your name for this file, from which rows with no id get theirs. Give the same at every run. A message
+    /// takes one only if another customer's message has used its MsgId.
     #[arg(long, value_name = "NAME")]
     message_id: Option<String>,
     /// CSV: the date or time at which the file was first made. Give the same at every run. It is needed once any
@@ -117,21 +118,12 @@ impl Input {
             payer,
             early,
         } = self;
-        let today = (!early).then(|| Timestamp::now().to_zoned(TimeZone::UTC).date());
         let offer_lifetime_ms = (!settle).then_some(lifetime_ms);
-        let terms = Terms {
-            message_id,
-            created,
-            from,
-            currency,
-            count,
-            total,
-            offer_lifetime_ms,
-            payer,
-            today,
-        };
+        let terms =
+            Terms { message_id, created, from, currency, count, total, offer_lifetime_ms, payer };
         let read = || anyhow::Ok(PaymentFile::read(&fs::read(&file)?, directory, &terms)?);
-        read().with_context(|| file.display().to_string())
+        let read = read().with_context(|| file.display().to_string())?;
+        Ok(PaymentFile { due: read.due.filter(|_| !early), ..read })
     }
 }
 
@@ -147,7 +139,10 @@ pub(super) async fn run(
             send(input, report, late, &directory, &connection, json).await
         }
         Command::Check(input) => {
-            let (summary, text) = describe_file(&input.read(&directory)?);
+            let path = input.file.display().to_string();
+            let file = input.read(&directory)?;
+            file.due.iter().try_for_each(|due| due.check(Timestamp::now())).context(path)?;
+            let (summary, text) = describe_file(&file);
             show(json, &summary, text)
         }
         Command::Statement { account, date } => {
@@ -211,7 +206,7 @@ fn exit_code((item, status): (&Item, &Status)) -> u8 {
         Status::Rejected(..) if matches!(item.action, Action::Answer { .. }) => 0,
         Status::Settled(_) | Status::Offered(_) => 0,
         Status::Refused(..) | Status::Rejected(..) => 3,
-        Status::Conflict => 4,
+        Status::Conflict | Status::Withheld(..) => 4,
         Status::Unknown(_) => 5,
     }
 }
@@ -278,14 +273,25 @@ fn describe_sent(file: &PaymentFile, Sent { statuses, repeats }: &Sent) -> (Valu
         status.reason().map(|(code, detail)| format!("line {}: {code} {detail}", item.line))
     });
     lines.extend(problems.take(PROBLEMS_SHOWN_MAX));
-    lines.extend(json.get("conflict").map(|_| {
-        "Those in conflict differ from what was sent before, and this run did not pay them. Send the file as it \
-         was, with any new rows at its end."
-            .into()
-    }));
-    lines
-        .extend(json.get("unknown").map(|_| {
-            "Those that are unknown may still settle. Run the same command again.".into()
-        }));
+    lines.extend(
+        BTreeSet::from_iter(statuses.iter().filter_map(advice)).into_iter().map(String::from),
+    );
     (json, lines.join("\n  "))
+}
+
+fn advice(status: &Status) -> Option<&'static str> {
+    Some(match status {
+        Status::Conflict => {
+            "Those in conflict differ from what was sent before, and this run did not pay them. Send the file as it \
+             was, with any new rows at its end."
+        }
+        Status::Withheld(doubt, _) => doubt.advice(),
+        Status::Unknown(kestrel_client::Error::TooOld) => {
+            "Those that are too old may have been paid before the retained history. Check your records or the archive."
+        }
+        Status::Unknown(_) => {
+            "Those that are unknown may still settle. Run the same command again."
+        }
+        _ => return None,
+    })
 }

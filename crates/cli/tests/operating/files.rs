@@ -89,8 +89,13 @@ async fn a_file_whose_first_run_is_past_retention_is_not_paid_again() -> Result<
     let undated = refusal("")?;
     assert_eq!(received(&cluster, ReplicaId(0)).await?, 200);
 
-    let advice = undated.split('`').nth(1).expect("the error quotes an option");
-    let new = SEND.replace("id wages", &format!("id overtime {advice}"));
+    // No time that the refusal prints lets the file pass.
+    let times = Vec::from_iter(undated.split([' ', ',', '`']).flat_map(str::parse::<Timestamp>));
+    assert!(undated.contains("--created") && !times.is_empty(), "{undated}");
+    for time in times {
+        refusal(&format!(" --created {time}"))?;
+    }
+    let new = SEND.replace("id wages", &format!("id overtime --created {}", Timestamp::now()));
     for repeats in [0, 1] {
         assert_eq!(kestrel_json(&cluster.dir(), &new)?["repeats"], repeats);
     }
@@ -135,14 +140,15 @@ async fn a_long_series_of_like_rows_grows_only_at_its_end() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_row_is_not_shifted_onto_an_id_that_a_crash_left_unused() -> Result<()> {
     let cluster = launch("").await?;
-    // What a run of 1, 2, 3 leaves if only its second row is lost.
+    // What a run of 1, 2, 3 leaves if it makes no claim, and only its second row is lost.
     let id = |rank| PaymentId::from_name(&format!("payment|wages|10|20|{rank}").replace('|', "\0"));
     let left = format!("id,to,amount\n{},20,1\n{},20,3\n", id(""), id("|3"));
-    for (file, code, paid) in [
-        (&*left, 0, 400),
-        ("to,amount\n20,1\n20,3\n20,2\n", 4, 400),
-        ("to,amount\n20,1\n20,2\n20,3\n", 0, 600),
-    ] {
+    fs::write(cluster.dir().join("wages.csv"), left)?;
+    kestrel_json(&cluster.dir(), &SEND.replace(" --message-id wages", ""))?;
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 400);
+    for (file, code, paid) in
+        [("to,amount\n20,1\n20,3\n20,2\n", 4, 400), ("to,amount\n20,1\n20,2\n20,3\n", 0, 600)]
+    {
         fs::write(cluster.dir().join("wages.csv"), file)?;
         assert_eq!(kestrel(&cluster.dir(), SEND)?.status.code(), Some(code));
         assert_eq!(received(&cluster, ReplicaId(0)).await?, paid);

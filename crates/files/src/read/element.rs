@@ -36,6 +36,12 @@ impl<'a> Element<'a> {
             .filter(move |child| child.name() == name)
     }
 
+    /// The elements within it that hold text, or itself if it does.
+    pub(super) fn leaves(self) -> impl Iterator<Item = Self> {
+        let elements = self.node.descendants().filter(Node::is_element);
+        elements.map(move |node| Self { node, ..self }).filter(|it| !it.text().is_empty())
+    }
+
     /// The element at the end of a path. A step that occurs twice is an error, since either could be meant.
     pub(super) fn find(self, path: &[&str]) -> Result<Option<Self>> {
         let Some((name, rest)) = path.split_first() else { return Ok(Some(self)) };

@@ -1,17 +1,24 @@
 //! The four messages that a member sends. Only what bears on the ledger is read, and no schema is applied.
 
-use jiff::civil::Date;
-use kestrel_types::{
-    AccountId, Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX,
-};
+use std::borrow::Cow;
+
+use jiff::{Timestamp, civil::Date, tz::Offset};
+use kestrel_types::{Amount, Currency, PaymentId, Reason, ReturnOf, TEXT_BYTES_MAX};
 use roxmltree::Document;
 
 use super::{
-    IdMaker, check_sum, earliest_time,
+    check_sum, earliest_time,
     element::{Element, Result},
+    parties::{self, Role},
+    statuses::{self, Verdict},
     transfer,
 };
-use crate::{Action, Directory, FileError, Item, Names, PaymentFile, Terms, directory::Party};
+use crate::{
+    Action, Directory, Due, FileError, Item, Names, Original, PaymentFile, Terms,
+    directory::Resolved,
+    file::Origin,
+    ids::{IdMaker, IdSource},
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -21,7 +28,7 @@ enum Kind {
     Return,
 }
 
-/// Each message's element and name.
+/// Each message's element and name. The earliest versions have their name and number as their element.
 const MESSAGES: [(&str, &str, Kind); 4] = [
     ("CstmrCdtTrfInitn", "pain.001", Kind::Initiation),
     ("FIToFICstmrCdtTrf", "pacs.008", Kind::Transfer),
@@ -29,19 +36,25 @@ const MESSAGES: [(&str, &str, Kind); 4] = [
     ("PmtRtr", "pacs.004", Kind::Return),
 ];
 
+/// What changes how or when money moves, and cannot be done here: an element, and its text if only that one does.
+const UNSUPPORTED: [(&str, Option<&str>, &str); 7] = [
+    ("SttlmMtd", Some("COVE"), "is COVE, so another message moves the money"),
+    ("GrpRtr", Some("true"), "returns a whole message: list each payment instead"),
+    ("GrpRtr", Some("1"), "returns a whole message: list each payment instead"),
+    ("ChqInstr", None, "asks for a cheque, but only transfers can be paid"),
+    ("FrTm", None, "bounds the time of settlement: remove it, and send the file in time"),
+    ("TillTm", None, "bounds the time of settlement: remove it, and send the file in time"),
+    ("RjctTm", None, "bounds the time of settlement: remove it, and send the file in time"),
+];
+
 /// "Reason not specified by the agent."
 const NO_REASON: &str = "MS03";
 
 /// The message may stand anywhere in the document, as in an envelope beside a business application header.
 pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<PaymentFile> {
-    if terms.message_id.is_some()
-        || terms.created.is_some()
-        || terms.from.is_some()
-        || terms.currency.is_some()
-    {
+    if terms.created.is_some() || terms.from.is_some() || terms.currency.is_some() {
         return Err(FileError::Whole(
-            "--message-id, --created, --from and --currency are for CSV: a message has its own"
-                .into(),
+            "--created, --from and --currency are for CSV: a message has its own".into(),
         ));
     }
     let xml = text.trim_start();
@@ -53,7 +66,11 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         document.descendants().map(|node| Element { node, line_ends }).filter_map(|element| {
             MESSAGES
                 .iter()
-                .find(|(tag, ..)| *tag == element.name())
+                .find(|(tag, name, _)| {
+                    *tag == element.name()
+                        || element.name().starts_with(name)
+                            && element.all("GrpHdr").next().is_some()
+                })
                 .map(|(_, name, kind)| (element, *name, *kind))
         });
     let (message, name, kind) = messages.next().ok_or_else(|| {
@@ -65,30 +82,65 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
 
     let header = message.require(&["GrpHdr"])?;
     let message_id = header.text_at(&["MsgId"])?.ok_or_else(|| header.lacks(&["MsgId"]))?;
-    let mut reader = Reader { directory, terms, message_id: &message_id, ids: IdMaker::default() };
+    check_supported(header, Element { node: document.root(), line_ends })?;
+    let new_name = terms.message_id.clone().filter(|it| !it.is_empty() && *it != message_id);
+    let mut reader = Reader {
+        directory,
+        terms,
+        message_id: new_name.as_deref().unwrap_or(&message_id),
+        ids: IdMaker::default(),
+        due: None,
+        shared_dates: dates(header).collect(),
+    };
     let items = match kind {
         Kind::Initiation => reader.initiation(message),
         Kind::Transfer => message.all("CdtTrfTxInf").map(|it| reader.credit_transfer(it)).collect(),
         Kind::Status => reader.answers(message),
-        Kind::Return => message.all("TxInf").map(|it| reader.payment_return(it)).collect(),
+        Kind::Return => {
+            let group = message.find(&["OrgnlGrpInf"])?;
+            message.all("TxInf").map(|it| reader.payment_return(it, group)).collect()
+        }
     }?;
     if kind != Kind::Status {
         header.require(&["NbOfTxs"])?;
-        reader.check_date(header.find(&["IntrBkSttlmDt"])?)?;
         check_totals(header, &items)?;
+    }
+    let is_named = |item: &Item| matches!(item.origin.source, IdSource::Payment { .. });
+    if new_name.is_some() && !items.iter().any(is_named) {
+        return Err(FileError::Whole(
+            "--message-id is only for payments that have no id of their own".into(),
+        ));
     }
     let versioned = message.node.tag_name().namespace().and_then(|it| it.rsplit(':').next());
     let format = versioned.filter(|it| it.starts_with(name)).unwrap_or(name).into();
     let created = header.find(&["CreDtTm"])?.map(|it| it.parse(earliest_time)).transpose()?;
-    let series = reader.ids.series;
+    let (series, due) = (reader.ids.series, reader.due);
     Ok(PaymentFile {
         format,
         message_id: Some(message_id.into()),
+        new_name,
+        due,
         created,
         is_late: false,
         items,
         series,
     })
+}
+
+/// Refuses a document with another message than that of `header`, or with anything [`UNSUPPORTED`].
+fn check_supported(header: Element<'_>, document: Element<'_>) -> Result<()> {
+    for element in document.node.descendants().map(|node| Element { node, ..document }) {
+        let name = element.name();
+        let unsupported = UNSUPPORTED
+            .iter()
+            .find(|(tag, text, _)| *tag == name && text.is_none_or(|it| it == element.text()));
+        if let Some((.., why)) = unsupported {
+            return Err(element.error(why));
+        } else if name == "GrpHdr" && element.node.id() != header.node.id() {
+            return Err(element.error("begins a second message: give each its own file"));
+        }
+    }
+    Ok(())
 }
 
 /// Checks each count and sum that the header of a message or of a group states.
@@ -121,11 +173,14 @@ struct Reader<'a> {
     terms: &'a Terms,
     message_id: &'a str,
     ids: IdMaker,
+    due: Option<Due>,
+    /// The dates of the present group, and then those of the message.
+    shared_dates: Vec<Element<'a>>,
 }
 
-impl Reader<'_> {
-    fn initiation(&mut self, message: Element<'_>) -> Result<Vec<Item>> {
-        let mut items = Vec::new();
+impl<'a> Reader<'a> {
+    fn initiation(&mut self, message: Element<'a>) -> Result<Vec<Item>> {
+        let (mut items, of_message) = (Vec::new(), self.shared_dates.clone());
         for group in message.all("PmtInf") {
             if let Some(method) =
                 group.find(&["PmtMtd"])?.filter(|it| !["TRF", "TRA"].contains(&&*it.text()))
@@ -133,10 +188,11 @@ impl Reader<'_> {
                 return Err(method
                     .error(format_args!("is {}, but only transfers can be paid", method.text())));
             }
-            self.check_date(group.find(&["ReqdExctnDt"])?)?;
-            let (from, first) = (self.account(group, "DbtrAcct", "DbtrAgt")?.0, items.len());
+            self.shared_dates = dates(group).chain(of_message.clone()).collect();
+            let (from, first) =
+                (parties::account(self.directory, group, Role::Debtor)?, items.len());
             for transaction in group.all("CdtTrfTxInf") {
-                items.push(self.payment(transaction, from, &["Amt", "InstdAmt"], None)?);
+                items.push(self.payment(transaction, &from, &["Amt", "InstdAmt"], None)?);
             }
             check_totals(group, &items[first..])?;
         }
@@ -144,154 +200,170 @@ impl Reader<'_> {
     }
 
     fn credit_transfer(&mut self, transaction: Element<'_>) -> Result<Item> {
-        self.check_date(transaction.find(&["IntrBkSttlmDt"])?)?;
-        let (from, _) = self.account(transaction, "DbtrAcct", "DbtrAgt")?;
-        self.payment(transaction, from, &["IntrBkSttlmAmt"], self.terms.offer_lifetime_ms)
+        let from = parties::account(self.directory, transaction, Role::Debtor)?;
+        self.payment(transaction, &from, &["IntrBkSttlmAmt"], self.terms.offer_lifetime_ms)
     }
 
     fn payment(
         &mut self,
         transaction: Element<'_>,
-        from: AccountId,
+        from: &Resolved,
         amount_at: &[&str],
         lifetime_ms: Option<u32>,
     ) -> Result<Item> {
         let (amount, currency) = money(transaction.require(amount_at)?)?;
-        let (to, payee) = self.account(transaction, "CdtrAcct", "CdtrAgt")?;
+        let to = parties::account(self.directory, transaction, Role::Creditor)?;
         let (names, id) =
             identify(transaction.require(&["PmtId"])?, ["InstrId", "EndToEndId", "TxId", "UETR"])?;
-        let remittance =
-            transaction.find(&["RmtInf"])?.and_then(|it| it.all("Ustrd").next()).map(Element::text);
-        let remittance =
-            remittance.as_deref().map(|text| &text[..text.floor_char_boundary(TEXT_BYTES_MAX)]);
-        let reference =
-            names.end_to_end.as_deref().filter(|it| *it != "NOTPROVIDED").or(remittance);
+        let remittance = transaction.find(&["RmtInf"])?;
+        let text = remittance.and_then(|it| it.all("Ustrd").next()).map(Element::text);
+        let end_to_end = names.end_to_end.as_deref().filter(|it| *it != "NOTPROVIDED");
+        let plain = end_to_end.or(text.as_deref().map(shortened)).unwrap_or_default();
+        let structured = remittance.filter(|_| plain.is_empty()).and_then(structured_reference);
+        let reference = structured.as_deref().map_or(plain, shortened);
         let line = transaction.line();
-        let transfer = transfer(from, to, amount, reference.filter(|it| !it.is_empty()))
-            .map_err(|why| FileError::at(line, why))?;
-        let id = id.unwrap_or_else(|| self.ids.of_payment(self.message_id, &payee, &transfer));
-        Ok(Item { line, id, names, action: Action::Pay { transfer, currency, lifetime_ms } })
+        let transfer =
+            transfer(from.account, to.account, amount, Some(reference).filter(|it| !it.is_empty()))
+                .map_err(|why| FileError::at(line, why))?;
+
+        let date = self.date(transaction)?;
+        let mut written = [&from.written, &to.written, reference, &date].join("\0");
+        written.extend(
+            remittance.into_iter().flat_map(Element::leaves).map(|it| format!("\0{}", it.text())),
+        );
+        let uses_directory = from.others.is_some() || to.others.is_some();
+        let (id, source) = id.unwrap_or_else(|| {
+            let id = self.ids.of_payment(self.message_id, from.account, &to.name, plain);
+            (id, IdSource::Payment { payee: to.name, other_payers: from.others.clone() })
+        });
+        let origin = Origin {
+            source,
+            written,
+            sender: from.member,
+            uses_directory,
+            is_reference_structured: structured.is_some(),
+        };
+        Ok(Item {
+            line,
+            id,
+            names,
+            action: Action::Pay { transfer, currency, lifetime_ms },
+            origin,
+        })
     }
 
     fn answers(&self, message: Element<'_>) -> Result<Vec<Item>> {
         let mut items = Vec::new();
-        message.all("TxInfAndSts").next().ok_or_else(|| message.lacks(&["TxInfAndSts"]))?;
-        let groups = Vec::from_iter(message.all("OrgnlGrpInfAndSts"));
-        let of_group = if let [group] = groups[..] { group.find(&["GrpSts"])? } else { None };
-        for transaction in message.all("TxInfAndSts") {
-            let status = transaction
-                .find(&["TxSts"])?
-                .or(of_group)
-                .ok_or_else(|| transaction.lacks(&["TxSts"]))?;
-            let rejection = match &*status.text() {
-                "ACCP" | "ACTC" | "ACSP" | "ACSC" | "ACCC" | "ACWP" => None,
-                "RJCT" => Some(reason(transaction, "StsRsnInf")?),
-                "PDNG" | "RCVD" => continue,
-                other => {
-                    return Err(status
-                        .error(format_args!("is `{other}`, which neither accepts nor rejects")));
+        for (transaction, group, verdict) in statuses::read(message)? {
+            let rejection = match verdict {
+                Verdict::Accepted => None,
+                Verdict::Rejected => {
+                    Some(reason([transaction].into_iter().chain(group), "StsRsnInf")?)
                 }
+                Verdict::Pending => continue,
             };
-            let ((names, id), payer) = (original(transaction)?, self.payer(transaction)?);
+            let (names, id, original) = original(transaction)?;
+            let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
             items.push(Item {
                 line: transaction.line(),
                 id,
                 names,
-                action: Action::Answer { payer, rejection },
+                action: Action::Answer { payer, rejection, original },
+                origin: Origin::default(),
             });
         }
         Ok(items)
     }
 
-    fn payment_return(&mut self, transaction: Element<'_>) -> Result<Item> {
+    fn payment_return(
+        &mut self,
+        transaction: Element<'_>,
+        group: Option<Element<'_>>,
+    ) -> Result<Item> {
         let stated = transaction.require(&["RtrdIntrBkSttlmAmt"])?;
-        let ((amount, currency), (names, payment_id)) = (money(stated)?, original(transaction)?);
+        let ((amount, currency), (names, payment_id, original)) =
+            (money(stated)?, original(transaction)?);
         if amount.0 == 0 {
             return Err(stated.error("is zero"));
         }
         let own =
             transaction.text_at(&["RtrId"])?.filter(|it| it != "NOTPROVIDED").map(String::from);
-        let id = match &own {
-            Some(own) => PaymentId::from_name(&format!("return\0{payment_id}\0{own}")),
-            None => self.ids.next(&format!("returns\0{}\0{payment_id}", self.message_id)),
+        let (id, source) = match &own {
+            Some(own) => {
+                (PaymentId::from_name(&format!("return\0{payment_id}\0{own}")), IdSource::Unique)
+            }
+            None => (
+                self.ids.next(&format!("returns\0{}\0{payment_id}", self.message_id)),
+                IdSource::Return,
+            ),
         };
-        let (payer, of) = (
-            self.payer(transaction)?,
-            ReturnOf { payment_id, reason: reason(transaction, "RtrRsnInf")? },
-        );
-        let names = Names { transaction: own, ..names };
+        let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
+        let reason = reason([transaction].into_iter().chain(group), "RtrRsnInf")?;
+        let written = format!("{payment_id}\0{}", self.date(transaction)?);
         Ok(Item {
             line: transaction.line(),
             id,
-            names,
-            action: Action::Return { payer, of, amount, currency },
+            names: Names { transaction: own, ..names },
+            action: Action::Return {
+                payer,
+                of: ReturnOf { payment_id, reason },
+                amount,
+                currency,
+                original,
+            },
+            origin: Origin { source, written, ..Origin::default() },
         })
     }
 
-    /// A party's account in the ledger, and the file's name for it.
-    fn account(
-        &self,
-        parent: Element<'_>,
-        account: &str,
-        agent: &str,
-    ) -> Result<(AccountId, String)> {
-        let (iban, number) = (
-            parent.text_at(&[account, "Id", "IBAN"])?,
-            parent.text_at(&[account, "Id", "Othr", "Id"])?,
-        );
-        let (bic, member) = parent.find(&[agent])?.map(bank).transpose()?.unwrap_or_default();
-        let scheme = parent.find(&[agent, "FinInstnId", "ClrSysMmbId", "ClrSysId", "Cd"])?;
-        let scheme = scheme.or(parent.find(&[account, "Id", "Othr", "SchmeNm", "Cd"])?);
-        if let Some(scheme) = scheme.filter(|_| iban.is_none() && bic.is_none()) {
-            return Err(scheme.error(format_args!(
-                "is {}, whose numbers are not the ledger's: give an IBAN or a BIC",
-                scheme.text()
-            )));
+    /// Notes each date that a transaction, its group or its message asks for. Returns the day of the nearest, if any.
+    fn date(&mut self, transaction: Element<'_>) -> Result<String> {
+        let mut nearest = None;
+        for requested in dates(transaction).chain(self.shared_dates.clone()) {
+            // Later versions wrap the date in `Dt` or `DtTm`.
+            let value =
+                requested.find(&["Dt"])?.or(requested.find(&["DtTm"])?).unwrap_or(requested);
+            let (date, time) = value.parse(due_time)?;
+            nearest.get_or_insert(date);
+            if self.due.as_ref().is_none_or(|due| due.time < time) {
+                let written = format!("{} is {}", requested.name(), value.text());
+                self.due = Some(Due { time, line: requested.line(), written });
+            }
         }
-        let bic = bic.map(Element::text);
-        let party =
-            Party { iban: iban.as_deref(), number: number.as_deref(), bic: bic.as_deref(), member };
-        self.directory.account(&party).map(|found| (found, party.name())).map_err(|why| {
-            let line = parent.all(account).next().unwrap_or(parent).line();
-            FileError::at(line, format_args!("in {account}, {why}"))
-        })
-    }
-
-    /// The member that made the payment which a status or a return is about. The agent that the message is
-    /// addressed to may be the clearing system, so only the debtor's counts.
-    fn payer(&self, transaction: Element<'_>) -> Result<Option<MemberId>> {
-        let (bic, member) = transaction
-            .find(&["OrgnlTxRef", "DbtrAgt"])?
-            .map(bank)
-            .transpose()?
-            .unwrap_or_default();
-        let listed = bic.map(|bic| bic.parse(|text| self.directory.member(text))).transpose()?;
-        Ok(listed.flatten().or(member).or(self.terms.payer))
-    }
-
-    /// Later versions wrap the date in `Dt` or `DtTm`.
-    fn check_date(&self, requested: Option<Element<'_>>) -> Result<()> {
-        let Some((requested, today)) = requested.zip(self.terms.today) else { return Ok(()) };
-        let value = requested.find(&["Dt"])?.or(requested.find(&["DtTm"])?).unwrap_or(requested);
-        let date = value.parse(|text| {
-            text.get(..10).and_then(|it| it.parse::<Date>().ok()).ok_or("a date is YYYY-MM-DD")
-        })?;
-        if date > today {
-            return Err(requested.error(format_args!(
-                "is {date}, and today is {today} in UTC: send it then, or give --early"
-            )));
-        }
-        Ok(())
+        Ok(nearest.map(|date| date.to_string()).unwrap_or_default())
     }
 }
 
-/// An agent's BIC, and its member id in the clearing system.
-fn bank(agent: Element<'_>) -> Result<(Option<Element<'_>>, Option<MemberId>)> {
-    let Some(bank) = agent.find(&["FinInstnId"])? else { return Ok((None, None)) };
-    let number = |text: &str| text.parse().map_err(|_| "a member's id is a number");
-    let bic = bank.find(&["BICFI"])?.or(bank.find(&["BIC"])?);
-    let member = bank.find(&["ClrSysMmbId", "MmbId"])?.filter(|_| bic.is_none());
-    Ok((bic, member.map(|it| it.parse(number)).transpose()?))
+/// The dates that a header, a group or a transaction asks to be paid on.
+fn dates(parent: Element<'_>) -> impl Iterator<Item = Element<'_>> {
+    parent.all("ReqdExctnDt").chain(parent.all("IntrBkSttlmDt"))
+}
+
+/// A requested day, and when it is due. Without an offset, that is no sooner than the day begins in UTC.
+fn due_time(text: &str) -> std::result::Result<(Date, Timestamp), &'static str> {
+    const ADVICE: &str = "a date is YYYY-MM-DD";
+    let (day, rest) = text.split_at_checked(10).ok_or(ADVICE)?;
+    let date: Date = day.parse().map_err(|_| ADVICE)?;
+    let begins = Offset::UTC.to_timestamp(date.into()).map_err(|_| ADVICE)?;
+    let time = match text.parse() {
+        Ok(instant) => instant,
+        Err(_) if rest.is_empty() => begins,
+        Err(_) if rest.starts_with(['Z', '+', '-']) => {
+            begins.max(earliest_time(&format!("{day}T00:00{rest}"))?)
+        }
+        Err(_) => begins.max(earliest_time(text)?),
+    };
+    Ok((date, time))
+}
+
+fn shortened(reference: &str) -> &str {
+    &reference[..reference.floor_char_boundary(TEXT_BYTES_MAX)]
+}
+
+/// The creditor's reference in the structured remittance information, or else the number of its first document.
+fn structured_reference(remittance: Element<'_>) -> Option<Cow<'_, str>> {
+    let named =
+        |name| remittance.all("Strd").flat_map(Element::leaves).find(|it| it.name() == name);
+    ["Ref", "CdtrRef", "Nb", "AddtlRmtInf"].into_iter().find_map(named).map(Element::text)
 }
 
 fn money(amount: Element<'_>) -> Result<(Amount, Currency)> {
@@ -310,7 +382,7 @@ fn money(amount: Element<'_>) -> Result<(Amount, Currency)> {
 fn identify(
     parent: Element<'_>,
     [instruction, end_to_end, transaction, uetr]: [&str; 4],
-) -> Result<(Names, Option<PaymentId>)> {
+) -> Result<(Names, Option<(PaymentId, IdSource)>)> {
     let text = |name| parent.text_at(&[name]).map(|text| text.map(String::from));
     let names = Names {
         instruction: text(instruction)?,
@@ -318,23 +390,35 @@ fn identify(
         transaction: text(transaction)?,
     };
     let uetr = parent.find(&[uetr])?.map(|it| it.parse(str::parse)).transpose()?;
-    let named = |name: &String| {
-        name.parse().unwrap_or_else(|_| PaymentId::from_name(&format!("transaction\0{name}")))
+    let named = |name: &String| match name.parse() {
+        Ok(id) => (id, IdSource::Unique),
+        Err(_) => (PaymentId::from_name(&format!("transaction\0{name}")), IdSource::Transaction),
     };
-    let id =
-        uetr.or_else(|| names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED").map(named));
+    let id = (uetr.map(|id| (id, IdSource::Unique)))
+        .or_else(|| names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED").map(named));
     Ok((names, id))
 }
 
-fn original(transaction: Element<'_>) -> Result<(Names, PaymentId)> {
+/// The payment that a status or a return is about.
+fn original(transaction: Element<'_>) -> Result<(Names, PaymentId, Original)> {
     let (names, id) =
         identify(transaction, ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"])?;
-    Ok((names, id.ok_or_else(|| transaction.error("has neither OrgnlUETR nor OrgnlTxId"))?))
+    let (id, source) =
+        id.ok_or_else(|| transaction.error("has neither OrgnlUETR nor OrgnlTxId"))?;
+    let amount = transaction.find(&["OrgnlIntrBkSttlmAmt"])?;
+    let amount = amount.or(transaction.find(&["OrgnlTxRef", "IntrBkSttlmAmt"])?);
+    // A payment under a UUID may have come from no message, and then has no EndToEndId as its reference.
+    let reference = names
+        .end_to_end
+        .clone()
+        .filter(|it| it != "NOTPROVIDED" && source == IdSource::Transaction);
+    Ok((names, id, Original { money: amount.map(money).transpose()?, reference }))
 }
 
-fn reason(transaction: Element<'_>, information: &str) -> Result<Reason> {
-    let code = transaction
-        .all(information)
+/// The first reason that any of `parents` gives.
+fn reason<'a>(parents: impl Iterator<Item = Element<'a>>, information: &str) -> Result<Reason> {
+    let code = parents
+        .flat_map(|parent| parent.all(information))
         .find_map(|it| it.find(&["Rsn", "Cd"]).transpose())
         .transpose()?;
     code.map_or_else(

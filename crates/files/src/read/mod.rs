@@ -2,6 +2,8 @@
 
 mod element;
 mod iso20022;
+mod parties;
+mod statuses;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -9,7 +11,7 @@ mod tests;
 use std::collections::HashMap;
 
 use jiff::{Timestamp, civil::DateTime, tz};
-use kestrel_types::{AccountId, Amount, Currency, PaymentId, TEXT_BYTES_MAX, Transfer};
+use kestrel_types::{AccountId, Amount, Currency, TEXT_BYTES_MAX, Transfer};
 
 use crate::{Action, Directory, FileError, Item, PaymentFile, Terms, text::decode};
 
@@ -81,44 +83,5 @@ fn transfer(
         Err(format!("the reference is longer than {TEXT_BYTES_MAX} bytes"))
     } else {
         Ok(Transfer { from, to, amount, reference: reference.map(Box::from) })
-    }
-}
-
-/// Makes the ids of transactions that bring none. **They must never change**, or a file that is sent again
-/// after an upgrade would be paid again.
-///
-/// An id does not depend on the amount, so a changed amount is a conflict. It depends on the position only among
-/// transactions with the same payer, payee and reference.
-#[derive(Default)]
-struct IdMaker {
-    counts: HashMap<PaymentId, u32>,
-    series: HashMap<PaymentId, PaymentId>,
-}
-
-impl IdMaker {
-    /// `to` is the file's own name for the payee.
-    fn of_payment(
-        &mut self,
-        message_id: &str,
-        to: &str,
-        Transfer { from, reference, .. }: &Transfer,
-    ) -> PaymentId {
-        self.next(&format!(
-            "payment\0{message_id}\0{from}\0{to}\0{}",
-            reference.as_deref().unwrap_or_default()
-        ))
-    }
-
-    /// Transactions that have the same name are counted off.
-    fn next(&mut self, name: &str) -> PaymentId {
-        let first = PaymentId::from_name(name);
-        match *self.counts.entry(first).and_modify(|count| *count += 1).or_insert(1) {
-            1 => first,
-            nth => {
-                let id = PaymentId::from_name(&format!("{name}\0{nth}"));
-                self.series.insert(id, first);
-                id
-            }
-        }
     }
 }

@@ -3,8 +3,13 @@
 use kestrel_sheet::{Columns, Row};
 use kestrel_types::{Amount, Currency, InvalidAmount, PaymentId};
 
-use super::{IdMaker, transfer};
-use crate::{Action, Directory, FileError, Item, Names, PaymentFile, Terms, directory::Party};
+use super::transfer;
+use crate::{
+    Action, Directory, FileError, Item, Names, PaymentFile, Terms,
+    directory::Party,
+    file::Origin,
+    ids::{IdMaker, IdSource},
+};
 
 /// A payee's `name` is for the people who read the file, and is not sent.
 const COLUMNS: Columns = Columns {
@@ -19,14 +24,24 @@ pub(super) fn read(
 ) -> Result<PaymentFile, FileError> {
     let (mut items, mut ids) = (Vec::new(), IdMaker::default());
     let (mut is_cut, mut decimals_min) = (false, None);
+    let (mut points, mut is_currency_assumed) = (Points::default(), false);
     kestrel_sheet::read(text.as_bytes(), &COLUMNS, |row| {
+        if items.is_empty() {
+            row.assume_whole_units()?;
+        }
+        if row.text("currency").is_none() && !is_currency_assumed {
+            row.assume_currency(&terms.currency.unwrap_or(Currency::EUR).to_string())?;
+            is_currency_assumed = true;
+        }
         let amount = row.text("amount").unwrap_or_default();
+        check_unsplit(&row, amount)?;
         let decimals = amount.rsplit_once(['.', ',']).map_or(0, |(_, it)| it.len());
         is_cut =
             row.first_absent().is_some() || text.ends_with(amount) && Some(decimals) < decimals_min;
         decimals_min = Some(decimals.min(decimals_min.unwrap_or(decimals)));
         let item = payment(&row, directory, terms, &mut ids);
-        item.map(|item| items.push(item)).map_err(|why| FileError::at(row.line, why))
+        items.push(item.map_err(|why| FileError::at(row.line, why))?);
+        points.check(row.line, amount)
     })?;
     // Many programs end a whole file without a line break, so that alone proves nothing.
     if let Some(last) = items.last().filter(|_| is_cut && !text.ends_with(['\n', '\r'])) {
@@ -37,11 +52,83 @@ pub(super) fn read(
     Ok(PaymentFile {
         format: "csv".into(),
         message_id: terms.message_id.clone(),
+        new_name: None,
+        due: None,
         created: terms.created,
         is_late: false,
         items,
         series: ids.series,
     })
+}
+
+/// Refuses an amount that may be the start of one such as `2,150.00`, which lacks its quotation marks.
+fn check_unsplit(row: &Row<'_>, amount: &str) -> Result<(), FileError> {
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let is_rest = |rest: &&str| {
+        let number = rest.split(' ').next().and_then(|it| it.split_once('.'));
+        number.is_some_and(|(group, decimals)| {
+            group.len() == 3 && is_digits(group) && decimals.len() <= 3 && is_digits(decimals)
+        })
+    };
+    match row.after_comma("amount").filter(is_rest) {
+        Some(rest) if digits_of(amount).len() <= 3 && is_digits(digits_of(amount)) => {
+            Err(FileError::at(
+                row.line,
+                format!(
+                    "the amount may be `{amount},{rest}`: put that in quotation marks, or write {amount} with its decimals"
+                ),
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// An amount from its first digit to its last.
+fn digits_of(amount: &str) -> &str {
+    amount.trim_matches(|it: char| !it.is_ascii_digit())
+}
+
+/// What a point means in a file's amounts. In a currency with three decimals, `1.250` alone does not show that.
+#[derive(Default)]
+struct Points {
+    /// The first line with such an amount, which is read with a decimal point.
+    doubtful: Option<u64>,
+    /// The first line with a decimal comma, or with points between thousands.
+    contrary: Option<u64>,
+}
+
+impl Points {
+    fn check(&mut self, line: u64, amount: &str) -> Result<(), FileError> {
+        let amount = digits_of(amount);
+        let (whole, fraction) = split_at_mark(amount);
+        if amount[whole.len()..].starts_with(',') || whole.contains('.') {
+            self.contrary.get_or_insert(line);
+        } else if may_be_thousands(whole, fraction) {
+            self.doubtful.get_or_insert(line);
+        }
+        self.doubtful.zip(self.contrary).map_or(Ok(()), |(doubtful, contrary)| {
+            let why = format!(
+                "the amount's point may separate thousands, since line {contrary} has no decimal point: write every amount with its decimals, in one way"
+            );
+            Err(FileError::At(doubtful, why))
+        })
+    }
+}
+
+/// What stands before an amount's decimal mark, and what after it.
+fn split_at_mark(text: &str) -> (&str, &str) {
+    let mark = text.rfind(['.', ',']).filter(|at| !text[..*at].contains(&text[*at..=*at]));
+    mark.map_or((text, ""), |at| (&text[..at], &text[at + 1..]))
+}
+
+fn may_be_thousands(whole: &str, fraction: &str) -> bool {
+    fraction.len() == 3 && (1..=3).contains(&whole.len()) && !whole.starts_with('0')
+}
+
+/// Whether this is how a spreadsheet shows a long number, such as `2.02701E+14`.
+fn is_in_exponent_form(text: &str) -> bool {
+    text.split_once(['E', 'e']).is_some_and(|(_, exponent)| exponent.starts_with('+'))
+        && text.replace(',', ".").parse::<f64>().is_ok()
 }
 
 fn party<'a>(text: &'a str, bic: Option<&'a str>) -> Party<'a> {
@@ -56,14 +143,13 @@ fn payment(
     ids: &mut IdMaker,
 ) -> Result<Item, String> {
     let account = |column, text: &str, bic| {
-        directory.account(&party(text, bic)).map_err(|why| format!("in `{column}`, {why}"))
+        directory.resolve(&party(text, bic)).map_err(|why| format!("in `{column}`, {why}"))
     };
     let from = row
         .text("from")
         .or(terms.from.as_deref())
         .ok_or("there is no `from`: add it, or give --from")?;
     let to = row.text("to").ok_or("there is no `to`")?;
-    let payee = party(to, None);
     let (from, to) = (account("from", from, None)?, account("to", to, row.text("bic"))?);
     let currency = match row.text("currency") {
         Some(code) => Currency::from_iso_4217(code)
@@ -73,10 +159,25 @@ fn payment(
     let written = row.text("amount").ok_or("there is no `amount`")?;
     let amount =
         amount(written, currency).map_err(|why| format!("the amount is `{written}`, but {why}"))?;
-    let transfer = transfer(from, to, amount, row.text("reference"))?;
-    let id = match (row.text("id"), &terms.message_id) {
-        (Some(id), _) => id.parse().unwrap_or_else(|_| PaymentId::from_name(id)),
-        (None, Some(name)) if !name.is_empty() => ids.of_payment(name, &payee.name(), &transfer),
+    let transfer = transfer(from.account, to.account, amount, row.text("reference"))?;
+    let reference = row.text("reference").unwrap_or_default();
+    if let Some(text) =
+        row.text("id").or(row.text("reference")).filter(|it| is_in_exponent_form(it))
+    {
+        return Err(format!(
+            "`{text}` is a number that a spreadsheet has rounded: restore its digits, and keep the column as text"
+        ));
+    }
+    let uses_directory = from.others.is_some() || to.others.is_some();
+    let (id, source) = match (row.text("id"), &terms.message_id) {
+        (Some(text), _) => match text.parse() {
+            Ok(id) => (id, IdSource::Unique),
+            Err(_) => (PaymentId::from_name(text), IdSource::Column(text.into())),
+        },
+        (None, Some(name)) if !name.is_empty() => (
+            ids.of_payment(name, from.account, &to.name, reference),
+            IdSource::Payment { payee: to.name, other_payers: from.others },
+        ),
         (None, _) => {
             return Err("there is no `id`, so a second run could not be told from a new file. \
                         Give each row an id, or name the file with --message-id, such as wages-2027-01"
@@ -91,17 +192,21 @@ fn payment(
         id,
         names,
         action: Action::Pay { transfer, currency, lifetime_ms: None },
+        origin: Origin {
+            source,
+            written: [&from.written, &to.written, reference].join("\0"),
+            uses_directory,
+            ..Origin::default()
+        },
     })
 }
 
 /// Reads an amount with a decimal point or comma, and perhaps with its currency and with separators between thousands.
 fn amount(text: &str, currency: Currency) -> Result<Amount, String> {
     let text = without_unit(text, currency);
-    let mark = text.rfind(['.', ',']).filter(|at| !text[..*at].contains(&text[*at..=*at]));
-    let (whole, fraction) = mark.map_or((text, ""), |at| (&text[..at], &text[at + 1..]));
+    let (whole, fraction) = split_at_mark(text);
     let is_usual = currency.decimals() == Some(3) && text.contains('.');
-    if fraction.len() == 3 && (1..=3).contains(&whole.len()) && !whole.starts_with('0') && !is_usual
-    {
+    if may_be_thousands(whole, fraction) && !is_usual {
         let (decimals, digits) = (currency.decimals().unwrap_or(0), [whole, fraction].concat());
         return Err(format!(
             "{currency} has {decimals} decimals: write them after a point, or {digits} if these are thousands"

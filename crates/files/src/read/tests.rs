@@ -1,4 +1,4 @@
-use jiff::civil::date;
+use kestrel_types::PaymentId;
 
 use super::*;
 
@@ -10,10 +10,12 @@ const DIRECTORY: &str = include_str!("../../../../docs/files/directory.csv");
 
 fn read(bytes: impl AsRef<[u8]>) -> Result<Vec<Item>, String> {
     let message_id = (!bytes.as_ref().contains(&b'<')).then(|| "wages".into());
-    let terms = Terms { message_id, today: Some(date(2027, 1, 8)), ..Terms::default() };
+    let terms = Terms { message_id, ..Terms::default() };
     let file =
         PaymentFile::read(bytes.as_ref(), &Directory::read(DIRECTORY.as_bytes()).unwrap(), &terms);
-    file.map(|file| file.items).map_err(|error| error.to_string())
+    let now = "2027-01-08T12:00:00Z".parse().unwrap();
+    file.and_then(|file| file.due.iter().try_for_each(|due| due.check(now)).map(|()| file.items))
+        .map_err(|error| error.to_string())
 }
 
 fn meaning(bytes: impl AsRef<[u8]>) -> Vec<(PaymentId, Action)> {

@@ -1,64 +1,85 @@
 //! An id counts as new once its first use is past retention, so a file from before then might be paid twice.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use jiff::Timestamp;
 use kestrel_client::{Client, Error, Freshness};
 use kestrel_types::Height;
 
 use super::SendError;
-use crate::{Action, FileError, PaymentFile};
+use crate::{FileError, PaymentFile};
 
 /// A file from a clock that is a little fast waits for the ledger's date, for at most this long.
 const WAIT_MAX: Duration = Duration::from_secs(30);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 
-/// Refuses a file unless the history retains all of its earlier runs. If they may lie in its older half,
-/// the floor could pass them during this run, so this returns the `since` that each payment must name.
-pub(super) async fn check(
-    client: &Client,
-    file: &PaymentFile,
-    newest: Height,
-) -> Result<Option<Height>, SendError> {
-    // A return is made only while its payment is retained, and an earlier run came after that payment.
-    let pays = file.items.iter().any(|item| matches!(item.action, Action::Pay { .. }));
-    if file.is_late || !pays {
-        return Ok(None);
-    }
-    let refuse = |why| Err(FileError::Whole(why).into());
+/// Refuses a file whose dates the ledger has not reached, or whose earlier runs it may not retain. Returns the `since`
+/// that each payment must name, so that a floor which rises during the run cannot have it paid again.
+pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<Height, SendError> {
     if let Some(created) = file.created
         && !wait_for_date(client, created).await?
     {
-        return refuse(format!(
+        return Err(FileError::Whole(format!(
             "the file is dated {created}, which is in the future for the ledger: correct that, or send it then"
-        ));
+        )).into());
     }
-    let floor = client.feed_from_earliest().await?.cursor().height;
-    if floor <= Height(1) {
-        return Ok(Some(Height(0)));
+    if let Some(due) = &file.due
+        && !wait_for_date(client, due.time).await?
+    {
+        due.check(time_of(client, None).await?)?;
     }
-    let retained = time_of(client, Some(floor)).await?;
-    match file.created {
-        Some(created) if created > retained => {
-            let middle =
-                time_of(client, Some(Height(floor.0.midpoint(newest.0)).max(floor))).await?;
-            Ok((created <= middle).then_some(Height(floor.0 - 1)))
-        }
-        Some(created) => refuse(format!(
+    match file.is_late {
+        true => Ok(below_floor(client).await?),
+        false => since(client, file).await,
+    }
+}
+
+/// The last height that is past retention, if the file was made after it.
+pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<Height, SendError> {
+    let since = below_floor(client).await?;
+    if since == Height(0) {
+        return Ok(since);
+    }
+    let retained = time_of(client, Some(since.next())).await?;
+    let why = match file.created {
+        Some(created) if created > retained => return Ok(since),
+        Some(created) => format!(
             "the file may date from {created:.0}, but the ledger recognises only payments since {retained:.0}, so \
              it could be paid twice. If your records show that it was not sent before then, give --late"
-        )),
-        None if file.format != "csv" => refuse(
-            "the message has no CreDtTm, so it could have been paid before the retained history"
-                .into(),
         ),
-        None => refuse(format!(
+        None if file.format != "csv" => {
+            "the message has no CreDtTm, so it could have been paid before the retained history"
+                .into()
+        }
+        None => format!(
             "the file has no date, and the ledger recognises only payments since {retained:.0}, so it could be paid \
-             twice. If none of it has ever been sent, add `--created {}`, now and at every later run. Otherwise give \
-             --created with the date on which it was first made",
-            time_of(client, None).await?
-        )),
+             twice. Give --created with the date or the time at which it was first made, now and at every later run"
+        ),
+    };
+    Err(FileError::Whole(why).into())
+}
+
+async fn below_floor(client: &Client) -> Result<Height, Error> {
+    Ok(Height(client.feed_from_earliest().await?.cursor().height.0.saturating_sub(1)))
+}
+
+/// The last of some heights whose block is dated before `date`.
+pub(super) async fn last_before(
+    client: &Client,
+    heights: impl Iterator<Item = Height>,
+    date: Option<Timestamp>,
+) -> Result<Option<Height>, Error> {
+    let Some(date) = date else { return Ok(None) };
+    let heights = Vec::from_iter(BTreeSet::from_iter(heights));
+    let (mut low, mut high) = (0usize, heights.len());
+    while low < high {
+        let middle = low.midpoint(high);
+        match time_of(client, Some(heights[middle])).await? < date {
+            true => low = middle + 1,
+            false => high = middle,
+        }
     }
+    Ok(heights[..low].last().copied())
 }
 
 /// Whether the ledger's date reaches `date` soon. A file's date rules out older history only if no run is dated before it.

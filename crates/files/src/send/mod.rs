@@ -1,39 +1,25 @@
 //! Sends a file's transactions, and finds out how each stands.
 
+mod admit;
 mod age;
-mod rounds;
+mod claim;
+mod operation;
+mod recorded;
+mod status;
+mod submit;
 
 use std::collections::{HashMap, HashSet};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
-use kestrel_client::{Client, Decision, Error, Freshness, PaymentSearch};
-use kestrel_types::{
-    EventKind, Height, MemberId, OfferEnd, Operation, Outcome, PaymentId, Place, Reason, Refusal,
-};
+use kestrel_client::{Client, Error, Freshness};
+use kestrel_types::{EventKind, Height, OfferEnd, Operation, Place, Refusal, TimelineId};
 
-use crate::{Action, FileError, Item, PaymentFile};
+use self::admit::Admission;
+pub use self::status::{Doubt, Status};
+use crate::{Action, FileError, Item, PaymentFile, ids::IdSource};
 
 /// The most reads at once, which is within a member's quota at a gateway.
 const READS_MAX: usize = 8;
-/// Only so many paying accounts are read beforehand. The ledger checks the others as it pays.
-const CHECKED_ACCOUNTS_MAX: usize = 64;
-
-/// How a transaction stands.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Status {
-    /// It has taken effect. For an offer, that means that it was accepted.
-    Settled(Place),
-    /// It is an offer that awaits its payee.
-    Offered(Place),
-    /// The ledger refused it, or it is an offer that has lapsed.
-    Refused(Place, Refusal),
-    /// It is an offer that its payee rejected.
-    Rejected(Place, Reason),
-    /// Its id, or another of its series, was used for a different payment.
-    Conflict,
-    /// It may have settled, or may yet. Send the file again.
-    Unknown(Error),
-}
 
 /// What became of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,57 +41,21 @@ pub enum SendError {
     Client(#[from] Error),
 }
 
-impl Status {
-    fn of(action: &Action, Decision { outcome, place }: Decision) -> Self {
-        match (outcome, action) {
-            (Outcome::Refused(why), _) => Self::Refused(place, why),
-            (_, Action::Pay { lifetime_ms: Some(_), .. }) => Self::Offered(place),
-            (_, Action::Answer { rejection: Some(reason), .. }) => Self::Rejected(place, *reason),
-            _ => Self::Settled(place),
-        }
-    }
-
-    /// A stable name for programs.
-    pub fn code(&self) -> &'static str {
-        match self {
-            Self::Settled(_) => "settled",
-            Self::Offered(_) => "offered",
-            Self::Refused(..) => "refused",
-            Self::Rejected(..) => "rejected",
-            Self::Conflict => "conflict",
-            Self::Unknown(_) => "unknown",
-        }
-    }
-
-    /// Where the ledger recorded it.
-    pub fn place(&self) -> Option<Place> {
-        match *self {
-            Self::Settled(place)
-            | Self::Offered(place)
-            | Self::Refused(place, _)
-            | Self::Rejected(place, _) => Some(place),
-            Self::Conflict | Self::Unknown(_) => None,
-        }
-    }
-
-    /// If something went wrong: its ISO 20022 reason code, and a sentence for people.
-    pub fn reason(&self) -> Option<(String, String)> {
-        Some(match self {
-            Self::Settled(_) | Self::Offered(_) => return None,
-            Self::Refused(_, why) => {
-                (why.iso20022().unwrap_or("NARR").into(), why.explanation().into())
-            }
-            Self::Rejected(_, reason) => (reason.to_string(), "The payee rejected it.".into()),
-            Self::Conflict => {
-                ("AM05".into(), "Its id, or that of a like row, was used for a different payment. It may have been paid before.".into())
-            }
-            Self::Unknown(error) => ("NARR".into(), error.to_string()),
-        })
-    }
+/// One attempt to send a file.
+struct Run<'a> {
+    client: &'a Client,
+    file: &'a PaymentFile,
+    /// One for each of the file's transactions.
+    operations: Vec<Operation>,
+    /// Rows are sent only in the timeline of their claims, since a recovery may lose those.
+    timeline: TimelineId,
+    /// No run of the file lies at or below this height.
+    since: Height,
+    progress: &'a dyn Fn(&'static str, usize),
 }
 
 /// Checks a file against the ledger, and then sends all of it. `progress` is told how many transactions have
-/// been "checked", and then how many "answered".
+/// been "checked" or "looked up", and then how many "answered".
 ///
 /// Each transaction stands alone, so some may be refused. It is safe to call this again, from any machine. A file
 /// whose first run could be past retention is refused.
@@ -116,17 +66,25 @@ pub async fn send(
 ) -> Result<Sent, SendError> {
     let start: Height =
         client.member(client.identity().member, Freshness::Linearizable).await?.height;
+    let timeline = client.timeline();
     let ((), since) =
-        try_join(check_paying_accounts(client, &file.items), age::check(client, file, start))
-            .await?;
+        try_join(check_paying_accounts(client, &file.items), age::check(client, file)).await?;
     let items = file.items.iter().enumerate().inspect(|(done, _)| progress("checked", *done));
-    let operations = stream::iter(items).map(|(_, item)| operation(client, item));
+    let operations = stream::iter(items).map(|(_, item)| operation::of(client, item));
     let operations = operations.buffered(READS_MAX).try_collect().await?;
-    let mut statuses =
-        rounds::submit(client, file, operations, since, start, |done| progress("answered", done))
-            .await;
-    let repeats =
-        statuses.iter().filter_map(Status::place).filter(|place| place.height <= start).count();
+    let mut run = Run { client, file, operations, timeline, since, progress: &progress };
+    let mut statuses = match run.admit().await {
+        Ok(Admission::Granted(claimed)) => run.pay(claimed).await?,
+        Ok(Admission::Refused(statuses)) => statuses,
+        Err(Error::TooOld) => {
+            let why = "its message id may have been used before the retained history, so it could be paid twice: \
+                       check your records or the archive";
+            return Err(FileError::Whole(why.into()).into());
+        }
+        Err(error) => return Err(error.into()),
+    };
+    let known = statuses.iter().filter(|status| !matches!(status, Status::Withheld(..)));
+    let repeats = known.filter_map(Status::place).filter(|place| place.height <= start).count();
     if repeats > 0
         && let Err(error) = follow_offers(client, &file.items, &mut statuses).await
     {
@@ -136,8 +94,82 @@ pub async fn send(
     Ok(Sent { statuses, repeats })
 }
 
+impl Run<'_> {
+    /// Sends the rows of a file whose name, if it needs one, was first `claimed` at this place.
+    async fn pay(&mut self, claimed: Option<Place>) -> Result<Vec<Status>, Error> {
+        let (items, progress) = (&self.file.items, self.progress);
+        let rows = self.claim_transaction_ids(claimed).await?;
+        let operations = Vec::from_iter(rows.iter().map(|(at, _)| self.operations[*at].clone()));
+        let answers = self.submit(&operations, |done| progress("answered", done)).await;
+
+        let mut statuses = vec![Status::Withheld(Doubt::UsedTransactionId, None); items.len()];
+        let (mut conflicts, mut unclaimed) = (Vec::new(), Vec::new());
+        for ((at, claimed), answer) in rows.into_iter().zip(answers) {
+            statuses[at] = match answer {
+                Ok(decision) => {
+                    unclaimed
+                        .extend((Some(decision.place) < claimed).then_some((at, decision.place)));
+                    Status::of(&items[at].action, decision)
+                }
+                Err(Error::Conflict) => {
+                    conflicts.push((at, items[at].id));
+                    Status::Conflict
+                }
+                Err(error) => Status::Unknown(error),
+            };
+        }
+        match self.find_all(conflicts.clone()).await {
+            Ok(found) => found.iter().for_each(|(at, it)| statuses[*at] = self.status_by(*at, it)),
+            Err(error) => {
+                conflicts.iter().for_each(|(at, _)| statuses[*at] = Status::Unknown(error.clone()))
+            }
+        }
+        // What was recorded before both its claim and the file's date may be the row of another file.
+        let heights = unclaimed.iter().map(|(_, place)| place.height);
+        let last_older = age::last_before(self.client, heights, self.file.created).await;
+        for (at, place) in unclaimed {
+            match &last_older {
+                Ok(last) if Some(place.height) > *last => {}
+                Ok(_) => statuses[at] = Status::Withheld(Doubt::EarlierFile, Some(place)),
+                Err(error) => statuses[at] = Status::Unknown(error.clone()),
+            }
+        }
+        Ok(statuses)
+    }
+
+    /// Claims each `TxId`. Returns the positions of the rows that may be sent, each with the place of the claim that
+    /// binds its id, if it needs one.
+    async fn claim_transaction_ids(
+        &mut self,
+        of_file: Option<Place>,
+    ) -> Result<Vec<(usize, Option<Place>)>, Error> {
+        let items = &self.file.items;
+        let needs_claim = |item: &&Item| item.origin.source == IdSource::Transaction;
+        let claims = Vec::from_iter(items.iter().filter(needs_claim).map(claim::of_transaction));
+        let mut answers = self.submit(&claims, drop).await.into_iter();
+        let mut rows = Vec::new();
+        for (at, item) in items.iter().enumerate() {
+            match needs_claim(&item).then(|| answers.next()).flatten() {
+                None => rows.push((at, of_file.filter(|_| item.origin.source.is_made()))),
+                Some(Ok(decision)) => rows.push((at, Some(decision.place))),
+                Some(Err(Error::Conflict)) => {}
+                Some(Err(error)) => return Err(error),
+            }
+        }
+        Ok(rows)
+    }
+}
+
 /// A wrong key or currency would have every payment refused, and a refusal uses the payment's id up.
 async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), SendError> {
+    let member = client.identity().member;
+    for Item { line, origin, .. } in items {
+        if let Some(named) = origin.sender.filter(|named| *named != member) {
+            let why =
+                format!("the debtor's bank is member {named}, but the key is member {member}'s");
+            return Err(FileError::At(*line, why).into());
+        }
+    }
     let mut seen = HashSet::new();
     let payers = items.iter().filter_map(|item| match item.action {
         Action::Pay { ref transfer, currency, .. } => {
@@ -146,7 +178,6 @@ async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), Se
         _ => None,
     });
     let check = async |(line, account, currency)| {
-        let member = client.identity().member;
         let why = match client.balance(account, Freshness::Session).await {
             Ok(own) if own.owner == member && own.currency == currency => return Ok(()),
             Ok(own) if own.owner == member => {
@@ -157,65 +188,7 @@ async fn check_paying_accounts(client: &Client, items: &[Item]) -> Result<(), Se
         };
         Err(FileError::at(line, why).into())
     };
-    stream::iter(payers.take(CHECKED_ACCOUNTS_MAX))
-        .map(&check)
-        .buffered(READS_MAX)
-        .try_collect()
-        .await
-}
-
-/// What to send for a transaction, with whatever the file leaves to be looked up.
-async fn operation(
-    client: &Client,
-    &Item { line, id, ref action, .. }: &Item,
-) -> Result<Operation, SendError> {
-    let at_line = |error| match error {
-        Error::NotFound(why) | Error::Invalid(why) => FileError::at(line, why).into(),
-        Error::TooOld => {
-            FileError::at(line, "the retained history does not have that payment").into()
-        }
-        other => SendError::Client(other),
-    };
-    Ok(match *action {
-        Action::Pay { ref transfer, currency, lifetime_ms } => {
-            let payment = match lifetime_ms {
-                Some(lifetime_ms) => Operation::Offer { transfer: transfer.clone(), lifetime_ms },
-                None => Operation::Transfer(transfer.clone()),
-            };
-            payment.in_currency(currency).with_id(id)
-        }
-        Action::Answer { payer, rejection } => {
-            let payer = match payer {
-                Some(payer) => payer,
-                None => Box::pin(payer_of_offer(client, id)).await.map_err(at_line)?,
-            };
-            rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {
-                payer,
-                id,
-                reason,
-            })
-        }
-        Action::Return { payer, of, amount, currency } => {
-            let received = Box::pin(client.received(of.payment_id, payer, Freshness::Session));
-            let returned = received.await.map_err(at_line)?.returning(amount, of.reason);
-            Operation::from(returned).in_currency(currency).with_id(id)
-        }
-    })
-}
-
-async fn payer_of_offer(client: &Client, id: PaymentId) -> Result<MemberId, Error> {
-    let found = client.find_payments(&PaymentSearch::by_id(id), Freshness::Session).await?;
-    let offers = found.events.iter().filter(|it| it.event.payee == client.identity().member);
-    let mut payers = offers.map(|it| it.event.payer);
-    let first = payers.next().ok_or_else(|| {
-        Error::NotFound(format!("this member was made no offer with the id {id}").into())
-    })?;
-    match payers.find(|payer| *payer != first) {
-        Some(second) => Err(Error::Invalid(
-            format!("members {first} and {second} have both used the id {id}: give --payer").into(),
-        )),
-        None => Ok(first),
-    }
+    stream::iter(payers).map(&check).buffered(READS_MAX).try_collect().await
 }
 
 /// Reads the member's events from the file's first offer up to the present, and notes the offers that have ended.

@@ -25,10 +25,13 @@ pub fn pacs_002(
             xml.text(&["OrgnlMsgId"], &shortened(message_id, ID_CHARS_MAX))?;
             xml.text(&["OrgnlMsgNmId"], &shortened(&file.format, ID_CHARS_MAX))?;
             xml.text(&["OrgnlNbOfTxs"], &file.items.len().to_string())?;
+            // PART says that some have been accepted.
+            let mixed =
+                if statuses.iter().any(|it| iso_status(it) == "ACSC") { "PART" } else { "PDNG" };
             let common = statuses
                 .iter()
                 .map(iso_status)
-                .reduce(|all, one| if all == one { all } else { "PART" });
+                .reduce(|all, one| if all == one { all } else { mixed });
             xml.identifier("GrpSts", common)
         })?;
         let mut transactions = file.items.iter().zip(statuses);
@@ -62,7 +65,7 @@ fn transaction(
 fn iso_status(status: &Status) -> &'static str {
     match status {
         Status::Settled(_) => "ACSC",
-        Status::Offered(_) | Status::Unknown(_) => "PDNG",
+        Status::Offered(_) | Status::Withheld(..) | Status::Unknown(_) => "PDNG",
         Status::Refused(..) | Status::Rejected(..) | Status::Conflict => "RJCT",
     }
 }

@@ -9,6 +9,7 @@ use kestrel_types::{AccountId, BusinessDate, Currency, Day};
 use super::xml::{Xml, printable, transaction_id, uetr};
 use crate::Directory;
 
+const DAY_US: u64 = 24 * 60 * 60 * 1_000_000;
 const REMITTANCE_CHARS_MAX: usize = 140;
 
 /// All that happened to an account in one business day.
@@ -58,7 +59,12 @@ pub fn camt_053(
         day,
         statement: Statement { currency, entries, opening_balance, closing_balance, .. },
     } = of;
-    let date = day.date.map_or_else(|| created.strftime("%F").to_string(), |date| date.to_string());
+    if !currency.is_iso_4217() {
+        return Err(Error::other(format!(
+            "ISO 4217 does not list {currency}, so its decimals are not known: `kestrel statement` gives minor units"
+        )));
+    }
+    let date = day.date.unwrap_or_else(|| unfinished_date(day)).to_string();
     let (last_balance, suffix) =
         if day.date.is_some() { ("CLBD", "") } else { ("ITBD", "-interim") };
     let body = |xml: &mut Xml<_>| {
@@ -84,6 +90,12 @@ pub fn camt_053(
     Xml::message(out, ["camt.053.001.08", "BkToCstmrStmt"], created, |xml| {
         xml.within(&["Stmt"], body)
     })
+}
+
+/// The ledger's date in UTC, or the day after the last that was closed if that is later.
+fn unfinished_date(day: &Day) -> BusinessDate {
+    let today = (day.time.0 / DAY_US) as u32;
+    BusinessDate(day.previous_date.map_or(today, |closed| today.max(closed.0 + 1)))
 }
 
 fn account_id(xml: &mut Xml<impl Write>, account: AccountId, directory: &Directory) -> Result<()> {

@@ -26,8 +26,9 @@ impl GenesisAccount {
             let owner = MemberId(row.required("member", whole_number, ID_ADVICE)?);
             let balance = Amount(row.required("balance", whole_number, BALANCE_ADVICE)?);
             let currency = row.optional("currency", Currency::from_iso_4217, CURRENCY_ADVICE)?;
-            if currency.is_none() {
-                first_blank_line.get_or_insert(row.line);
+            if currency.is_none() && first_blank_line.is_none() {
+                row.assume_currency("EUR")?;
+                first_blank_line = Some(row.line);
             }
             accounts.push(Self { id, owner, currency: currency.unwrap_or(Currency::EUR), balance });
             Ok(())

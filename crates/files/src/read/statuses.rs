@@ -1,0 +1,78 @@
+//! Which of a pacs.002's transactions are accepted or rejected, by their own statuses or by their groups'.
+
+use super::element::{Element, Result};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Verdict {
+    Accepted,
+    Rejected,
+    Pending,
+}
+
+/// A transaction, its group if that is known, and what the message says of it.
+pub(super) type Answer<'a> = (Element<'a>, Option<Element<'a>>, Verdict);
+
+pub(super) fn read(message: Element<'_>) -> Result<Vec<Answer<'_>>> {
+    message.all("TxInfAndSts").next().ok_or_else(|| message.lacks(&["TxInfAndSts"]))?;
+    let mut groups = Vec::new();
+    for group in message.all("OrgnlGrpInfAndSts") {
+        check_subject(group)?;
+        groups.push((group, group.text_at(&["OrgnlMsgId"])?, Vec::new()));
+    }
+    let mut answers = Vec::new();
+    for transaction in message.all("TxInfAndSts") {
+        transaction.find(&["OrgnlGrpInf"])?.map(check_subject).transpose()?;
+        let at = match transaction.text_at(&["OrgnlGrpInf", "OrgnlMsgId"])? {
+            None => (groups.len() == 1).then_some(0),
+            name => groups.iter().position(|(_, of_group, _)| *of_group == name),
+        };
+        let group = at.map(|at| groups[at].0);
+        let of_group = group.map(|it| it.find(&["GrpSts"])).transpose()?.flatten();
+        let status = transaction.find(&["TxSts"])?.or(of_group);
+        let verdict = verdict(status.ok_or_else(|| transaction.lacks(&["TxSts"]))?)?;
+        at.into_iter().for_each(|at| groups[at].2.push(verdict));
+        answers.push((transaction, group, verdict));
+    }
+    groups.iter().try_for_each(|(group, _, listed)| check_group(*group, listed))?;
+    Ok(answers)
+}
+
+fn verdict(status: Element<'_>) -> Result<Verdict> {
+    match &*status.text() {
+        "ACCP" | "ACTC" | "ACSP" | "ACSC" | "ACCC" | "ACWP" => Ok(Verdict::Accepted),
+        "RJCT" => Ok(Verdict::Rejected),
+        "PDNG" | "RCVD" => Ok(Verdict::Pending),
+        other => Err(status.error(format_args!("is `{other}`, which neither accepts nor rejects"))),
+    }
+}
+
+/// The status of a return, a reversal or a recall repeats the ids of a payment, but is no answer to its offer.
+fn check_subject(group: Element<'_>) -> Result<()> {
+    let is_other = |name: &Element<'_>| {
+        let name = name.text().to_lowercase();
+        ["pacs.003", "pacs.004", "pacs.007", "camt."].iter().any(|it| name.starts_with(it))
+    };
+    group.find(&["OrgnlMsgNmId"])?.filter(is_other).map_or(Ok(()), |name| {
+        Err(name
+            .error(format_args!("is {}, but only a credit transfer can be answered", name.text())))
+    })
+}
+
+/// The ledger does not know which offers made up a message, so a group's status reaches only those that are listed.
+fn check_group(group: Element<'_>, listed: &[Verdict]) -> Result<()> {
+    let Some(status) = group.find(&["GrpSts"])? else { return Ok(()) };
+    let verdict = if status.text() == "PART" { Verdict::Accepted } else { verdict(status)? };
+    let count =
+        group.find(&["OrgnlNbOfTxs"])?.map(|it| it.parse(str::parse::<usize>)).transpose()?;
+    let covers_others = !listed.contains(&verdict) || count > Some(listed.len());
+    if verdict != Verdict::Pending && covers_others {
+        Err(status.error(format_args!(
+            "is {} for transactions that are not listed: give each a TxInfAndSts that names its group",
+            status.text()
+        )))
+    } else if verdict == Verdict::Rejected && listed.contains(&Verdict::Accepted) {
+        Err(status.error("is RJCT, but a transaction of that group is accepted"))
+    } else {
+        Ok(())
+    }
+}

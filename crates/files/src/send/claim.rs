@@ -1,0 +1,123 @@
+//! Binds a file's name to its content in the ledger, before any of its rows is sent.
+//!
+//! A claim is a transfer of nothing, which the ledger refuses and records. Its payment id is made from a name, and its
+//! reference holds a digest. So of two runs that give one name different contents, only one can go on. Names and
+//! digests **must never change**, or a later release would refuse the files that this one has begun.
+
+use kestrel_client::Error;
+use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Transfer};
+
+use super::Run;
+use crate::{Action, Item};
+
+/// Two digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
+const DIGEST_CHARS: usize = 20;
+
+/// What one version of a file holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Content {
+    /// Whether every row has an id that no edit changes.
+    has_stable_ids: bool,
+    pub(super) count: usize,
+    /// The digest of the rows' parties, references and dates, as they are written.
+    written: String,
+    /// The digest of their ids and amounts.
+    paid: String,
+}
+
+impl Content {
+    pub(super) fn of(items: &[Item]) -> Self {
+        Self {
+            has_stable_ids: items.iter().all(|item| item.origin.source.is_stable()),
+            count: items.len(),
+            written: digest(items.iter().map(|item| &item.origin.written)),
+            paid: digest(items.iter().map(id_and_amount)),
+        }
+    }
+
+    /// Whether `items` are safe to send after this version: they begin with it, or each has its own id anyway.
+    pub(super) fn allows(&self, items: &[Item]) -> bool {
+        self.has_stable_ids && items.iter().all(|item| item.origin.source.is_stable())
+            || items.get(..self.count).is_some_and(|first| Self::of(first) == *self)
+    }
+
+    /// Whether `items` begin with this version's rows, whatever their amounts and ids.
+    pub(super) fn has_rows_of(&self, items: &[Item]) -> bool {
+        items.get(..self.count).is_some_and(|first| Self::of(first).written == self.written)
+    }
+
+    /// Whether `other` needs no claim beside this one.
+    pub(super) fn covers(&self, other: &Self) -> bool {
+        self.has_stable_ids && other.has_stable_ids
+    }
+
+    /// The claim that this is the content of `name` after so many earlier versions.
+    pub(super) fn claim(&self, name: &str, version: usize) -> Operation {
+        let Self { has_stable_ids, count, written, paid } = self;
+        let kind = if *has_stable_ids { "list" } else { "file" };
+        claim(file_id(name, version), format!("{kind} {count} {written} {paid}"))
+    }
+
+    fn parse(claim: &Operation) -> Option<Self> {
+        let words = Vec::from_iter(claim.transfers().first()?.reference.as_deref()?.split(' '));
+        let [kind, count, written, paid] = words[..] else { return None };
+        Some(Self {
+            has_stable_ids: kind == "list",
+            count: count.parse().ok()?,
+            written: written.into(),
+            paid: paid.into(),
+        })
+    }
+}
+
+impl Run<'_> {
+    /// The versions that have been claimed for a name, from the first on.
+    pub(super) async fn claims(&self, name: &str) -> Result<Vec<(Content, Place)>, Error> {
+        let mut claims = Vec::new();
+        while let Some(found) = self.find(file_id(name, claims.len())).await? {
+            let content = Content::parse(&found.operation).ok_or(Error::Conflict)?;
+            claims.push((content, found.decision.place));
+        }
+        // A second version without the first shows that the file is older than the retained history.
+        if claims.is_empty() && self.since.0 > 0 && self.find(file_id(name, 1)).await?.is_some() {
+            return Err(Error::TooOld);
+        }
+        Ok(claims)
+    }
+}
+
+/// The claim that a `TxId` stands for these parties and this date. The ledger itself refuses the id with another
+/// amount or reference, so those are part of the name, and a row that it refuses cannot bar the one that it paid.
+pub(super) fn of_transaction(item: &Item) -> Operation {
+    let payment = match &item.action {
+        Action::Pay { transfer: Transfer { from, to, reference, .. }, .. } => {
+            format!("{from}\0{to}\0{}", reference.as_deref().unwrap_or_default())
+        }
+        _ => String::new(),
+    };
+    let id = PaymentId::from_name(&format!("claim\0{}\0{payment}", id_and_amount(item)));
+    claim(id, format!("transaction {}", digest([&item.origin.written])))
+}
+
+fn file_id(name: &str, version: usize) -> PaymentId {
+    PaymentId::from_name(&format!("file\0{name}\0{version}"))
+}
+
+fn claim(id: PaymentId, reference: String) -> Operation {
+    let nothing = Transfer::new(AccountId(0), AccountId(0), Amount(0));
+    Operation::Transfer(Transfer { reference: Some(reference.into()), ..nothing }).with_id(id)
+}
+
+fn id_and_amount(Item { id, action, .. }: &Item) -> String {
+    let money = action.money().map(|(amount, currency)| format!("{} {currency}", amount.0));
+    format!("{id} {}", money.unwrap_or_default())
+}
+
+fn digest(rows: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    let mut hasher = blake3::Hasher::new_derive_key("kestrel file claim v1");
+    for row in rows {
+        let row = row.as_ref().as_bytes();
+        hasher.update(&(row.len() as u64).to_le_bytes()).update(row);
+    }
+    hasher.finalize().to_hex()[..DIGEST_CHARS].into()
+}

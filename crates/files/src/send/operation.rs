@@ -1,0 +1,109 @@
+//! What to send for a transaction, with whatever the file leaves to be looked up.
+
+use kestrel_client::{Client, Error, Freshness, PaymentSearch};
+use kestrel_types::{Amount, Currency, LedgerEvent, MemberId, Operation, PaymentId};
+
+use super::SendError;
+use crate::{Action, FileError, Item, Original};
+
+pub(super) async fn of(client: &Client, item: &Item) -> Result<Operation, SendError> {
+    resolve(client, item).await.map_err(|error| match error {
+        Error::NotFound(why) | Error::Invalid(why) => FileError::at(item.line, why).into(),
+        Error::TooOld => {
+            FileError::at(item.line, "the retained history does not have that payment").into()
+        }
+        other => SendError::Client(other),
+    })
+}
+
+async fn resolve(client: &Client, &Item { id, ref action, .. }: &Item) -> Result<Operation, Error> {
+    Ok(match *action {
+        Action::Pay { ref transfer, currency, lifetime_ms } => {
+            let payment = match lifetime_ms {
+                Some(lifetime_ms) => Operation::Offer { transfer: transfer.clone(), lifetime_ms },
+                None => Operation::Transfer(transfer.clone()),
+            };
+            payment.in_currency(currency).with_id(id)
+        }
+        Action::Answer { payer, rejection, ref original } => {
+            let payer = Box::pin(payer_of_offer(client, id, payer, original)).await?;
+            rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {
+                payer,
+                id,
+                reason,
+            })
+        }
+        Action::Return { payer, of, amount, currency, ref original } => {
+            let received =
+                Box::pin(client.received(of.payment_id, payer, Freshness::Session)).await?;
+            original.check_amount(received.amount, currency)?;
+            if original.reference.is_some() {
+                let search = PaymentSearch::by_id(received.id).sent_by(received.payer);
+                let found = Box::pin(client.find_payments(&search, Freshness::Session)).await?;
+                let mut credits = found.entries.iter().flat_map(|entry| &entry.received);
+                credits.try_for_each(|it| original.check_reference(it.reference.as_deref()))?;
+            }
+            Operation::from(received.returning(amount, of.reason)).in_currency(currency).with_id(id)
+        }
+    })
+}
+
+async fn payer_of_offer(
+    client: &Client,
+    id: PaymentId,
+    named: Option<MemberId>,
+    original: &Original,
+) -> Result<MemberId, Error> {
+    if let Some(payer) = named.filter(|_| *original == Original::default()) {
+        return Ok(payer);
+    }
+    let offer = find_offer(client, id, named).await?;
+    original.check_amount(offer.amount, offer.currency)?;
+    original.check_reference(offer.reference.text())?;
+    Ok(offer.payer)
+}
+
+async fn find_offer(
+    client: &Client,
+    id: PaymentId,
+    payer: Option<MemberId>,
+) -> Result<LedgerEvent, Error> {
+    let search = payer.into_iter().fold(PaymentSearch::by_id(id), PaymentSearch::sent_by);
+    let found = client.find_payments(&search, Freshness::Session).await?;
+    let events = found.events.iter().map(|it| it.event);
+    let mut offers = events.filter(|it| it.payee == client.identity().member);
+    let first = offers.next().ok_or_else(|| {
+        Error::NotFound(format!("this member was made no offer with the id {id}").into())
+    })?;
+    match offers.find(|it| it.payer != first.payer).map(|second| (first.payer, second.payer)) {
+        Some((first, second)) => Err(Error::Invalid(
+            format!("members {first} and {second} have both used the id {id}: give --payer").into(),
+        )),
+        None => Ok(first),
+    }
+}
+
+impl Original {
+    fn check_amount(&self, amount: Amount, currency: Currency) -> Result<(), Error> {
+        let text = |(amount, currency): (Amount, Currency)| {
+            format!("{} {currency}", currency.format_amount(amount.0))
+        };
+        compare("amount", self.money.map(text).as_deref(), &text((amount, currency)))
+    }
+
+    fn check_reference(&self, reference: Option<&str>) -> Result<(), Error> {
+        compare("EndToEndId", self.reference.as_deref(), reference.unwrap_or_default())
+    }
+}
+
+fn compare(what: &str, stated: Option<&str>, found: &str) -> Result<(), Error> {
+    match stated.filter(|stated| *stated != found) {
+        Some(stated) => Err(Error::Invalid(
+            format!(
+                "the original's {what} is {stated:?}, but the payment with that id has {found:?}"
+            )
+            .into(),
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,132 @@
+//! How a transaction stands.
+
+use kestrel_client::{Decision, Error};
+use kestrel_types::{Outcome, Place, Reason, Refusal};
+
+use crate::Action;
+
+/// How a transaction stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// It has taken effect. For an offer, that means that it was accepted.
+    Settled(Place),
+    /// It is an offer that awaits its payee.
+    Offered(Place),
+    /// The ledger refused it, or it is an offer that has lapsed.
+    Refused(Place, Refusal),
+    /// It is an offer that its payee rejected.
+    Rejected(Place, Reason),
+    /// Its id was used for a different payment.
+    Conflict,
+    /// This run did not pay it, and an earlier one may have. The place is that of a payment which may be this one.
+    Withheld(Doubt, Option<Place>),
+    /// It may have settled, or may yet. Send the file again.
+    Unknown(Error),
+}
+
+/// Why a run neither pays a transaction nor can say that it was paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    /// The file's message id was used for other rows.
+    ChangedFile,
+    /// A row of the file was recorded under another id than it has now.
+    OtherId,
+    /// It was recorded with other accounts, or as an offer in place of a transfer or the reverse.
+    OtherTerms,
+    /// Its `TxId` was used with other parties or another date.
+    UsedTransactionId,
+    /// An equal payment was recorded under its id before the file was made.
+    EarlierFile,
+    /// The message was given a new name, although no other file is known to have its own.
+    NeedlessName,
+}
+
+impl Doubt {
+    fn explanation(self) -> &'static str {
+        match self {
+            Self::ChangedFile => "Its file differs from one that was sent under this message id.",
+            Self::OtherId => "A row of its file was sent before under another id.",
+            Self::OtherTerms => "It was sent before with other accounts or options.",
+            Self::UsedTransactionId => {
+                "Its TxId was used with other parties, another date or another text."
+            }
+            Self::EarlierFile => "Its id was used for an equal payment before this file was made.",
+            Self::NeedlessName => "No other file is known to have its message's own id.",
+        }
+    }
+
+    /// What the sender should do.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Self::ChangedFile => {
+                "This run sent no row. Send the file as it was, with the directory that it had and any new rows at its \
+                 end. Only if this is another customer's message that shares a MsgId, name it with --message-id."
+            }
+            Self::OtherId => {
+                "This run sent no row. The directory, the encoding or the zeros before an id have changed since the \
+                 file was sent. --report gives the place of each row that was found: check those in your statement."
+            }
+            Self::OtherTerms => {
+                "The directory or --settle has changed since. --report gives the place of each payment."
+            }
+            Self::UsedTransactionId | Self::EarlierFile => {
+                "Check your records. Send only the payments that they show to be new, under ids that were never used."
+            }
+            Self::NeedlessName => "This run sent no row. Send the message without --message-id.",
+        }
+    }
+}
+
+impl Status {
+    pub(super) fn of(action: &Action, Decision { outcome, place }: Decision) -> Self {
+        match (outcome, action) {
+            (Outcome::Refused(why), _) => Self::Refused(place, why),
+            (_, Action::Pay { lifetime_ms: Some(_), .. }) => Self::Offered(place),
+            (_, Action::Answer { rejection: Some(reason), .. }) => Self::Rejected(place, *reason),
+            _ => Self::Settled(place),
+        }
+    }
+
+    /// A stable name for programs.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Settled(_) => "settled",
+            Self::Offered(_) => "offered",
+            Self::Refused(..) => "refused",
+            Self::Rejected(..) => "rejected",
+            Self::Conflict | Self::Withheld(..) => "conflict",
+            Self::Unknown(_) => "unknown",
+        }
+    }
+
+    /// Where the ledger recorded it, or what may be it.
+    pub fn place(&self) -> Option<Place> {
+        match *self {
+            Self::Settled(place)
+            | Self::Offered(place)
+            | Self::Refused(place, _)
+            | Self::Rejected(place, _) => Some(place),
+            Self::Withheld(_, place) => place,
+            Self::Conflict | Self::Unknown(_) => None,
+        }
+    }
+
+    /// If something went wrong: its ISO 20022 reason code, and a sentence for people.
+    pub fn reason(&self) -> Option<(String, String)> {
+        Some(match self {
+            Self::Settled(_) | Self::Offered(_) => return None,
+            Self::Refused(_, why) => {
+                (why.iso20022().unwrap_or("NARR").into(), why.explanation().into())
+            }
+            Self::Rejected(_, reason) => (reason.to_string(), "The payee rejected it.".into()),
+            Self::Conflict => (
+                "AM05".into(),
+                "Its id was used for a different payment. It may have been paid before.".into(),
+            ),
+            Self::Withheld(doubt, _) => {
+                ("AM05".into(), format!("{} It may have been paid before.", doubt.explanation()))
+            }
+            Self::Unknown(error) => ("NARR".into(), error.to_string()),
+        })
+    }
+}

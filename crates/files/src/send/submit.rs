@@ -1,0 +1,82 @@
+//! Sends operations in their order, for as long as the ledger keeps answering.
+
+use std::{cell::Cell, future::ready};
+
+use futures_util::{FutureExt, StreamExt, stream};
+use kestrel_client::{Decision, Error};
+use kestrel_types::{Operation, Seq};
+
+use super::{Run, age};
+
+/// The most operations that await their answers. Each has the client's deadline from when it joins them.
+const IN_FLIGHT_MAX: usize = 32_768;
+
+pub(super) type Answer = Result<Decision, Error>;
+
+impl Run<'_> {
+    /// One answer for each operation. Those that were never sent share the error that ended the run.
+    pub(super) async fn submit(
+        &mut self,
+        operations: &[Operation],
+        progress: impl Fn(usize),
+    ) -> Vec<Answer> {
+        let mut answers = vec![None; operations.len()];
+        let (mut window, mut answered) = (IN_FLIGHT_MAX, 0);
+        loop {
+            let (before, mut failures, has_failed) = (answered, Vec::new(), Cell::new(false));
+            let waiting = Vec::from_iter((0..answers.len()).filter(|at| answers[*at].is_none()));
+            let mut sent = stream::iter(waiting)
+                .take_while(|_| ready(!has_failed.get()))
+                .map(|at| self.submit_one(operations[at].clone()).map(move |answer| (at, answer)))
+                .buffered(window);
+            while let Some((at, answer)) = sent.next().await {
+                match answer {
+                    Ok(_) | Err(Error::Conflict) => {
+                        answers[at] = Some(answer);
+                        progress(answered);
+                        answered += 1;
+                    }
+                    Err(error) => {
+                        has_failed.set(true);
+                        failures.push((at, error));
+                    }
+                }
+            }
+            drop(sent);
+            let (too_old, failures): (Vec<_>, Vec<_>) =
+                failures.into_iter().partition(|(_, error)| *error == Error::TooOld);
+            if !too_old.is_empty() && !self.follow_floor().await {
+                too_old.into_iter().for_each(|(at, error)| answers[at] = Some(Err(error)));
+            }
+            match failures.first() {
+                None if !has_failed.get() => return answers.into_iter().flatten().collect(),
+                None => {}
+                // The ledger answers, but not so many within one deadline, as under a limit on the member's rate.
+                Some((_, Error::Unknown(_))) if answered > before => {
+                    window = window.min(answered - before).div_ceil(4);
+                }
+                Some((_, error)) => {
+                    let or_failure = |it: Option<_>| it.unwrap_or_else(|| Err(error.clone()));
+                    return answers.into_iter().map(or_failure).collect();
+                }
+            }
+        }
+    }
+
+    fn submit_one(&self, operation: Operation) -> impl Future<Output = Answer> + use<> {
+        let Self { client, timeline, since, .. } = *self;
+        match operation {
+            Operation::Identified(payment) => {
+                client.pay_in(timeline, since, payment.id, payment.operation).left_future()
+            }
+            answer => client.submit_in(timeline, 0, Seq(0), answer).right_future(),
+        }
+    }
+
+    /// Raises `since` if the floor has risen and the file is still newer than it. Returns whether it did.
+    async fn follow_floor(&mut self) -> bool {
+        let before = self.since;
+        self.since = age::since(self.client, self.file).await.unwrap_or(before).max(before);
+        self.since > before
+    }
+}

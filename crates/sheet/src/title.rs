@@ -1,0 +1,69 @@
+//! What stands above a table's header. It is passed over only if it can change nothing below.
+
+use iso_currency::Currency;
+
+/// Codes that are also everyday words or names.
+const WORDS: [&str; 9] = ["ALL", "AMD", "BOB", "CUP", "GEL", "MAD", "PEN", "TOP", "TRY"];
+const CURRENCY_NAMES: [&str; 12] = [
+    "dollar", "euro", "pound", "franc", "yen", "yuan", "dinar", "rupee", "peso", "krona", "krone",
+    "sterling",
+];
+const SYMBOLS: [char; 5] = ['$', '€', '£', '¥', '₹'];
+
+/// The lines above the header, each with its number.
+#[derive(Default)]
+pub(crate) struct Title(pub(crate) Vec<(u64, String)>);
+
+impl Title {
+    /// The first word or symbol that names another currency than that of `code`, and its line.
+    pub(crate) fn other_currency(&self, code: &str) -> Option<(u64, &str)> {
+        let own = Currency::from_code(code)?;
+        let (name, symbol) = (own.name().to_lowercase(), own.symbol().to_string());
+        let by_word = self.find_word(|word, is_unit| {
+            let (upper, lower) = (word.to_uppercase(), word.to_lowercase());
+            let singular = lower.trim_end_matches('s');
+            let is_code = match WORDS.contains(&&*upper) {
+                true => word == upper && is_unit,
+                false => word == upper || is_unit,
+            };
+            is_code && Currency::from_code(&upper).is_some_and(|named| named != own)
+                || CURRENCY_NAMES.contains(&singular)
+                    && (is_unit || singular != lower)
+                    && !name.contains(singular)
+        });
+        by_word.or_else(|| {
+            self.0.iter().find_map(|(line, text)| {
+                Some((*line, text.matches(SYMBOLS).find(|it| !symbol.contains(it))?))
+            })
+        })
+    }
+
+    /// The first of `units` that is named as a unit, and its line.
+    pub(crate) fn unit_among(&self, units: &[&str]) -> Option<(u64, &str)> {
+        self.find_word(|word, is_unit| is_unit && units.contains(&&*word.to_lowercase()))
+    }
+
+    /// `is_sought` is also told whether the word stands where a unit would, as after "in" or within brackets.
+    fn find_word(&self, is_sought: impl Fn(&str, bool) -> bool) -> Option<(u64, &str)> {
+        self.0.iter().find_map(|(line, text)| {
+            let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
+            let mut previous = String::new();
+            let found = words.find(|word| {
+                let is_unit = ["in", "currency", "ccy", "us"].contains(&&*previous)
+                    || text.contains(&format!("({word})"));
+                previous = word.to_lowercase();
+                is_sought(word, is_unit)
+            });
+            Some((*line, found?))
+        })
+    }
+}
+
+/// Whether a cell could be an account, an IBAN or an amount with its currency.
+pub(crate) fn is_value(cell: &[u8]) -> bool {
+    let compact = Vec::from_iter(cell.iter().copied().filter(u8::is_ascii_alphanumeric));
+    let letters = compact.iter().take_while(|it| it.is_ascii_alphabetic()).count();
+    let (prefix, rest) = compact.split_at(letters);
+    let is_currency = || Currency::from_code(&String::from_utf8_lossy(prefix)).is_some();
+    !rest.is_empty() && (letters <= 2 || is_currency())
+}
