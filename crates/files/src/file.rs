@@ -50,7 +50,8 @@ pub struct Item {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Origin {
     pub(crate) source: IdSource,
-    /// Its parties, references and date as the file has them. Claims hold a digest of it, so it must never change.
+    /// Its payer, payee, references and date as the file has them, parted by NUL. Claims hold a digest of this, so it
+    /// must never change.
     pub(crate) written: String,
     /// The member that the file names as the debtor's bank, if it does so by id.
     pub(crate) sender: Option<MemberId>,

@@ -126,16 +126,24 @@ pub fn read<E: From<SheetError>>(
             }
             is_empty = false;
         }
-        // Some programs end each row with a delimiter. But a comma within a cell also moves the values to its right.
-        let surplus = record.len().saturating_sub(names.len());
-        let mut moved = record.iter().skip(last_required.unwrap_or(0) + 1).take(surplus);
-        if delimiter == b',' && moved.any(is_value) {
+        if delimiter == b',' && may_be_shifted(&record, names.len(), last_required.unwrap_or(0)) {
             return Err(SheetError::LongRow(line).into());
         } else if !is_empty {
             visit(Row { record: &record, names: &names, title: &title, delimiter, line })?;
         }
     }
     Ok(())
+}
+
+/// Whether a row has more than `width` cells because one holds a comma, which moved a value past the last column that
+/// is required. Some programs merely end each row with a delimiter. A number that has its decimals is in its place.
+fn may_be_shifted(record: &ByteRecord, width: usize, last_required: usize) -> bool {
+    let mut beyond = record.iter().skip(last_required + 1).take(record.len().saturating_sub(width));
+    beyond.any(is_value)
+        && !matches!(
+            trim(&record[last_required]),
+            [.., b'0'..=b'9', b'.', b'0'..=b'9'] | [.., b'0'..=b'9', b'.', _, b'0'..=b'9']
+        )
 }
 
 fn check_units(title: &Title, wrong: &[&str]) -> Result<(), SheetError> {

@@ -49,7 +49,7 @@ enum Command {
         /// Write how each transaction stands: as CSV if the name ends in .csv, and else as a pacs.002.
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
-        /// Pay a file that is older than the retained history. What it paid before then is paid again.
+        /// Pay a file that is older than the retained history. What it paid before then without --late may be paid again.
         #[arg(long)]
         late: bool,
     },

@@ -19,6 +19,18 @@ async fn launch(rows: &str) -> Result<Cluster> {
     Ok(cluster)
 }
 
+/// Leaves only the newest block.
+async fn raise_floor(cluster: &Cluster) -> Result<()> {
+    let profile = Profile::load(cluster.dir().join("cluster.toml"))?;
+    let operator = Client::new(&profile, cluster.key(MemberId::OPERATOR)?, Options::default())?;
+    let (newest, _) = operator.header(None).await?;
+    _ = operator.set_floor(newest.height, newest.parent).await?;
+    for id in cluster.ids() {
+        while operator.pinned(id).retention().await?.floor < newest.height {}
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payroll_that_is_killed_and_run_again_is_paid_once() -> Result<()> {
     let cluster = launch(&"20,0.01\n".repeat(100_000)).await?;
@@ -70,13 +82,7 @@ async fn a_file_whose_first_run_is_past_retention_is_not_paid_again() -> Result<
     fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n")?;
     kestrel_json(&cluster.dir(), SEND)?;
     kestrel_json(&cluster.dir(), &SEND.replace("id wages", "id bonus"))?;
-    let profile = Profile::load(cluster.dir().join("cluster.toml"))?;
-    let operator = Client::new(&profile, cluster.key(MemberId::OPERATOR)?, Options::default())?;
-    let (newest, _) = operator.header(None).await?;
-    _ = operator.set_floor(newest.height, newest.parent).await?;
-    for id in cluster.ids() {
-        while operator.pinned(id).retention().await?.floor < newest.height {}
-    }
+    raise_floor(&cluster).await?;
     // A fresh copy looks new to the file system.
     fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n")?;
     let refusal = |options: &str| {
@@ -106,6 +112,21 @@ async fn a_file_whose_first_run_is_past_retention_is_not_paid_again() -> Result<
     fs::write(cluster.dir().join("wages.csv"), "to,amount\n20,1\n20,2\n20,3\n")?;
     kestrel_json(&cluster.dir(), &new)?;
     assert_eq!(received(&cluster, ReplicaId(0)).await?, 900);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_run_that_is_past_retention_sends_no_row_again() -> Result<()> {
+    let cluster = Cluster::launch(spec(3)).await?;
+    let late = SEND.replace("--message-id wages", "--late");
+    let send = |id| {
+        fs::write(cluster.dir().join("wages.csv"), format!("id,to,amount\n{id},20,1\n"))?;
+        anyhow::Ok(kestrel(&cluster.dir(), &late)?.status.code())
+    };
+    assert_eq!([send("a")?, send("a")?, send("b")?], [Some(0); 3]);
+    raise_floor(&cluster).await?;
+    assert_eq!([send("a")?, send("c")?], [Some(1), Some(0)]);
+    assert_eq!(received(&cluster, ReplicaId(0)).await?, 300);
     Ok(())
 }
 

@@ -41,6 +41,7 @@ pub(super) fn read(
         decimals_min = Some(decimals.min(decimals_min.unwrap_or(decimals)));
         let item = payment(&row, directory, terms, &mut ids);
         items.push(item.map_err(|why| FileError::at(row.line, why))?);
+        check_is_no_total(&row, &items)?;
         points.check(row.line, amount)
     })?;
     // Many programs end a whole file without a line break, so that alone proves nothing.
@@ -81,6 +82,20 @@ fn check_unsplit(row: &Row<'_>, amount: &str) -> Result<(), FileError> {
         }
         _ => Ok(()),
     }
+}
+
+/// Refuses a row that sums up those above it. It is the last of `items`.
+fn check_is_no_total(row: &Row<'_>, items: &[Item]) -> Result<(), FileError> {
+    let (above, own) = items.split_at(items.len() - 1);
+    let mut labels = ["id", "name"].into_iter().filter_map(|column| row.text(column));
+    if labels.any(|it| it.eq_ignore_ascii_case("total")) && Item::totals(above) == Item::totals(own)
+    {
+        return Err(FileError::at(
+            row.line,
+            "this is the total of the rows above it: remove it, and give --total",
+        ));
+    }
+    Ok(())
 }
 
 /// An amount from its first digit to its last.

@@ -4,6 +4,7 @@ use super::*;
 
 const PAIN: &str = include_str!("../../../../docs/files/pain.001.xml");
 const PACS: &str = include_str!("../../../../docs/files/pacs.008.xml");
+const STATUS: &str = include_str!("../../../../docs/files/pacs.002.xml");
 const RETURN: &str = include_str!("../../../../docs/files/pacs.004.xml");
 const WAGES: &str = include_str!("../../../../docs/files/wages.csv");
 const DIRECTORY: &str = include_str!("../../../../docs/files/directory.csv");
@@ -159,4 +160,132 @@ fn an_id_that_is_not_provided_is_not_shared_with_the_next_message() {
     ] {
         assert_ne!(meaning(&text)[0].0, meaning(text.replace("<MsgId>", "<MsgId>2"))[0].0);
     }
+}
+
+fn assert_refused(text: impl AsRef<[u8]>, error: &str) {
+    let told = read(&text).expect_err(&String::from_utf8_lossy(text.as_ref()));
+    assert!(told.contains(error), "{told}");
+}
+
+#[test]
+fn a_title_is_passed_over_only_if_it_changes_nothing() {
+    let below = |title| format!("{title}\nfrom,to,amount\n1,2,3\n");
+    for title in [
+        "sep=,",
+        "Wages of ALL staff in all branches,,",
+        "\"Exported on January 8, 2027, 10:00\",,",
+        "Payroll 2027,Run 3,Bob Pound",
+        "Amounts in EUR (€), that is in euros",
+    ] {
+        assert_eq!(meaning(below(title)), meaning(below("")), "{title}");
+    }
+    for (title, error) in [
+        (",NL91ABNA0417164300,5", "line 1 looks like a row"),
+        (",nl91 abna 0417 1643 00,EUR 5", "line 1 looks like a row"),
+        ("Ada;NL91ABNA0417164300;€5", "line 1 looks like a row"),
+        ("\"Wages\n1,2,5\nJanuary\"", "looks like a row"),
+        ("To;Amount", "line 1 is a header"),
+        ("Wages (USD)", "line 1 says `USD`"),
+        ("Wages\nCurrency:,chf", "line 2 says `chf`"),
+        ("Wages in TRY", "line 1 says `TRY`"),
+        ("Wages in US dollars", "line 1 says `dollars`"),
+        (",,£", "line 1 says `£`"),
+        ("Amounts in cents", "line 1 says that amounts are in cents"),
+        ("EUR (thousands)", "line 1 says that amounts are in thousands"),
+    ] {
+        assert_refused(below(title), error);
+    }
+    assert_eq!(meaning("Wages in USD\nfrom,to,amount,currency\n1,2,3,USD\n").len(), 1);
+}
+
+#[test]
+fn a_row_that_an_export_has_damaged_is_refused() {
+    let file = |rows| format!("from,to,amount,reference,id\n{rows}\n");
+    for (rows, error) in [
+        ("1,2,2,150.00,,", "line 2 has more cells"),
+        ("1,2,12,50,,", "line 2 has more cells"),
+        ("1,2,2,150.00", "the amount may be `2,150.00`"),
+        ("1,2,5,,2.02701E+14", "a spreadsheet has rounded"),
+        ("1,2,5,\"2,02701E+14\"", "a spreadsheet has rounded"),
+        ("1,2,5,,a\n1,3,6,,b\n2,5,11,,Total", "line 4: this is the total"),
+    ] {
+        assert_refused(file(rows), error);
+    }
+    for rows in ["1,2,5,Wages,,", "1,2,5.00,150,,", "1,2,5,150", "1,2,5,,12E45"] {
+        assert_eq!(meaning(file(rows))[0].1.money().unwrap().0, Amount(500), "{rows}");
+    }
+    let dinars =
+        |first, second| format!("from;to;currency;amount\n1;2;KWD;{first}\n1;3;KWD;{second}\n");
+    assert_refused(dinars("1.250", "2.500,750"), "line 2: the amount's point");
+    assert_refused(dinars("1.000.000", "1.250"), "line 3: the amount's point");
+    assert_eq!(meaning(dinars("1.250", "2,500.750")).len(), 2);
+}
+
+#[test]
+fn a_file_has_one_encoding() {
+    let legacy = |text| encoding_rs::WINDOWS_1252.encode(text).0;
+    assert_refused(
+        [WAGES.as_bytes(), &legacy("101,201,,1,März\n")].concat(),
+        "line 5: this is not in UTF-8",
+    );
+    let by_chance = "from,to,amount,reference\n1,2,3,„Gruß“ für René\n";
+    assert_eq!(meaning(legacy(by_chance)), meaning(by_chance));
+}
+
+#[test]
+fn a_time_is_due_at_its_instant() {
+    let at = |time| PAIN.replace("<Dt>2027-01-08</Dt>", &format!("<DtTm>{time}</DtTm>"));
+    for time in [
+        "2027-01-08T12:00:00Z",
+        "2027-01-09T00:30:00+13:00",
+        "2027-01-08T13:00:00",
+        "2027-01-08+01:00",
+        "2027-01-08Z",
+    ] {
+        assert_eq!(meaning(at(time)), meaning(PAIN), "{time}");
+    }
+    for time in ["2027-01-08T12:00:01Z", "2027-01-08T05:00:00-08:00", "2027-01-09T00:00:00"] {
+        assert_refused(at(time), "--early");
+    }
+    assert_refused(at("2027-01-081"), "line 15: DtTm is");
+}
+
+#[test]
+fn what_bears_on_a_payment_and_is_not_understood_is_refused() {
+    let bank = "<ClrSysMmbId><MmbId>2</MmbId></ClrSysMmbId>";
+    let payer = "<OrgnlTxRef><DbtrAgt><FinInstnId><BICFI>DELTITMM</BICFI></FinInstnId></DbtrAgt></OrgnlTxRef></TxInf>";
+    for (text, old, new, error) in [
+        (PACS, bank, "<Nm>Example Bank</Nm>", "line 20: Nm is Example Bank"),
+        (PACS, bank, "<Othr><Id>990011</Id></Othr>", "line 20: Id is 990011"),
+        (PACS, "201</Id>", "201</Id><Issr>Giro</Issr>", "line 22: Issr is Giro"),
+        (PACS, ">201<", ">302<", "does not show that account 302 is with member 2"),
+        (PACS, "CLRG", "COVE", "line 8: SttlmMtd is COVE"),
+        (PACS, "</Document>", "<FICdtTrf><GrpHdr/></FICdtTrf></Document>", "a second message"),
+        (RETURN, "<SttlmInf>", "<GrpRtr>true</GrpRtr><SttlmInf>", "line 8: GrpRtr"),
+        (RETURN, "</TxInf>", payer, "BICFI is DELTITMM"),
+    ] {
+        assert_refused(text.replacen(old, new, 1), error);
+    }
+}
+
+#[test]
+fn a_groups_status_must_cover_only_what_is_listed() {
+    let with = |name, rest| {
+        let group = format!("<OrgnlMsgId>A</OrgnlMsgId><OrgnlMsgNmId>{name}</OrgnlMsgNmId>{rest}");
+        STATUS.replace(
+            "</GrpHdr>",
+            &format!("</GrpHdr><OrgnlGrpInfAndSts>{group}</OrgnlGrpInfAndSts>"),
+        )
+    };
+    for rest in [
+        "",
+        "<OrgnlNbOfTxs>1</OrgnlNbOfTxs><GrpSts>ACCP</GrpSts>",
+        "<OrgnlNbOfTxs>2</OrgnlNbOfTxs><GrpSts>PDNG</GrpSts>",
+    ] {
+        assert_eq!(meaning(with("pacs.008", rest)), meaning(STATUS), "{rest}");
+    }
+    for rest in ["<GrpSts>RJCT</GrpSts>", "<OrgnlNbOfTxs>2</OrgnlNbOfTxs><GrpSts>PART</GrpSts>"] {
+        assert_refused(with("pacs.008", rest), "for transactions that are not listed");
+    }
+    assert_refused(with("camt.056.001.08", ""), "only a credit transfer can be answered");
 }

@@ -6,7 +6,10 @@ use futures_util::{StreamExt, TryStreamExt};
 use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{AccountId, PaymentId, Place};
 
-use super::{Doubt, Run, Status, claim::Content};
+use super::{
+    Doubt, Run, Status,
+    claim::{self, Content},
+};
 use crate::{
     Action,
     ids::{IdSource, former_ids},
@@ -26,6 +29,9 @@ impl Run<'_> {
     /// Claims the file's name, unless the ledger shows that a row could be paid twice or taken for another.
     pub(super) async fn admit(&mut self) -> Result<Admission, Error> {
         let items = &self.file.items;
+        if self.file.is_late {
+            self.claim_late_run().await?;
+        }
         let Some(name) = self.name() else {
             return Ok(self.check_unclaimed(0).await?.unwrap_or(Admission::Granted(None)));
         };
@@ -39,11 +45,17 @@ impl Run<'_> {
                 return Ok(Admission::Granted(first));
             } else if last.is_some_and(|last| !last.allows(items)) {
                 let own = versions.rfind(|it| it.has_rows_of(items)).map_or(0, |it| it.count);
-                return self.refuse(Doubt::ChangedFile, own, &[]).await;
+                let is_changed = self.file.format == "csv"
+                    || !matches!(items[0].action, Action::Pay { .. })
+                    || last.is_some_and(|last| last.has_payer_of(items));
+                let doubt = if is_changed { Doubt::ChangedFile } else { Doubt::SharedName };
+                return self.refuse(doubt, own, &[]).await;
             } else if let Some(refusal) = self.check_unclaimed(claimed(last, &content)).await? {
                 return Ok(refusal);
             } else if last.is_some_and(|last| last.covers(&content)) {
                 return Ok(Admission::Granted(first));
+            } else if !self.claim_new_name(&content).await? {
+                return self.refuse(Doubt::WrongName, 0, &[]).await;
             }
             let version = claims.len();
             match self.submit(&[content.claim(&name, version)], drop).await.remove(0) {
@@ -57,6 +69,37 @@ impl Run<'_> {
                 }
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    /// Whether the message, if it is renamed, has had no other new name.
+    async fn claim_new_name(&mut self, content: &Content) -> Result<bool, Error> {
+        let (Some(old), Some(new)) = (&self.file.message_id, &self.file.new_name) else {
+            return Ok(true);
+        };
+        match self.submit(&[content.renaming(old, new)], drop).await.remove(0) {
+            Err(Error::Conflict) => Ok(false),
+            answer => answer.map(|_| true),
+        }
+    }
+
+    /// Records for ever that the file was sent late. It is [`Error::TooOld`] if such a run is past retention, since
+    /// the sender's word that the file was not sent before then has expired.
+    async fn claim_late_run(&self) -> Result<(), Error> {
+        let member =
+            self.client.member(self.client.identity().member, Freshness::Session).await?.value;
+        if member.ranges > member.limits.ranges_max / 2 {
+            let why = "each file that is sent with --late takes one of the member's ranges of numbers for ever, and \
+                       over half are in use: leave --late out, or ask the operator for more";
+            return Err(Error::Forbidden(why.into()));
+        }
+        let first_id = || self.file.items.iter().map(|item| item.id.to_string()).min();
+        let (client, seq, claim) =
+            claim::of_late_run(&self.name().or_else(first_id).unwrap_or_default());
+        match self.client.submit_in(self.timeline, client, seq, claim).await {
+            // That is final only of a number which was never used.
+            Err(Error::Retired) => Ok(()),
+            answer => answer.map(drop),
         }
     }
 
@@ -85,10 +128,10 @@ impl Run<'_> {
         });
         if let Some(old_name) = file.new_name.as_ref().and(file.message_id.as_ref()) {
             let claims = self.claims(old_name).await?;
-            let is_own = claims.iter().any(|(version, _)| version.has_rows_of(&file.items));
+            let is_own = claims.iter().any(|(version, _)| version.has_payer_of(&file.items));
             match claims.first().filter(|_| !is_own) {
                 Some((_, claimed)) => found.retain(|(_, it)| it.decision.place < *claimed),
-                None => return self.refuse(Doubt::NeedlessName, 0, &found).await.map(Some),
+                None => return self.refuse(Doubt::WrongName, 0, &found).await.map(Some),
             }
         }
         if !found.is_empty() {

@@ -5,13 +5,16 @@
 //! digests **must never change**, or a later release would refuse the files that this one has begun.
 
 use kestrel_client::Error;
-use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Transfer};
+use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
 
 use super::Run;
 use crate::{Action, Item};
 
-/// Two digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
-const DIGEST_CHARS: usize = 20;
+/// Three digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
+const DIGEST_CHARS: usize = 16;
+const PAYER_CHARS: usize = 12;
+/// The client number of late runs. It is exact in JSON, and far above those that are made from the date.
+const LATE_CLIENT: u64 = (1 << 53) - 2;
 
 /// What one version of a file holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +26,8 @@ pub(super) struct Content {
     written: String,
     /// The digest of their ids and amounts.
     paid: String,
+    /// The digest of the first row's payer, as it is written.
+    payer: String,
 }
 
 impl Content {
@@ -32,6 +37,7 @@ impl Content {
             count: items.len(),
             written: digest(items.iter().map(|item| &item.origin.written)),
             paid: digest(items.iter().map(id_and_amount)),
+            payer: items.first().map(payer).unwrap_or_default(),
         }
     }
 
@@ -46,6 +52,17 @@ impl Content {
         items.get(..self.count).is_some_and(|first| Self::of(first).written == self.written)
     }
 
+    /// Whether any of `items` has this version's first payer, so that they are no other customer's.
+    pub(super) fn has_payer_of(&self, items: &[Item]) -> bool {
+        items.iter().any(|item| payer(item) == self.payer)
+    }
+
+    /// The claim that this payer's message is sent under `new_name`, and so never under a third.
+    pub(super) fn renaming(&self, old_name: &str, new_name: &str) -> Operation {
+        let id = PaymentId::from_name(&format!("renamed\0{old_name}\0{}", self.payer));
+        claim(id, format!("renamed {}", digest([new_name])))
+    }
+
     /// Whether `other` needs no claim beside this one.
     pub(super) fn covers(&self, other: &Self) -> bool {
         self.has_stable_ids && other.has_stable_ids
@@ -53,19 +70,20 @@ impl Content {
 
     /// The claim that this is the content of `name` after so many earlier versions.
     pub(super) fn claim(&self, name: &str, version: usize) -> Operation {
-        let Self { has_stable_ids, count, written, paid } = self;
+        let Self { has_stable_ids, count, written, paid, payer } = self;
         let kind = if *has_stable_ids { "list" } else { "file" };
-        claim(file_id(name, version), format!("{kind} {count} {written} {paid}"))
+        claim(file_id(name, version), format!("{kind} {count} {written} {paid} {payer}"))
     }
 
     fn parse(claim: &Operation) -> Option<Self> {
         let words = Vec::from_iter(claim.transfers().first()?.reference.as_deref()?.split(' '));
-        let [kind, count, written, paid] = words[..] else { return None };
+        let [kind, count, written, paid, payer] = words[..] else { return None };
         Some(Self {
             has_stable_ids: kind == "list",
             count: count.parse().ok()?,
             written: written.into(),
             paid: paid.into(),
+            payer: payer.into(),
         })
     }
 }
@@ -99,13 +117,29 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
     claim(id, format!("transaction {}", digest([&item.origin.written])))
 }
 
+/// The client and sequence number that a late run of a file uses up. Unlike an id, the ledger keeps those for ever, so
+/// the request is too old once the first such run is past retention.
+pub(super) fn of_late_run(name: &str) -> (u64, Seq, Operation) {
+    let hash = PaymentId::from_name(&format!("late\0{name}")).0;
+    let seq = u64::from_be_bytes(hash.as_chunks().0[0]) >> 16;
+    (LATE_CLIENT, Seq(seq + 1), nothing("late file".into()))
+}
+
 fn file_id(name: &str, version: usize) -> PaymentId {
     PaymentId::from_name(&format!("file\0{name}\0{version}"))
 }
 
 fn claim(id: PaymentId, reference: String) -> Operation {
+    nothing(reference).with_id(id)
+}
+
+fn nothing(reference: String) -> Operation {
     let nothing = Transfer::new(AccountId(0), AccountId(0), Amount(0));
-    Operation::Transfer(Transfer { reference: Some(reference.into()), ..nothing }).with_id(id)
+    Operation::Transfer(Transfer { reference: Some(reference.into()), ..nothing })
+}
+
+fn payer(item: &Item) -> String {
+    digest(item.origin.written.split('\0').next())[..PAYER_CHARS].into()
 }
 
 fn id_and_amount(Item { id, action, .. }: &Item) -> String {
@@ -120,4 +154,35 @@ fn digest(rows: impl IntoIterator<Item = impl AsRef<str>>) -> String {
         hasher.update(&(row.len() as u64).to_le_bytes()).update(row);
     }
     hasher.finalize().to_hex()[..DIGEST_CHARS].into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Directory, PaymentFile, Terms};
+
+    #[test]
+    fn claims_never_change() {
+        let directory =
+            Directory::read(include_bytes!("../../../../docs/files/directory.csv")).unwrap();
+        let read = |bytes: &[u8], message_id: Option<&str>| {
+            let terms = Terms { message_id: message_id.map(String::from), ..Terms::default() };
+            PaymentFile::read(bytes, &directory, &terms).unwrap().items
+        };
+        let wages =
+            Content::of(&read(include_bytes!("../../../../docs/files/wages.csv"), Some("wages")));
+        let offer = read(include_bytes!("../../../../docs/files/pacs.008.xml"), None);
+        assert_eq!(Content::parse(&wages.claim("wages", 0)).as_ref(), Some(&wages));
+        let text = |claim: Operation| {
+            format!(
+                "{} {}\n",
+                claim.payment_id().unwrap(),
+                claim.transfers()[0].reference.as_ref().unwrap()
+            )
+        };
+        let claims = [wages.claim("wages", 0), wages.renaming("1", "2"), of_transaction(&offer[0])];
+        let (client, seq, _) = of_late_run("wages");
+        let all = format!("{}{client} {seq}\n", claims.map(text).concat());
+        assert!(all == include_str!("../../tests/claims.txt"), "the claims are now:\n{all}");
+    }
 }

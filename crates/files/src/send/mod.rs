@@ -73,12 +73,16 @@ pub async fn send(
     let operations = stream::iter(items).map(|(_, item)| operation::of(client, item));
     let operations = operations.buffered(READS_MAX).try_collect().await?;
     let mut run = Run { client, file, operations, timeline, since, progress: &progress };
-    let mut statuses = match run.admit().await {
-        Ok(Admission::Granted(claimed)) => run.pay(claimed).await?,
-        Ok(Admission::Refused(statuses)) => statuses,
+    let statuses = match run.admit().await {
+        Ok(Admission::Granted(claimed)) => run.pay(claimed).await,
+        Ok(Admission::Refused(statuses)) => Ok(statuses),
+        Err(error) => Err(error),
+    };
+    let mut statuses = match statuses {
+        Ok(statuses) => statuses,
         Err(Error::TooOld) => {
-            let why = "its message id may have been used before the retained history, so it could be paid twice: \
-                       check your records or the archive";
+            let why = "its message id or a TxId may have been used before the retained history, so it could be \
+                       paid twice: check your records or the archive";
             return Err(FileError::Whole(why.into()).into());
         }
         Err(error) => return Err(error.into()),

@@ -57,7 +57,11 @@ async fn payer_of_offer(
     if let Some(payer) = named.filter(|_| *original == Original::default()) {
         return Ok(payer);
     }
-    let offer = find_offer(client, id, named).await?;
+    let offer = match (find_offer(client, id, named).await, named) {
+        // The ledger then refuses this answer alone, unless the offer has outlived the retained history.
+        (Err(Error::NotFound(_) | Error::TooOld), Some(payer)) => return Ok(payer),
+        (found, _) => found?,
+    };
     original.check_amount(offer.amount, offer.currency)?;
     original.check_reference(offer.reference.text())?;
     Ok(offer.payer)

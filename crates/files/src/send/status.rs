@@ -29,6 +29,8 @@ pub enum Status {
 pub enum Doubt {
     /// The file's message id was used for other rows.
     ChangedFile,
+    /// The message's id was used for another payer's rows.
+    SharedName,
     /// A row of the file was recorded under another id than it has now.
     OtherId,
     /// It was recorded with other accounts, or as an offer in place of a transfer or the reverse.
@@ -37,21 +39,22 @@ pub enum Doubt {
     UsedTransactionId,
     /// An equal payment was recorded under its id before the file was made.
     EarlierFile,
-    /// The message was given a new name, although no other file is known to have its own.
-    NeedlessName,
+    /// The message was given a new name, although no other payer has used its id, or it has had another.
+    WrongName,
 }
 
 impl Doubt {
     fn explanation(self) -> &'static str {
         match self {
             Self::ChangedFile => "Its file differs from one that was sent under this message id.",
+            Self::SharedName => "Its message id was used for a file with another payer.",
             Self::OtherId => "A row of its file was sent before under another id.",
             Self::OtherTerms => "It was sent before with other accounts or options.",
             Self::UsedTransactionId => {
                 "Its TxId was used with other parties, another date or another text."
             }
             Self::EarlierFile => "Its id was used for an equal payment before this file was made.",
-            Self::NeedlessName => "No other file is known to have its message's own id.",
+            Self::WrongName => "Its message needs no new name, or has had another.",
         }
     }
 
@@ -60,7 +63,11 @@ impl Doubt {
         match self {
             Self::ChangedFile => {
                 "This run sent no row. Send the file as it was, with the directory that it had and any new rows at its \
-                 end. Only if this is another customer's message that shares a MsgId, name it with --message-id."
+                 end."
+            }
+            Self::SharedName => {
+                "This run sent no row. If two customers have chosen the same MsgId, name this message with \
+                 --message-id, now and at every later run. If you changed its payer, that would pay it again."
             }
             Self::OtherId => {
                 "This run sent no row. The directory, the encoding or the zeros before an id have changed since the \
@@ -72,7 +79,9 @@ impl Doubt {
             Self::UsedTransactionId | Self::EarlierFile => {
                 "Check your records. Send only the payments that they show to be new, under ids that were never used."
             }
-            Self::NeedlessName => "This run sent no row. Send the message without --message-id.",
+            Self::WrongName => {
+                "This run sent no row. Give the --message-id of its first run, or none."
+            }
         }
     }
 }
