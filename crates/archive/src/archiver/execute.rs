@@ -1,17 +1,17 @@
 //! The archiver's own ledger, on which it executes each block again.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Checkpoint, Ledger, WrongResult};
 use kestrel_store::{history::StoredBlock, snapshot::Anchor};
-use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timestamp};
+use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timeline, Timestamp};
 
 use super::{
-    Session,
+    Session, scrubber,
     source::{Run, fork},
 };
 use crate::{
     Alarm, AlarmKind, Archive,
-    storage::{Loss, Lost, finality_of},
+    storage::{Lost, finality_of},
     verify::sealed_height,
 };
 
@@ -24,6 +24,17 @@ const SPAN_SNAPSHOTS: u64 = 8;
 pub(super) struct SnapshotJob {
     pub(super) checkpoint: Checkpoint,
     pub(super) anchor: Anchor,
+    /// Whether a hole cuts it off from the snapshots before, so that it needs a seal at once.
+    follows_hole: bool,
+}
+
+/// What the archiver's ledger shows after a block.
+#[derive(Clone, Copy)]
+pub(super) struct Executed {
+    pub(super) height: Height,
+    pub(super) floor: Height,
+    /// The height of its newest seal.
+    pub(super) sealed: Option<Height>,
 }
 
 impl SnapshotJob {
@@ -33,6 +44,9 @@ impl SnapshotJob {
             .archive
             .write_snapshot(self.checkpoint, self.anchor, |write| session.persist(write))?;
         session.progress().note_snapshot(height, bytes);
+        if self.follows_hole {
+            session.source.seal(height)?;
+        }
         Ok(())
     }
 }
@@ -51,7 +65,8 @@ pub(super) struct Executor {
     unproven: Option<Height>,
     /// The header at this height holds that seal.
     pub(super) sealed_at: Height,
-    /// The time of the last snapshot, and the size of the blocks since.
+    /// The height and the time of the last snapshot, and the size of the blocks since.
+    span_base: Height,
     span_began: Timestamp,
     span_bytes: u64,
 }
@@ -60,17 +75,16 @@ impl Executor {
     /// Finds where the archive ends, and brings a ledger up to there.
     pub(super) fn resume(session: &Session<'_>) -> Result<Self> {
         let (archive, mut executor) = (&session.archive, Self::default());
-        let first = match archive.first()? {
-            Some(first) => first,
-            None => {
-                session.source.first_height().and_then(|it| archive.begin_at(it).map(|()| it))?
-            }
-        };
+        let first = find_start(session)?;
         let newest = newest_state(archive)?;
         let base = newest.as_ref().map(|(ledger, _)| *ledger.final_header());
-        executor.height = archive.reach(base.map_or(first.previous(), |it| it.height))?;
+        // A restore executes from the newest snapshot that is sealed, so no block above that may be lost.
+        let sealed = newest.as_ref().and_then(|(ledger, _)| sealed_height(ledger));
+        let proven = archive.sealed_snapshot(sealed)?.map_or(first.previous(), |it| it.height);
+        let holes;
+        (holes, executor.height) = archive.holes_above(proven, base.unwrap_or_default().height)?;
         executor.tip = match base.filter(|it| it.height == executor.height) {
-            None if executor.height >= first => Some(archive.blocks_at(executor.height)?[0].header),
+            None if executor.height >= first => Some(header_at(session, executor.height)?),
             base => base,
         };
         session.progress().resume(executor.tip);
@@ -78,8 +92,9 @@ impl Executor {
             session.progress().note_snapshot(ledger.final_header().height, *bytes);
         }
         session.source.require_reached(executor.tip, &session.head.header)?;
+        holes.into_iter().try_for_each(|hole| scrubber::replace(session, hole, None))?;
 
-        let Some(height_min) = start_min(archive)? else { return Ok(executor) };
+        let Some(height_min) = start_min(session)? else { return Ok(executor) };
         match newest.filter(|(ledger, _)| ledger.final_header().height >= height_min) {
             Some((ledger, _)) => {
                 // A recovery may have given up the seal that proved the first snapshot.
@@ -98,7 +113,7 @@ impl Executor {
         {
             executor.sealed_at = session.source.seal(height)?;
         }
-        session.progress().note_executed(executor.floor().map(|floor| (executor.height, floor)));
+        session.progress().note_executed(executor.executed());
         Ok(executor)
     }
 
@@ -111,7 +126,8 @@ impl Executor {
             if header.height >= height_min && header.next_rules >= RulesVersion::V2 {
                 self.unproven = Some(header.height);
                 let (mut ledger, anchor) = session.source.snapshot(summary)?;
-                self.imported = Some(SnapshotJob { checkpoint: ledger.checkpoint(), anchor });
+                let checkpoint = ledger.checkpoint();
+                self.imported = Some(SnapshotJob { checkpoint, anchor, follows_hole: false });
                 self.ledger = Some(ledger);
                 break;
             }
@@ -122,16 +138,23 @@ impl Executor {
     /// Executes the blocks that the archive already holds above the ledger.
     fn catch_up(&mut self, session: &Session<'_>) -> Result<()> {
         let Some(start) = self.ledger.as_ref().map(|it| *it.final_header()) else { return Ok(()) };
-        self.span_began = start.time;
-        for pack in session.archive.packs_from(start.height.next()) {
+        (self.span_base, self.span_began) = (start.height, start.time);
+        let (mut finder, mut next) = (session.archive.finder(), start.height.next());
+        while next <= self.height && self.ledger.is_some() {
             session.pause(std::time::Duration::ZERO)?;
-            let mut stored = session.archive.read_pack(&pack?)?;
-            // Another archiver may have gone further meanwhile.
-            stored.retain(|it| start.height < it.header.height && it.header.height <= self.height);
-            if stored.is_empty() || self.ledger.is_none() {
+            let Some(pack) = finder.holding(next)? else {
+                ensure!(session.hole() >= Some(next), "the archive has just lost block {next}");
+                self.ledger = None;
                 break;
-            }
+            };
+            let Some(mut stored) = scrubber::read_or_replace(session, &pack)? else {
+                finder = session.archive.finder();
+                continue;
+            };
+            // Another archiver may have gone further meanwhile.
+            stored.retain(|it| (next..=self.height).contains(&it.header.height));
             self.execute(session, &Run::decode(stored))?;
+            next = pack.last.height.next();
         }
         self.take_imported().map_or(Ok(()), |job| job.write(session))
     }
@@ -180,10 +203,11 @@ impl Executor {
         session.raise(&alarm)
     }
 
-    /// The ledger's floor, unless the blocks so far have not all been executed, or no seal proves it yet.
-    pub(super) fn floor(&self) -> Option<Height> {
-        let ledger = self.ledger.as_ref().filter(|it| it.final_header().height == self.height);
-        ledger.filter(|_| self.is_proven()).map(|it| it.final_state().globals().floor)
+    /// There is none if the blocks so far have not all been executed, or no seal proves the ledger yet.
+    pub(super) fn executed(&self) -> Option<Executed> {
+        let ledger = self.ledger.as_ref().filter(|it| it.final_header().height == self.height)?;
+        let (floor, sealed) = (ledger.final_state().globals().floor, sealed_height(ledger));
+        self.is_proven().then_some(Executed { height: self.height, floor, sealed })
     }
 
     fn is_proven(&self) -> bool {
@@ -210,15 +234,51 @@ impl Executor {
         }
         let finality = finality_of(&pack[pack.len() - 1..])?;
         let age_us = finality.header.time.0.saturating_sub(self.span_began.0);
-        let is_due = u128::from(age_us) >= session.options().snapshot_interval.as_micros()
+        let follows_hole = session.hole() > Some(self.span_base);
+        let is_due = follows_hole
+            || u128::from(age_us) >= session.options().snapshot_interval.as_micros()
             || self.span_bytes
                 >= SPAN_BYTES.max(SPAN_SNAPSHOTS * session.progress().snapshot_bytes());
         let Some(ledger) = self.ledger.as_mut().filter(|_| is_due) else { return Ok(None) };
         (self.span_began, self.span_bytes) = (finality.header.time, 0);
+        self.span_base = finality.header.height;
         Ok(Some(SnapshotJob {
             checkpoint: ledger.checkpoint(),
             anchor: Anchor::Certified(finality),
+            follows_hole,
         }))
+    }
+}
+
+/// The archive's first height. While it holds nothing of this timeline, it begins where the cluster's history does.
+fn find_start(session: &Session<'_>) -> Result<Height> {
+    let archive = &session.archive;
+    let recorded = archive.repair_start()?;
+    // Only a recovery can take the floor back below the record.
+    let is_recovered = archive.timeline != Timeline::default();
+    if let Some(first) = recorded
+        && (!is_recovered || archive.lowest_held()?.is_some())
+    {
+        return Ok(first);
+    }
+    let first = session.source.first_height()?;
+    match recorded {
+        None => archive.begin_at(first)?,
+        Some(recorded) if first < recorded => archive.lower_start(first)?,
+        Some(recorded) => return Ok(recorded),
+    }
+    Ok(first)
+}
+
+/// The header of the archive's last block, which is fetched again if its pack is lost.
+fn header_at(session: &Session<'_>, height: Height) -> Result<Header> {
+    loop {
+        let pack = session.archive.finder().holding(height)?;
+        let pack = pack.with_context(|| format!("the archive has lost block {height}"))?;
+        if let Some(blocks) = scrubber::read_or_replace(session, &pack)? {
+            return Ok(blocks[height.above(pack.first) as usize].header);
+        }
+        session.pause(std::time::Duration::ZERO)?;
     }
 }
 
@@ -226,31 +286,30 @@ impl Executor {
 fn newest_state(archive: &Archive) -> Result<Option<(Ledger, u64)>> {
     for snapshot in archive.snapshots()?.iter().rev() {
         match archive.head(snapshot).and_then(|head| Ok((archive.load(&head)?, head.bytes))) {
-            Err(error) if error.is::<Lost>() => {
-                archive.raise(&Loss::Snapshot(snapshot.height).alarm())?;
-                archive.copies.set_aside(&snapshot.name)?;
-            }
+            Err(error) if error.is::<Lost>() => archive.give_up(snapshot)?,
             loaded => return loaded.map(Some),
         }
     }
     Ok(None)
 }
 
-/// The lowest state that execution may start from. There is none while a wrong result stands, and it lies
-/// at or above any that the operator has accepted.
-fn start_min(archive: &Archive) -> Result<Option<Height>> {
-    let last = |alarms: Vec<Alarm>| {
-        alarms.iter().filter(|it| it.kind == AlarmKind::WrongResult).map(|it| it.height).max()
-    };
-    if last(archive.alarms()?).is_some() {
+/// The lowest state that execution may start from. It lies at or above every wrong result and every lost block.
+/// There is none while that would pass over blocks, and the operator has not accepted it.
+fn start_min(session: &Session<'_>) -> Result<Option<Height>> {
+    let (archive, hole) = (&session.archive, session.hole());
+    let is_cut_off = hole > session.progress().report().snapshot_height;
+    let stops =
+        |it: &Alarm| it.kind == AlarmKind::WrongResult || it.kind == AlarmKind::Loss && is_cut_off;
+    if archive.alarms()?.iter().any(stops) {
         return Ok(None);
     }
-    Ok(last(archive.accepted()?).max(archive.first()?.map(Height::previous)))
+    let wrong = archive.accepted()?.into_iter().filter(|it| it.kind == AlarmKind::WrongResult);
+    Ok(wrong.map(|it| it.height).max().max(hole).max(archive.first()?.map(Height::previous)))
 }
 
 /// Whether a new session would get a ledger.
 pub(super) fn may_execute_again(session: &Session<'_>) -> Result<bool> {
-    let Some(height_min) = start_min(&session.archive)? else { return Ok(false) };
+    let Some(height_min) = start_min(session)? else { return Ok(false) };
     let newest = session.source.summary(session.progress().archived())?;
     Ok(newest.anchor.header().height >= height_min)
 }

@@ -8,16 +8,17 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_types::{Header, Height, Outcome, Refusal, Timestamp};
 
-use super::{Session, scrubber};
+use super::{Report, Session, scrubber};
 use crate::{
     RUNTIME,
-    storage::{Loss, Lost, Pack},
+    storage::{Lost, Pack, Snapshot},
 };
 
 /// The floor is reviewed once in this many flush intervals, since each rise adds a block.
 const REVIEW_INTERVALS: u32 = 6;
 /// The floor rises by at most this many packs at once, so that a backlog frees space as it is worked off.
 const STEP_PACKS_MAX: usize = 256;
+const LOST_START: &str = "the archive has lost the record of its start";
 
 /// How much history stays on the replicas. A block may go once it is past either bound. With neither,
 /// everything stays.
@@ -45,8 +46,9 @@ pub(super) struct Floor {
     counted_bytes: u64,
     counted_from: Height,
     counted_through: Height,
-    /// The snapshots whose copies this session has read.
+    /// The snapshots whose copies this session has read, and the copies' flaws by then.
     secured: BTreeSet<Height>,
+    flaws: u64,
 }
 
 impl Floor {
@@ -76,21 +78,37 @@ impl Floor {
 
     fn step(&mut self, session: &Session<'_>) -> Result<bool> {
         require_no_alarm(session)?;
+        let (archive, report) = (&session.archive, session.progress().report());
+        let base = archive.sealed_snapshot(report.sealed_height)?;
+        if let Some(lost) = session.hole() {
+            ensure!(
+                base.as_ref().is_some_and(|it| it.height >= lost),
+                "the archive cannot be restored until it has a sealed snapshot above lost block {lost}"
+            );
+        }
+        reach_down_to_floor(session, &report)?;
         let retention = retention(session)?;
         if retention == Retention::default() {
             return Ok(false);
         }
-        let (archive, report) = (&session.archive, session.progress().report());
         archive.copies.require_safe()?;
-        let executed = report.executed_height.filter(|_| report.snapshot_height.is_some());
-        let Some(executed) = executed else { return Ok(false) };
-        let first = archive.first()?.context("the archive has lost the record of its start")?;
-        let freed = report.floor.max(first).previous();
+        let Some((executed, base)) = report.executed_height.zip(base) else { return Ok(false) };
+        let first = archive.first()?.context(LOST_START)?;
+        if report.floor < first {
+            return Ok(false);
+        }
+        let freed = report.floor.previous();
         let packs = self.expired(session, retention, freed, (executed, report.archived_time_us))?;
         let Some(last) = packs.last() else { return Ok(false) };
 
         archive.records()?.iter().try_for_each(|name| archive.copies.secure(name))?;
-        self.secure_snapshots(session, freed, last.last.height)?;
+        let reach = archive.reach(base.height)?;
+        ensure!(
+            reach >= executed,
+            "the archive lacks block {}, which a restore needs",
+            reach.next()
+        );
+        self.secure_snapshots(session, &base, freed, last.last.height)?;
         let header = secure_packs(session, &packs)?;
         require_no_alarm(session)?;
         submit(session, &header)?;
@@ -144,10 +162,11 @@ impl Floor {
         Ok(self.counted_bytes)
     }
 
-    /// Secures the snapshots from which these blocks are audited, and the newest, which a restore needs.
+    /// Secures the snapshots from which these blocks are audited. A restore needs its `base` and the newest.
     fn secure_snapshots(
         &mut self,
         session: &Session<'_>,
+        base: &Snapshot,
         freed: Height,
         through: Height,
     ) -> Result<()> {
@@ -155,7 +174,11 @@ impl Floor {
         ensure!(!snapshots.is_empty(), "the archive has lost its snapshots");
         let below = snapshots.partition_point(|it| it.height <= freed).saturating_sub(1);
         let audited = snapshots[below..].iter().filter(|it| it.height <= through);
-        for snapshot in audited.chain(snapshots.last()) {
+        let flaws = archive.copies.flaws();
+        if std::mem::replace(&mut self.flaws, flaws) != flaws {
+            self.secured.clear();
+        }
+        for snapshot in audited.chain([base]).chain(snapshots.last()) {
             if !self.secured.contains(&snapshot.height) {
                 archive
                     .objects_of(snapshot)?
@@ -166,6 +189,23 @@ impl Floor {
         }
         Ok(())
     }
+}
+
+/// Stores any retained blocks below the archive's start. A recovery can take the floor back below that.
+fn reach_down_to_floor(session: &Session<'_>, report: &Report) -> Result<()> {
+    let (floor, first) = (report.floor, session.archive.first()?.context(LOST_START)?);
+    // An earlier state may be from before the floor rose to the archive's start.
+    if floor >= first || report.executed_height < Some(session.head.header.height) {
+        return Ok(());
+    }
+    scrubber::fetch_again(session, &(floor..=first.previous())).with_context(|| {
+        format!(
+            "the archive lacks blocks {floor} to {}. If no replica has them, give them up with \
+             `kestrel floor raise --to {first}`",
+            first.previous()
+        )
+    })?;
+    session.archive.lower_start(floor)
 }
 
 /// The archiver's own bounds, or else those in the settings of the replica that it reads from.
@@ -199,8 +239,7 @@ fn secure_packs(session: &Session<'_>, packs: &[Pack]) -> Result<Header> {
         session.pause(Duration::ZERO)?;
         let secured = session.archive.copies.secure(&pack.name);
         if secured.as_ref().is_err_and(|error| error.is::<Lost>()) {
-            let heights = pack.first..=pack.last.height;
-            scrubber::replace(session, &Loss::Blocks(heights, Some(pack.name.clone())))?;
+            scrubber::replace(session, pack.first..=pack.last.height, Some(&pack.name))?;
         }
         secured?;
         for header in session.archive.read_pack(pack)?.into_iter().map(|it| it.header) {

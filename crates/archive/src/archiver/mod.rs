@@ -28,7 +28,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kestrel_types::Finality;
+use kestrel_types::{Finality, Height};
 use parking_lot::Mutex;
 
 use self::{execute::Executor, floor::Floor, report::Progress, source::Source};
@@ -112,12 +112,14 @@ impl Archiver {
     }
 
     fn run_session(&self) -> Result<()> {
+        self.progress.note_incomplete(None);
         let source = Source::connect(&*self.connect)?;
         let mut archive = Archive::create(self.progress.copies.clone(), source.keys.cluster)?;
         self.progress.set_alarms(&archive.alarms()?);
         let head = source.head()?;
         enter_timeline(&mut archive, &source, &head)?;
-        let session = Session { archiver: self, archive, source, head, failure: Mutex::new(None) };
+        let (hole, failure) = Default::default();
+        let session = Session { archiver: self, archive, source, head, hole, failure };
         let archive = session.archive.clone();
         let ended = session.run();
         if let Some(alarm) = ended.as_ref().err().and_then(|it| it.downcast_ref::<Alarm>()) {
@@ -162,6 +164,8 @@ struct Session<'a> {
     source: Source<'a>,
     /// The cluster's newest header when the session began.
     head: Finality,
+    /// The highest block that it has found lost for good. Execution must start at or above that.
+    hole: Mutex<Option<Height>>,
     /// The first error of any stage, which ends the others.
     failure: Mutex<Option<anyhow::Error>>,
 }
@@ -194,6 +198,15 @@ impl Session<'_> {
 
     fn progress(&self) -> &Progress {
         &self.archiver.progress
+    }
+
+    fn hole(&self) -> Option<Height> {
+        *self.hole.lock()
+    }
+
+    fn note_hole(&self, last: Height) {
+        let mut hole = self.hole.lock();
+        *hole = hole.max(Some(last));
     }
 
     /// Runs one stage. If it fails or panics, the others end too.

@@ -15,7 +15,7 @@ use kestrel_types::{Header, Height, Verifier};
 
 use super::{
     RETRY_PAUSE, Session,
-    execute::{Executor, SnapshotJob, may_execute_again},
+    execute::{Executed, Executor, SnapshotJob, may_execute_again},
     source::Run,
 };
 use crate::{Unsuitable, storage::PACK_BLOCKS};
@@ -33,8 +33,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 struct Write<'scope> {
     thread: ScopedJoinHandle<'scope, Result<()>>,
     last: Header,
-    /// The ledger's floor after that block, if the archiver has executed it.
-    floor: Option<Height>,
+    executed: Option<Executed>,
     snapshot: Option<SnapshotJob>,
 }
 
@@ -70,7 +69,14 @@ fn fetch(
                 source.reconnect()?;
                 source.require_reached(tip, head)?;
             }
-            source.fetch(after)
+            let blocks = source.fetch(after)?;
+            // A cluster that was recovered or has forked, and is at just this height again, looks idle.
+            if let Some(tip) = tip.filter(|_| blocks.is_empty())
+                && !source.holds(&tip)?
+            {
+                source.require_reached(Some(tip), head)?;
+            }
+            anyhow::Ok(blocks)
         };
         let blocks = match attempt() {
             Err(error) if error.is::<Error>() && !session.options().once => {
@@ -152,7 +158,7 @@ fn execute<'scope>(
             let (pack, after) = (mem::take(&mut pack), session.progress().archived());
             let thread =
                 scope.spawn(move || session.persist(|| session.archive.write_pack(&pack, after)));
-            if next.send(Write { thread, last, floor: executor.floor(), snapshot }).is_err() {
+            if next.send(Write { thread, last, executed: executor.executed(), snapshot }).is_err() {
                 return Ok(());
             }
         }
@@ -174,10 +180,10 @@ fn confirm(
     writes: &Receiver<Write<'_>>,
     next: &Sender<SnapshotJob>,
 ) -> Result<()> {
-    for Write { thread, last, floor, snapshot } in writes {
+    for Write { thread, last, executed, snapshot } in writes {
         thread.join().map_err(|_| anyhow!("a write has panicked"))??;
         session.progress().note_archived(&last);
-        session.progress().note_executed(floor.map(|floor| (last.height, floor)));
+        session.progress().note_executed(executed);
         if snapshot.is_some_and(|job| next.send(job).is_err()) {
             break;
         }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::{encoding::text, metrics::gauge::ConstGauge, registry::Registry};
 use serde::{Deserialize, Serialize};
 
+use super::execute::Executed;
 use crate::{Alarm, RUNTIME, storage::Copies};
 
 /// Even an idle ledger makes a block each minute. `deploy/alerts.yml` has the same figure.
@@ -32,6 +33,8 @@ pub struct Report {
     pub executed_height: Option<Height>,
     /// The height of the archive's newest snapshot.
     pub snapshot_height: Option<Height>,
+    /// The height of the newest state that a seal in the executed blocks proves.
+    pub sealed_height: Option<Height>,
     /// The first block that the replicas must keep.
     pub floor: Height,
     /// Why retention cannot raise the floor, if it is set and cannot.
@@ -40,8 +43,10 @@ pub struct Report {
     pub alarms: Vec<String>,
     /// What is wrong with each location whose last write failed.
     pub failing_copies: Vec<String>,
-    /// Whether a location may still lack objects, because it was replaced or has failed.
+    /// Whether a location may lack objects, because it was replaced, has failed or has not been checked.
     pub is_incomplete: bool,
+    /// Why the copies could not be checked or completed.
+    pub scrub_error: Option<String>,
     /// How many copies of objects it has replaced.
     pub repaired: u64,
     /// The last failure, unless a pack has been stored since.
@@ -59,8 +64,11 @@ impl Report {
         let error = self.error.iter().map(|it| format!("The archiver is held up: {it}."));
         let copies = self.failing_copies.iter().map(|it| format!("A copy is failing: {it}."));
         let filling = self.is_incomplete.then(|| {
-            "A copy of the archive is incomplete. Replace no other until it has been filled.".into()
+            "A copy of the archive is incomplete, or has not been checked yet. Replace no other until \
+             it has been filled."
+                .into()
         });
+        let scrub = self.scrub_error.iter().map(|it| format!("The scrub is held up: {it}."));
         let floor = self.floor_obstacle.iter().map(|it| format!("The floor cannot rise: {it}."));
         let state = self.snapshot_height.is_none().then(|| {
             "The archive has no snapshot yet, so it cannot be audited or restored.".into()
@@ -71,6 +79,7 @@ impl Report {
             .chain(error)
             .chain(copies)
             .chain(filling)
+            .chain(scrub)
             .chain(floor)
             .collect()
     }
@@ -115,8 +124,8 @@ pub(super) struct Progress {
     snapshot_bytes: Mutex<u64>,
     /// When a pack was last stored, or else when the archiver started.
     stored_at: Mutex<Instant>,
-    /// [`Copies::flaws`], when every location was last known to hold every object.
-    flaws_fixed: Mutex<u64>,
+    /// [`Copies::flaws`], when a scrub showed every location to hold every object, unless one has failed since.
+    flaws_fixed: Mutex<Option<u64>>,
 }
 
 impl Progress {
@@ -139,11 +148,23 @@ impl Progress {
     }
 
     pub(super) fn is_incomplete(&self) -> bool {
-        self.copies.flaws() > *self.flaws_fixed.lock()
+        Some(self.copies.flaws()) != *self.flaws_fixed.lock()
+            || !self.copies.unrepaired().is_empty()
     }
 
     pub(super) fn note_complete(&self, flaws: u64) {
-        *self.flaws_fixed.lock() = flaws;
+        *self.flaws_fixed.lock() = Some(flaws);
+        self.report.lock().scrub_error = None;
+    }
+
+    /// Counts the copies as incomplete until the next scrub that finds them whole.
+    pub(super) fn note_incomplete(&self, error: Option<&anyhow::Error>) {
+        let error = error.map(|it| format!("{it:#}"));
+        let before = std::mem::replace(&mut self.report.lock().scrub_error, error.clone());
+        if let Some(new) = error.as_ref().filter(|_| error != before) {
+            tracing::warn!("the scrub is held up: {new}");
+        }
+        *self.flaws_fixed.lock() = None;
     }
 
     pub(super) fn archived(&self) -> Height {
@@ -159,6 +180,7 @@ impl Progress {
         let (mut report, tip) = (self.report.lock(), tip.unwrap_or_default());
         (report.archived_height, report.archived_time_us) = (tip.height, tip.time);
         (report.executed_height, report.snapshot_height, report.floor) = (None, None, Height(1));
+        report.sealed_height = None;
     }
 
     pub(super) fn note_archived(&self, last: &Header) {
@@ -168,11 +190,11 @@ impl Progress {
             (last.height, last.time, None);
     }
 
-    /// Notes the last height that was executed, with the ledger's floor there.
-    pub(super) fn note_executed(&self, executed: Option<(Height, Height)>) {
+    pub(super) fn note_executed(&self, executed: Option<Executed>) {
         let mut report = self.report.lock();
-        report.executed_height = executed.map(|(height, _)| height);
-        report.floor = executed.map_or(report.floor, |(_, floor)| floor.max(report.floor));
+        report.executed_height = executed.map(|it| it.height);
+        report.sealed_height = executed.and_then(|it| it.sealed);
+        report.floor = executed.map_or(report.floor, |it| it.floor.max(report.floor));
     }
 
     pub(super) fn note_snapshot(&self, height: Height, bytes: u64) {

@@ -7,13 +7,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use kestrel_store::history::StoredBlock;
 use kestrel_types::Height;
 
-use super::Session;
+use super::{Session, source::fork};
 use crate::{
     Unsuitable,
-    storage::{Depth, Loss, Lost},
+    storage::{Depth, Loss, Lost, Pack, finality_of},
 };
 
 /// The rests between two passes, in flush intervals. By default they are ten minutes and a day.
@@ -25,12 +26,18 @@ pub(super) fn run(session: &Session<'_>) -> Result<()> {
     thread::scope(|scope| {
         // A location that was replaced must not wait for the slow pass.
         scope.spawn(|| session.stage(|| keep_complete(session)));
-        // Reading everything may take weeks. If each start began at the bottom, the top might never be read.
-        let from = RandomState::new().hash_one(()) % session.progress().archived().next().0;
-        pass(session, Height(from), Depth::Contents);
+        scope.spawn(|| session.stage(|| watch(session)));
         loop {
-            pass(session, Height(0), Depth::Contents);
-            session.pause(interval * CONTENTS_REST)?;
+            // Reading everything may take weeks. If each start began at the bottom, the top might never be read.
+            let from = RandomState::new().hash_one(()) % session.progress().archived().next().0;
+            let mut scrubbed = pass(session, Height(from), Depth::Contents);
+            while scrubbed.is_ok() {
+                scrubbed = pass(session, Height(0), Depth::Contents)
+                    .and_then(|()| session.pause(interval * CONTENTS_REST));
+            }
+            session.pause(Duration::ZERO)?;
+            session.progress().note_incomplete(scrubbed.as_ref().err());
+            session.pause(interval * NAMES_REST)?;
         }
     })
 }
@@ -44,8 +51,6 @@ fn keep_complete(session: &Session<'_>) -> Result<()> {
         let due = Instant::now() + (interval * NAMES_REST).max(10 * begun.elapsed());
         while Instant::now() < due {
             session.pause(interval)?;
-            // This finds a device that was replaced. One that is dead is reported by the next write.
-            _ = archive.repair_records();
             if session.progress().is_incomplete() && archive.copies.failures().is_empty() {
                 break;
             }
@@ -53,40 +58,91 @@ fn keep_complete(session: &Session<'_>) -> Result<()> {
     }
 }
 
-/// Gives each location the objects that it lacks. Only a pass that finds nothing to do shows that none is left.
-pub(super) fn complete(session: &Session<'_>) {
-    for _ in 0..2 {
-        let flaws = session.archive.copies.flaws();
-        if pass(session, Height(0), Depth::Names) && session.archive.copies.flaws() == flaws {
-            return session.progress().note_complete(flaws);
+/// Notices a device that was replaced, which lacks the records, or that was away, which lacks recent objects.
+fn watch(session: &Session<'_>) -> Result<()> {
+    let archive = &session.archive;
+    loop {
+        session.pause(session.options().flush_interval)?;
+        if let Err(error) = archive.repair_records().and_then(|()| archive.copies.repair_recent()) {
+            session.progress().note_incomplete(Some(&error));
         }
     }
 }
 
-/// Says whether it got to the end. Packs that are still being written are left alone.
-fn pass(session: &Session<'_>, from: Height, depth: Depth) -> bool {
-    let rate = session.options().scrub_bytes_per_second as f64;
+/// Gives each location the objects that it lacks. Only a pass that finds nothing to do shows that none is left.
+pub(super) fn complete(session: &Session<'_>) {
+    let (copies, progress) = (&session.archive.copies, session.progress());
+    for _ in 0..2 {
+        let flaws = copies.flaws();
+        let scrubbed = pass(session, Height(0), Depth::Names).and_then(|()| {
+            let Some((name, why)) = copies.unrepaired().pop_first() else { return Ok(()) };
+            bail!("a copy lacks {name}: {why}")
+        });
+        if scrubbed.is_ok() && copies.flaws() == flaws {
+            return progress.note_complete(flaws);
+        }
+        if session.pause(Duration::ZERO).is_ok() {
+            progress.note_incomplete(scrubbed.as_ref().err());
+        }
+    }
+}
+
+fn pass(session: &Session<'_>, from: Height, depth: Depth) -> Result<()> {
+    let (archive, rate) = (&session.archive, session.options().scrub_bytes_per_second as f64);
     let pace = |bytes| session.pause(Duration::from_secs_f64(bytes as f64 / rate));
-    let heights = from..=session.progress().archived();
-    let scrubbed =
-        session.archive.scrub_range(heights, depth, &pace, &mut |loss| replace(session, &loss));
-    if let (Err(error), Ok(())) = (&scrubbed, session.pause(Duration::ZERO)) {
-        tracing::warn!("the scrub was cut short: {error:#}");
-    }
-    scrubbed.is_ok()
+    let mut on_loss = |heights, pack: Option<&str>| replace(session, heights, pack);
+    archive.scrub_from(from, Some(session.progress().archived()), depth, &pace, &mut on_loss)?;
+    session.progress().set_alarms(&archive.alarms()?);
+    Ok(())
 }
 
-/// Replaces what is lost from the cluster, or else raises an alarm.
-pub(super) fn replace(session: &Session<'_>, loss: &Loss) -> Result<()> {
-    let Loss::Blocks(heights, pack) = loss else { return session.raise(&loss.alarm()) };
-    match fetch_again(session, heights) {
-        Err(error) if error.is::<Unsuitable>() => session.raise(&loss.alarm()),
-        fetched => fetched.and_then(|()| pack.iter().try_for_each(|it| retire(session, it))),
+/// The blocks of a pack. If it is lost there are none, and it has been [replaced](replace).
+pub(super) fn read_or_replace(
+    session: &Session<'_>,
+    pack: &Pack,
+) -> Result<Option<Vec<StoredBlock>>> {
+    match session.archive.read_pack(pack) {
+        Err(error) if error.is::<Lost>() => {
+            replace(session, pack.first..=pack.last.height, Some(&pack.name)).map(|()| None)
+        }
+        read => read.map(Some),
     }
 }
 
-/// Stores these blocks again, if the replicas still keep them.
-fn fetch_again(session: &Session<'_>, heights: &RangeInclusive<Height>) -> Result<()> {
+/// Replaces lost blocks from the cluster, or else raises an alarm. `pack` should have held them.
+pub(super) fn replace(
+    session: &Session<'_>,
+    heights: RangeInclusive<Height>,
+    pack: Option<&str>,
+) -> Result<()> {
+    match fetch_again(session, &heights) {
+        Err(error) if error.is::<Unsuitable>() => {
+            let (first, mut last) = heights.into_inner();
+            let floor = session.source.floor()?;
+            if first < floor && floor <= last {
+                fetch_again(session, &(floor..=last))?;
+                last = floor.previous();
+            }
+            session.note_hole(last);
+            session.raise(&Loss::Blocks(first..=last).alarm())?;
+        }
+        fetched => fetched?,
+    }
+    pack.map_or(Ok(()), |it| retire(session, it))
+}
+
+/// Stores these blocks, which lie below the archive's end, if the replicas still keep them.
+pub(super) fn fetch_again(session: &Session<'_>, heights: &RangeInclusive<Height>) -> Result<()> {
+    // Blocks from the other side of a fork would only hide the hole.
+    if let Ok(above) = session.archive.blocks_at(heights.end().next()) {
+        let theirs = session.source.fetch(*heights.end())?;
+        ensure!(!theirs.is_empty(), "the replica is behind");
+        let theirs = session.source.check(theirs)?.stored;
+        if theirs[0].header != above[0].header {
+            session.source.require_reached(None, &session.head.header)?;
+            return Err(fork(&above[0].header, finality_of(&theirs)?).into());
+        }
+    }
     let mut after = heights.start().previous();
     while after < *heights.end() {
         let blocks = session.source.fetch(after)?;

@@ -97,8 +97,17 @@ impl<'a> Source<'a> {
         let page = RUNTIME.block_on(self.client().export_history_after(Height(0)))?;
         let first = page.first().context("the cluster holds no block yet")?;
         // A replica may still hold blocks below the floor, but may delete them at any moment.
-        let floor = RUNTIME.block_on(self.client().retention())?.floor;
-        Ok(decode::<StoredBlock>(first)?.header.height.max(floor))
+        Ok(decode::<StoredBlock>(first)?.header.height.max(self.floor()?))
+    }
+
+    /// The floor, as far as the replica that answers knows.
+    pub(super) fn floor(&self) -> Result<Height> {
+        Ok(RUNTIME.block_on(self.client().retention())?.floor)
+    }
+
+    /// Whether the cluster has this very header. Unlike [`Self::head`], asking adds no block.
+    pub(super) fn holds(&self, header: &Header) -> Result<bool> {
+        Ok(RUNTIME.block_on(self.client().header(Some(header.height)))?.0 == *header)
     }
 
     /// The summary of the newest snapshot that is not above `height`, or else that of the genesis.

@@ -39,12 +39,13 @@ impl Reader {
              profile from before the recovery"
         );
         // A period in which nothing moved has only the state to tell the balance.
-        let start = self
-            .sealed_snapshots()
-            .unwrap_or(&self.snapshots)
-            .iter()
-            .rfind(|it| it.height <= to_height);
-        let start = start.unwrap_or(&self.snapshots[0]).height;
+        let sealed = self.sealed_snapshots().unwrap_or(&self.snapshots);
+        let below = sealed.partition_point(|it| it.height <= to_height).saturating_sub(1);
+        let start = match sealed.get(below + 1) {
+            // Execution cannot cross lost blocks, although the period may lie above them.
+            Some(above) if self.archive.reach(sealed[below].height)? < to_height => above.height,
+            _ => sealed[below].height,
+        };
         let last = to_height.max(start).max(self.first);
         let (mut opening, mut entries) = (None, Vec::new());
         let span = self.span(vec![start], from_height.min(start.next())..=last)?;

@@ -25,6 +25,9 @@ const MAGIC: [u8; 8] = *b"KSTL-ARC";
 const VERSION: u32 = 1;
 /// A location that hangs counts as failing after this long, so that the others go on.
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// So many of the newest objects are looked for again and again, and at most so many wait for a first look.
+const RECENT_KEPT: usize = 8;
+const RECENT_MAX: usize = 256;
 
 /// No location holds a sound copy of an object, although all of them answered.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +46,10 @@ pub(crate) struct Copies {
     locations: Vec<Location>,
     /// The locations whose last write failed, and why.
     failing: Mutex<BTreeMap<String, String>>,
+    /// The objects that some location lacked after their last repair, and why.
+    unrepaired: Mutex<BTreeMap<String, String>>,
+    /// The objects that were last put, oldest first.
+    recent: Mutex<Vec<String>>,
     repaired: AtomicU64,
     failed_writes: AtomicU64,
 }
@@ -81,8 +88,8 @@ async fn read(location: &Location, name: &str) -> Result<Option<Bytes>> {
 impl Copies {
     pub(crate) fn new(locations: Vec<Location>) -> Result<Self> {
         ensure!(!locations.is_empty(), "no archive was named");
-        let (failing, repaired, failed_writes) = Default::default();
-        Ok(Self { locations, failing, repaired, failed_writes })
+        let (failing, unrepaired, recent, repaired, failed_writes) = Default::default();
+        Ok(Self { locations, failing, unrepaired, recent, repaired, failed_writes })
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -92,6 +99,17 @@ impl Copies {
     /// What is wrong with each location whose last write failed.
     pub(crate) fn failures(&self) -> Vec<String> {
         self.failing.lock().values().cloned().collect()
+    }
+
+    /// The objects whose last repair left some location without a sound copy, each with the reason.
+    pub(crate) fn unrepaired(&self) -> BTreeMap<String, String> {
+        self.unrepaired.lock().clone()
+    }
+
+    /// Stops expecting an object that is no part of the archive.
+    pub(super) fn forget(&self, name: &str) {
+        self.unrepaired.lock().remove(name);
+        self.recent.lock().retain(|it| it != name);
     }
 
     /// How many copies of objects have been written again.
@@ -134,7 +152,28 @@ impl Copies {
         let name = format!("{stem}.{}", hash(&bytes));
         let writes = self.locations.iter().map(|it| self.write(it, &name, &bytes));
         let results = RUNTIME.block_on(join_all(writes));
-        results.into_iter().reduce(Result::or).expect("there is a location").map(|()| name)
+        results.into_iter().reduce(Result::or).expect("there is a location")?;
+        let mut recent = self.recent.lock();
+        if recent.len() < RECENT_MAX && !recent.contains(&name) {
+            recent.push(name.clone());
+        }
+        Ok(name)
+    }
+
+    /// Repairs any of the newest objects that a location lacks. That shows a device which was away for a while.
+    pub(crate) fn repair_recent(&self) -> Result<()> {
+        let names = self.recent.lock().clone();
+        let directories = names.iter().filter_map(|it| Some(it.rsplit_once('/')?.0));
+        let mut listed = BTreeMap::new();
+        for directory in BTreeSet::from_iter(directories) {
+            listed.extend(self.list(directory, false)?.objects);
+        }
+        // One flaw is enough to have all the listings compared.
+        let is_lacking = |it: &&String| listed.get(*it).is_none_or(|it| it.len() < self.count());
+        names.iter().find(is_lacking).map(|it| self.repair(it)).transpose()?;
+        let older = &names[..names.len().saturating_sub(RECENT_KEPT)];
+        self.recent.lock().retain(|it| !older.contains(it));
+        Ok(())
     }
 
     /// Reads the first sound copy of an object.
@@ -172,23 +211,29 @@ impl Copies {
     }
 
     /// Reads every copy of an object, and replaces those that are damaged or missing. Returns the
-    /// locations that hold it now.
+    /// locations that hold it now. Unless those are all, the object counts as [unrepaired](Self::unrepaired).
     pub(crate) fn repair(&self, name: &str) -> Result<Vec<&Location>> {
+        let note = |error: &anyhow::Error| {
+            self.unrepaired.lock().insert(name.into(), format!("{error:#}"));
+        };
         let copies = RUNTIME.block_on(join_all(self.locations.iter().map(|it| read(it, name))));
         let Some(sound) = copies.iter().flatten().flatten().next().cloned() else {
             let failure = copies.into_iter().find_map(Result::err);
-            return Err(failure.unwrap_or_else(|| Lost(name.into()).into()));
+            return Err(failure.unwrap_or_else(|| Lost(name.into()).into())).inspect_err(note);
         };
         let mut holders = Vec::new();
         for (location, copy) in self.locations.iter().zip(copies) {
             if !matches!(copy, Ok(Some(_))) {
-                if RUNTIME.block_on(self.write(location, name, &sound)).is_err() {
+                if RUNTIME.block_on(self.write(location, name, &sound)).inspect_err(note).is_err() {
                     continue;
                 }
                 tracing::warn!(%location, name, "replaced a damaged or missing copy");
                 self.repaired.fetch_add(1, Ordering::Relaxed);
             }
             holders.push(location);
+        }
+        if holders.len() == self.count() {
+            self.unrepaired.lock().remove(name);
         }
         Ok(holders)
     }
@@ -208,7 +253,9 @@ impl Copies {
                     result => result,
                 }
             }))
-        })
+        })?;
+        self.forget(name);
+        Ok(())
     }
 }
 

@@ -3,6 +3,7 @@
 //! ```text
 //! cluster/ID.HASH                                  whose archive it is
 //! start/HEIGHT.HASH                                its first block
+//! start/HEIGHT-TERM.HASH                           a lower first block, from that timeline on
 //! timelines/N.HASH                                 the timeline that its Nth recovery began
 //! handovers/EPOCH.HASH                             the proof of the voters that followed that epoch
 //! blocks/A/B/FIRST-LAST-TERM-TIME-AFTER.HASH       a pack: consecutive blocks that end at a certificate
@@ -23,8 +24,9 @@ mod location;
 mod packs;
 mod scrub;
 mod snapshots;
+mod start;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_types::{ClusterId, ClusterKeys, Handover, Timeline};
@@ -43,7 +45,6 @@ pub(crate) use self::{
 
 const CLUSTER: &str = "cluster";
 const HANDOVERS: &str = "handovers";
-const START: &str = "start";
 const TIMELINES: &str = "timelines";
 
 /// The archive and the cluster do not belong together, so trying again would not help.
@@ -105,6 +106,16 @@ impl Archive {
         [Ok(Timeline::default())].into_iter().chain(names.map(|it| self.copies.get(&it))).collect()
     }
 
+    /// The same timelines, each by the number of recoveries before it. The archiver may have missed some.
+    pub fn timelines_by_recoveries(&self) -> Result<BTreeMap<usize, Timeline>> {
+        let mut numbered = BTreeMap::new();
+        for timeline in self.timelines()? {
+            let next = numbered.last_key_value().map_or(0, |(last, _)| last + 1);
+            numbered.insert(timeline.branch_points.len().max(next), timeline);
+        }
+        Ok(numbered)
+    }
+
     /// The same archive, as an earlier timeline left it. That includes what a recovery gave up.
     #[must_use]
     pub fn in_timeline(self, timeline: Timeline) -> Self {
@@ -145,7 +156,9 @@ impl Archive {
     /// The names of the small objects that say how to read the others.
     pub(crate) fn records(&self) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        for directory in [CLUSTER, START, HANDOVERS, TIMELINES, alarms::ALARMS, alarms::RESOLVED] {
+        for directory in
+            [CLUSTER, start::START, HANDOVERS, TIMELINES, alarms::ALARMS, alarms::RESOLVED]
+        {
             names.extend(self.list(directory)?.objects.into_keys());
         }
         Ok(names)

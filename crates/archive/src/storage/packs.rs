@@ -1,6 +1,6 @@
 //! The archive's blocks. They lie in directories by height, so no reader has to list them all.
 
-use std::{collections::BTreeMap, iter};
+use std::{collections::BTreeMap, iter, ops::RangeInclusive};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_store::history::StoredBlock;
@@ -134,28 +134,46 @@ impl Archive {
         self.packs_from(height.next()).try_fold(height, |_, pack| Ok(pack?.last.height))
     }
 
-    /// The height of the archive's first block.
-    pub(crate) fn first(&self) -> Result<Option<Height>> {
-        let starts = self.list(super::START)?.objects.into_keys();
-        Ok(starts.filter_map(|name| numbers(&name)).map(|[height]| Height(height)).min())
+    /// The runs of blocks above `height` that the archive once held and now lacks, and its last height. It is
+    /// known to have been whole through `held`.
+    pub(crate) fn holes_above(
+        &self,
+        mut height: Height,
+        held: Height,
+    ) -> Result<(Vec<RangeInclusive<Height>>, Height)> {
+        let mut holes = Vec::new();
+        loop {
+            height = self.reach(height)?;
+            let end = self.end_of_loss(height.next())?.map(Height::previous);
+            let Some(end) = end.or((height < held).then_some(held)) else {
+                return Ok((holes, height));
+            };
+            // The pack may have been written since its directory was listed.
+            if self.finder().holding(height.next())?.is_none() {
+                holes.push(height.next()..=end);
+                height = end;
+            }
+        }
     }
 
-    /// Records where the archive begins, so that the loss of its first packs cannot go unnoticed.
-    pub(crate) fn begin_at(&self, height: Height) -> Result<()> {
-        self.copies.put(&format!("{}/{height:013}", super::START), &height).map(drop)
+    /// The directories of packs from that of this height on, in order.
+    pub(super) fn directories_from(&self, height: Height) -> Result<Vec<String>> {
+        let (own, mut directories) = (directory(height.0 / DIRECTORY_BLOCKS), Vec::new());
+        let parents = self.list(BLOCKS)?.directories.into_iter();
+        for parent in parents.filter(|it| *it > own || own.starts_with(it)) {
+            directories.extend(self.list(&parent)?.directories.into_iter().filter(|it| *it >= own));
+        }
+        Ok(directories)
     }
 
     /// If the archive once held the block at `missing`, the next height that it still holds.
     pub(crate) fn end_of_loss(&self, missing: Height) -> Result<Option<Height>> {
-        let (own, mut next) = (directory(missing.0 / DIRECTORY_BLOCKS), None);
-        let parents = self.list(BLOCKS)?.directories.into_iter();
-        for parent in parents.filter(|it| *it > own || own.starts_with(it)) {
-            for directory in self.list(&parent)?.directories.into_iter().filter(|it| *it >= own) {
-                for pack in self.packs_in(&directory)?.into_iter().filter(|it| it.first > missing) {
-                    next = next.or(Some(pack.first));
-                    if pack.after >= missing {
-                        return Ok(next);
-                    }
+        let mut next = None;
+        for directory in self.directories_from(missing)? {
+            for pack in self.packs_in(&directory)?.into_iter().filter(|it| it.first > missing) {
+                next = next.or(Some(pack.first));
+                if pack.after >= missing {
+                    return Ok(next);
                 }
             }
         }
@@ -163,8 +181,14 @@ impl Archive {
     }
 
     /// The packs of a directory that this timeline has kept, by their first heights.
-    fn packs_in(&self, directory: &str) -> Result<Vec<Pack>> {
-        let packs = self.list(directory)?.objects.into_iter().filter_map(Pack::parse);
-        Ok(packs.filter(|pack| self.timeline.admits(pack.last)).collect())
+    pub(super) fn packs_in(&self, directory: &str) -> Result<Vec<Pack>> {
+        let mut packs = self.all_packs_in(directory)?;
+        packs.retain(|pack| self.timeline.admits(pack.last));
+        Ok(packs)
+    }
+
+    /// The packs of a directory, whatever their timelines.
+    pub(super) fn all_packs_in(&self, directory: &str) -> Result<Vec<Pack>> {
+        Ok(self.list(directory)?.objects.into_iter().filter_map(Pack::parse).collect())
     }
 }

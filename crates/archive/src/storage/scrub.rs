@@ -1,13 +1,16 @@
 //! Finding copies that have decayed or gone, and replacing them from the others.
+//!
+//! A scrub visits the objects of every timeline, since what a recovery gave up is recorded nowhere else.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kestrel_types::Height;
 
-use super::{Alarm, AlarmKind, Archive, Lost};
+use super::{Alarm, AlarmKind, Archive, Lost, Snapshot};
 
-const END: Height = Height(u64::MAX);
+/// A scrub ends once it has failed to repair this many objects.
+const FAILURES_MAX: usize = 100;
 
 /// How closely a scrub looks at packs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,16 +23,24 @@ pub(crate) enum Depth {
 
 /// Something of which no location has a sound copy.
 pub(crate) enum Loss {
-    /// These blocks, and the pack that should hold them if its name is left.
-    Blocks(RangeInclusive<Height>, Option<String>),
+    Blocks(RangeInclusive<Height>),
+    /// Blocks of a timeline that a recovery has ended.
+    GivenUp(RangeInclusive<Height>),
     Snapshot(Height),
+    /// The record of the archive's start. The lowest block that is left has this height.
+    Start(Height),
 }
 
 impl Loss {
     pub(crate) fn alarm(&self) -> Alarm {
+        let blocks = |it: &RangeInclusive<Height>| format!("blocks {} to {}", it.start(), it.end());
         let (height, what) = match self {
-            Self::Blocks(it, _) => (*it.start(), format!("blocks {} to {}", it.start(), it.end())),
+            Self::Blocks(it) => (*it.start(), blocks(it)),
+            Self::GivenUp(it) => (*it.start(), blocks(it) + " of an earlier timeline"),
             Self::Snapshot(height) => (*height, format!("the snapshot at height {height}")),
+            Self::Start(height) => {
+                (*height, format!("the record of its start, and any blocks below {height}"))
+            }
         };
         Alarm::new(AlarmKind::Loss, height, format!("every copy of the archive has lost {what}"))
     }
@@ -44,22 +55,26 @@ pub struct Scrubbed {
     pub problems: Vec<String>,
 }
 
-fn is_lost<T>(result: Result<T>) -> Result<bool> {
-    match result {
-        Err(error) if error.is::<Lost>() => Ok(true),
-        result => result.map(|_| false),
-    }
-}
+/// Is told of lost blocks of the archive's timeline, and of the pack that should hold them if its name is left.
+type OnLoss<'a> = &'a mut dyn FnMut(RangeInclusive<Height>, Option<&str>) -> Result<()>;
 
 impl Archive {
     /// Reads every copy of every object at full speed, and replaces those that are damaged or missing.
     pub fn scrub(&self) -> Result<Scrubbed> {
         let mut problems = Vec::new();
-        self.scrub_range(Height(0)..=END, Depth::Contents, &|_| Ok(()), &mut |loss| {
-            problems.push(loss.alarm().summary);
+        let mut on_loss = |heights, _: Option<&str>| {
+            problems.push(Loss::Blocks(heights).alarm().summary);
             Ok(())
-        })?;
-        problems.extend(self.copies.failures());
+        };
+        let ended = self.scrub_from(Height(0), None, Depth::Contents, &|_| Ok(()), &mut on_loss);
+        problems.extend(ended.err().map(|it| format!("the scrub was cut short: {it:#}")));
+        let unrepaired = self.copies.unrepaired().into_iter();
+        problems.extend(unrepaired.map(|(name, why)| format!("a copy lacks {name}: {why}")));
+        for alarm in self.alarms()? {
+            if alarm.kind == AlarmKind::Loss && !problems.contains(&alarm.summary) {
+                problems.push(alarm.summary);
+            }
+        }
         Ok(Scrubbed { repaired: self.copies.repaired(), problems })
     }
 
@@ -68,91 +83,111 @@ impl Archive {
         self.records()?.iter().try_for_each(|name| self.copies.repair(name).map(drop))
     }
 
-    /// Scrubs these heights. `pace` is told how many bytes of each location were just read.
-    pub(crate) fn scrub_range(
+    /// Scrubs from this height on. An archiver says how far it has `archived`, and the packs that it is still
+    /// writing are left alone. `pace` is told how many bytes of each location were just read.
+    ///
+    /// Success means that every object was visited. Those that could not be repaired are `Copies::unrepaired`.
+    pub(crate) fn scrub_from(
         &self,
-        heights: RangeInclusive<Height>,
+        from: Height,
+        archived: Option<Height>,
         depth: Depth,
         pace: &dyn Fn(u64) -> Result<()>,
-        on_loss: &mut dyn FnMut(Loss) -> Result<()>,
+        on_loss: OnLoss<'_>,
     ) -> Result<()> {
         // A location that does not answer may hold what seems lost.
-        let own = Self { may_skip: false, ..self.clone() };
-        own.repair_records()?;
-        let Some(first) = own.first()? else { return Ok(()) };
-        own.scrub_packs(first.max(*heights.start())..=*heights.end(), depth, pace, on_loss)?;
-        own.scrub_snapshots(heights, depth, pace, on_loss)?;
-        // What a recovery gave up is evidence. It is repaired, but the ledger does not depend on it.
-        for timeline in own.timelines()?.into_iter().filter(|it| *it != self.timeline) {
-            let points = self.timeline.branch_points.iter().filter(|it| timeline.admits(**it));
-            let from = points.map(|it| it.height).fold(first, Ord::max);
-            own.clone()
-                .in_timeline(timeline)
-                .scrub_packs(from..=END, depth, pace, &mut |_| Ok(()))?;
+        let archive = &Self { may_skip: false, ..self.clone() };
+        let suspects = self.copies.unrepaired().into_keys().collect();
+        let mut pass = Pass { archive, depth, pace, suspects, failures: 0 };
+        archive.repair_records()?;
+        let first = archive.repair_start()?;
+        let held = archive.snapshots()?.last().map(|it| it.height).max(archived);
+        pass.scrub_packs(from, archived, on_loss)?;
+        if let Some(first) = first {
+            let below = first.max(from).previous();
+            let (holes, _) = archive.holes_above(below, held.unwrap_or_default())?;
+            holes.into_iter().try_for_each(|hole| on_loss(hole, None))?;
+        }
+        for snapshot in archive.all_snapshots()?.iter().filter(|it| it.height >= from) {
+            if pass.is_snapshot_lost(snapshot)? {
+                archive.give_up(snapshot)?;
+            }
+        }
+        if from == Height(0) && depth == Depth::Names {
+            let records = archive.records()?;
+            let gone = pass.suspects.iter().filter(|it| !records.contains(it));
+            gone.for_each(|name| self.copies.forget(name));
         }
         Ok(())
     }
+}
 
-    fn needs_reading(&self, depth: Depth, sizes: &[u64]) -> bool {
-        depth == Depth::Contents
-            || sizes.len() < self.copies.count()
-            || sizes.iter().any(|size| *size != sizes[0])
+/// One visit to the objects.
+struct Pass<'a> {
+    archive: &'a Archive,
+    depth: Depth,
+    pace: &'a dyn Fn(u64) -> Result<()>,
+    /// The objects that were unrepaired when it began, and that it has not come to.
+    suspects: BTreeSet<String>,
+    failures: usize,
+}
+
+impl Pass<'_> {
+    /// Repairs an object that the locations list with these sizes, and says whether all of them have lost it.
+    fn is_lost(&mut self, name: &str, sizes: &[u64]) -> Result<bool> {
+        let (copies, is_slow) = (&self.archive.copies, self.depth == Depth::Contents);
+        (self.pace)(sizes.iter().copied().max().filter(|_| is_slow).unwrap_or_default())?;
+        let looks_whole = sizes.len() == copies.count() && sizes.iter().all(|it| *it == sizes[0]);
+        if !self.suspects.remove(name) && looks_whole && !is_slow {
+            return Ok(false);
+        }
+        match copies.repair(name) {
+            Ok(holders) if holders.len() == copies.count() => {}
+            Err(error) if error.is::<Lost>() => return Ok(true),
+            _ => self.failures += 1,
+        }
+        ensure!(self.failures < FAILURES_MAX, "{FAILURES_MAX} objects could not be repaired");
+        Ok(false)
     }
 
     fn scrub_packs(
-        &self,
-        heights: RangeInclusive<Height>,
-        depth: Depth,
-        pace: &dyn Fn(u64) -> Result<()>,
-        on_loss: &mut dyn FnMut(Loss) -> Result<()>,
+        &mut self,
+        from: Height,
+        archived: Option<Height>,
+        on_loss: OnLoss<'_>,
     ) -> Result<()> {
-        let (mut finder, (mut next, last)) = (self.finder(), heights.into_inner());
-        while next <= last {
-            let Some(pack) = finder.holding(next)? else {
-                let Some(end) = self.end_of_loss(next)? else { return Ok(()) };
-                // The pack may have been written since its directory was listed.
-                finder = self.finder();
-                if finder.holding(next)?.is_none() {
-                    on_loss(Loss::Blocks(next..=end.previous(), None))?;
-                    next = end;
+        for directory in self.archive.directories_from(from)? {
+            for pack in self.archive.all_packs_in(&directory)? {
+                let is_kept = self.archive.timeline.admits(pack.last);
+                let is_being_written = is_kept && archived.is_some_and(|it| pack.first > it);
+                if pack.last.height < from
+                    || is_being_written
+                    || !self.is_lost(&pack.name, &pack.sizes)?
+                {
+                    continue;
                 }
-                continue;
-            };
-            if self.needs_reading(depth, &pack.sizes) && is_lost(self.copies.repair(&pack.name))? {
-                on_loss(Loss::Blocks(next..=pack.last.height, Some(pack.name.clone())))?;
+                let heights = pack.first..=pack.last.height;
+                if is_kept {
+                    on_loss(heights, Some(&pack.name))?;
+                } else {
+                    self.archive.raise(&Loss::GivenUp(heights).alarm())?;
+                    self.archive.copies.set_aside(&pack.name)?;
+                }
             }
-            pace(if depth == Depth::Contents { pack.bytes() } else { 0 })?;
-            next = pack.last.height.next();
         }
         Ok(())
     }
 
-    fn scrub_snapshots(
-        &self,
-        heights: RangeInclusive<Height>,
-        depth: Depth,
-        pace: &dyn Fn(u64) -> Result<()>,
-        on_loss: &mut dyn FnMut(Loss) -> Result<()>,
-    ) -> Result<()> {
-        for snapshot in self.snapshots()?.iter().filter(|it| heights.contains(&it.height)) {
-            let scrub = || {
-                self.copies.repair(&snapshot.name)?;
-                let listed = self.list(&format!("state/{:013}", snapshot.height))?.objects;
-                for name in self.head(snapshot)?.parts {
-                    let sizes = listed.get(&name).map_or(&[][..], Vec::as_slice);
-                    if self.needs_reading(depth, sizes) {
-                        self.copies.repair(&name)?;
-                    }
-                    pace(sizes.first().filter(|_| depth == Depth::Contents).map_or(0, |it| *it))?;
-                }
-                Ok(())
-            };
-            if is_lost(scrub())? {
-                on_loss(Loss::Snapshot(snapshot.height))?;
-                // Readers then execute from the snapshot before.
-                self.copies.set_aside(&snapshot.name)?;
+    fn is_snapshot_lost(&mut self, snapshot: &Snapshot) -> Result<bool> {
+        if self.is_lost(&snapshot.name, &[])? {
+            return Ok(true);
+        }
+        let listed = self.archive.list(&format!("state/{:013}", snapshot.height))?.objects;
+        for name in self.archive.head(snapshot)?.parts {
+            if self.is_lost(&name, listed.get(&name).map_or(&[], Vec::as_slice))? {
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(false)
     }
 }

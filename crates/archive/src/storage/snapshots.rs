@@ -11,7 +11,7 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, copies::numbers};
+use super::{Archive, Loss, copies::numbers};
 use crate::ledger_options;
 
 const SNAPSHOTS: &str = "snapshots";
@@ -24,6 +24,8 @@ pub(crate) struct Snapshot {
     pub(crate) name: String,
     pub(crate) height: Height,
     pub(crate) time: Timestamp,
+    /// Whether the archive's timeline has kept its block.
+    pub(super) is_kept: bool,
 }
 
 /// All of a snapshot but its chunks.
@@ -61,16 +63,32 @@ pub(crate) fn assemble(
 impl Archive {
     /// The snapshots that this timeline has kept, one for each height, lowest first.
     pub(crate) fn snapshots(&self) -> Result<Vec<Snapshot>> {
+        let mut snapshots = self.all_snapshots()?;
+        snapshots.retain(|it| it.is_kept);
+        snapshots.dedup_by_key(|it| it.height);
+        Ok(snapshots)
+    }
+
+    /// The newest snapshot that a seal of this height proves. A restore starts from it.
+    pub(crate) fn sealed_snapshot(&self, sealed: Option<Height>) -> Result<Option<Snapshot>> {
+        Ok(self.snapshots()?.into_iter().rfind(|it| Some(it.height) <= sealed))
+    }
+
+    /// Every snapshot, whatever its timeline.
+    pub(super) fn all_snapshots(&self) -> Result<Vec<Snapshot>> {
         let parse = |name: String| {
             let [height, term, time] = numbers(&name)?;
             let (height, time) = (Height(height), Timestamp(time));
             let is_kept = self.timeline.admits(BlockId { term: Term(term), height });
-            is_kept.then_some(Snapshot { name, height, time })
+            Some(Snapshot { name, height, time, is_kept })
         };
-        let mut snapshots =
-            Vec::from_iter(self.list(SNAPSHOTS)?.objects.into_keys().filter_map(parse));
-        snapshots.dedup_by_key(|it| it.height);
-        Ok(snapshots)
+        Ok(self.list(SNAPSHOTS)?.objects.into_keys().filter_map(parse).collect())
+    }
+
+    /// Raises the alarm for a lost snapshot, and only then sets it aside. Readers execute from the one before.
+    pub(crate) fn give_up(&self, snapshot: &Snapshot) -> Result<()> {
+        self.raise(&Loss::Snapshot(snapshot.height).alarm())?;
+        self.copies.set_aside(&snapshot.name)
     }
 
     pub(crate) fn head(&self, snapshot: &Snapshot) -> Result<Head> {

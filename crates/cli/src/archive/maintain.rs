@@ -16,7 +16,8 @@ fn exit_code(is_well: bool) -> ExitCode {
 
 pub(super) fn status(args: &Copies, json: bool) -> Result<ExitCode> {
     let (archive, keys) = args.open()?;
-    let (alarms, recoveries) = (archive.alarms()?, archive.timelines()?.len() - 1);
+    let alarms = archive.alarms()?;
+    let recoveries = archive.timelines_by_recoveries()?.into_keys().max().unwrap_or_default();
     let line = |it: &Alarm| {
         format!("\nALARM at height {}, raised {}: {it}.", it.height, time(it.raised_at))
     };
@@ -46,7 +47,12 @@ pub(super) fn status(args: &Copies, json: bool) -> Result<ExitCode> {
 }
 
 pub(super) fn scrub(args: &Copies, json: bool) -> Result<ExitCode> {
-    let Scrubbed { repaired, problems } = args.open()?.0.scrub()?;
+    let (archive, keys) = args.open()?;
+    let Scrubbed { repaired, mut problems } = archive.scrub()?;
+    // Copies that agree may all lack what a reader needs.
+    if problems.is_empty() {
+        problems.extend(Reader::open(archive, keys).err().map(|it| format!("{it:#}")));
+    }
     let lines = String::from_iter(problems.iter().map(|it| format!("\nNOT REPAIRED: {it}.")));
     let text = format!("Replaced {repaired} damaged or missing copies of objects.{lines}");
     show(json, &json!({ "repaired": repaired, "problems": problems }), text)?;

@@ -84,9 +84,12 @@ pub(crate) struct TimelineChoice {
 impl TimelineChoice {
     fn read(&self, mut archive: Archive, keys: ClusterKeys) -> Result<Reader> {
         if let Some(nth) = self.timeline {
-            let timeline = archive.timelines()?.into_iter().nth(nth);
-            archive =
-                archive.in_timeline(timeline.context("the archive has seen fewer recoveries")?);
+            let mut timelines = archive.timelines_by_recoveries()?;
+            let timeline = timelines.remove(&nth).with_context(|| {
+                let known = Vec::from_iter(timelines.keys().map(usize::to_string)).join(", ");
+                format!("the archiver never followed timeline {nth}, but only {known}")
+            })?;
+            archive = archive.in_timeline(timeline);
         }
         for alarm in archive.alarms()? {
             note(format_args!("Warning: an alarm stands in this archive: {alarm}."));

@@ -73,6 +73,9 @@ async fn a_snapshot_lost_everywhere_gives_way_to_the_one_before() -> Result<()> 
         run(&cluster, &words).await?.assert_says(code, "has lost the snapshot");
         assert_holds(&cluster, &["a"], amount as i64).await?;
         kestrel(&cluster, &format!("restore a --dir new-{amount}")).await?;
+        run(&cluster, &words).await?.assert_says(code, "has lost the snapshot");
+        let height = super::alarms::only_alarm(&cluster).await?.height;
+        kestrel(&cluster, &format!("archive resolve {height} --accept --from a")).await?;
     }
     Ok(())
 }
