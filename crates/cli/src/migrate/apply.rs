@@ -1,26 +1,31 @@
 //! Converts one replica by a plan.
 //!
 //! 1. Write the *fence*, a file that keeps both releases from starting.
-//! 2. Add the plan's blocks to the history, whose files keep their format.
+//! 2. Add the plan's blocks to the history, whose files keep their format. Set aside any below the floor.
 //! 3. Rename the old log and snapshots to `format1-*`, and note that in the fence.
 //! 4. Write a new log, which follows the migration block, and replace the genesis.
 //! 5. Remove the fence.
 //!
-//! No old file is deleted, and each step can be repeated. So an interrupted run is simply run again.
+//! No old file is deleted or replaced, and each step can be repeated. So an interrupted run is simply run again.
 
-use std::{fs, io, path::Path};
+use std::io;
 
 use anyhow::{Context, Result, ensure};
 use kestrel_format1::files::{Freshness, is_old};
 use kestrel_server::{StoppedReplica, first_header_file};
 use kestrel_store::{
     Disk, History, HistoryOptions, HistoryOwner, Life, Log, LogOptions, Nonce, Owner, RealDisk,
-    Salt, frame, snapshot::SnapshotFile,
+    Salt, frame, history::SegmentFiles, snapshot::SnapshotFile,
 };
 use kestrel_types::{BlockId, Digest, Generations, HardState, Height, Record, Term};
 use serde::{Deserialize, Serialize};
 
-use super::{decide::is_stale, plan::Plan, survey::OldReplica};
+use super::{
+    decide::is_stale,
+    keep::{copy_file, keep_copy, set_aside},
+    plan::Plan,
+    survey::OldReplica,
+};
 use crate::{
     old_files::{FENCE, Stage, stage},
     output::note,
@@ -91,13 +96,9 @@ impl<'a> Conversion<'a> {
         if let Some(fence) = fence {
             let read = || OldReplica::read(replica, vouch);
             let old = (!fence.are_old_files_renamed).then(read).transpose()?;
-            return Ok(Some(Self {
-                replica,
-                plan,
-                is_current: vouch && !fence.is_stale,
-                fence,
-                old,
-            }));
+            let freshness = old.as_ref().map(|it| it.survey.freshness);
+            let is_current = !fence.is_stale && (vouch || freshness == Some(Freshness::Current));
+            return Ok(Some(Self { replica, plan, fence, old, is_current }));
         }
         let old = OldReplica::read(replica, vouch)?;
         require_covered(&old, plan)?;
@@ -122,14 +123,16 @@ impl<'a> Conversion<'a> {
             }
             self.write_fence()?;
             self.forget_own_floor(&old)?;
-            self.set_expired_history_aside(&old)?;
+            self.set_expired_history_aside()?;
             self.extend_history(&old)?;
+            // The log may have held blocks below the floor too.
+            self.set_expired_history_aside()?;
             set_aside(data, "format1", replaced_files(data)?)?;
             self.fence.are_old_files_renamed = true;
             self.write_fence()?;
         }
-        // Any such file is now what an interrupted run left of the new log.
-        replaced_files(data)?.iter().try_for_each(|name| data.remove(name))?;
+        // An interrupted run may have begun the new log, but old files may also have been put back since.
+        set_aside(data, "format1", replaced_files(data)?)?;
         self.write_log()?;
         self.replace_genesis()?;
         data.remove(FENCE)?;
@@ -157,22 +160,32 @@ impl<'a> Conversion<'a> {
         set_aside(&self.replica.data, "format1", names)
     }
 
-    /// A replica that was down for longer than the others' retention holds only blocks below the floor.
+    /// A replica that was down for longer than the others' retention holds blocks below the floor.
     /// Its start would delete them, and they may be the last copy.
-    fn set_expired_history_aside(&self, old: &OldReplica<'_>) -> io::Result<()> {
-        let (id, floor) = (old.survey.replica, self.plan.summary.decision.floor);
-        if !old.survey.history.ends_below(floor) {
-            return Ok(());
-        }
+    fn set_expired_history_aside(&self) -> Result<()> {
+        let (data, floor) = (&self.replica.data, self.plan.summary.decision.floor);
+        let mut segments = SegmentFiles::list(data)?;
+        segments.retain(|it| *it.heights.start() < floor);
+        let first = segments.iter().map(|it| *it.heights.start()).min();
+        let last = segments.iter().map(|it| floor.previous().min(*it.heights.end())).max();
+        let Some((first, last)) = first.zip(last) else { return Ok(()) };
         note(format!(
-            "Replica {id} holds only blocks below height {floor}, which the others have given up. \
-             They are no longer served, and stay in its data directory as `expired-history-*`."
+            "Replica {} holds blocks from {first} to {last}, which do not join the history that the \
+             cluster keeps. They are no longer served, and stay in its data directory as \
+             `expired-history-*`. No backup will hold them, so keep those files.",
+            self.replica.config.id
         ));
-        let mut names = self.replica.data.list()?;
-        names.retain(|name| name.starts_with("history-"));
-        // An interrupted run knows by the blocks that it has not finished.
-        names.sort_by_key(|name| name.ends_with(".blocks"));
-        set_aside(&self.replica.data, "expired", names)
+        let mut names = Vec::new();
+        for segment in segments {
+            if *segment.heights.end() < floor {
+                // An interrupted run knows by the blocks that it has not finished.
+                names.extend([segment.index_file(), segment.blocks_file()]);
+            } else {
+                keep_copy(data, "expired", &segment.blocks_file())?;
+            }
+        }
+        names.retain(|name| data.path().join(name).exists());
+        Ok(set_aside(data, "expired", names)?)
     }
 
     /// Whatever the history still lacks afterwards, the running replica fetches from its peers.
@@ -225,7 +238,7 @@ impl<'a> Conversion<'a> {
     fn replace_genesis(&self) -> Result<()> {
         let (home, name) = &self.replica.genesis;
         if is_old(home, name)? {
-            copy_file(&home.path().join(name), home, &format!("format1-{name}"))?;
+            keep_copy(home, "format1", name)?;
         }
         if let Some(header) = &self.plan.summary.first_header {
             home.replace(&first_header_file(name), &framed(header))?;
@@ -250,13 +263,6 @@ fn require_covered(OldReplica { survey, .. }: &OldReplica<'_>, plan: &Plan) -> R
         !survey.end.is_some_and(has_gone_on) && !survey.is_final_beyond(last),
         "the cluster has run since it was surveyed, so the plan may lack payments. {PLAN_AGAIN}"
     );
-    ensure!(
-        survey.history.first.is_none_or(|first| first >= decision.floor)
-            || survey.history.ends_below(decision.floor),
-        "it holds history below height {}, which the surveyed replicas had given up, and which it \
-         would now delete. Rename its data directory to keep that, and migrate again",
-        decision.floor
-    );
     Ok(())
 }
 
@@ -266,26 +272,8 @@ fn replaced_files(data: &RealDisk) -> io::Result<Vec<String>> {
     Ok(names)
 }
 
-fn set_aside(data: &RealDisk, prefix: &str, names: Vec<String>) -> io::Result<()> {
-    names.iter().try_for_each(|name| data.rename(name, &format!("{prefix}-{name}")))?;
-    data.sync()
-}
-
 fn framed(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     frame::append(&mut bytes, 0, value);
     bytes
-}
-
-/// Durably gives `name` the contents of a file. A hard link would not do: copying over the plan, or
-/// shredding it, would then change the genesis of every replica on this file system.
-fn copy_file(from: &Path, disk: &RealDisk, name: &str) -> Result<()> {
-    let draft = format!("{name}.draft");
-    let path = disk.path().join(&draft);
-    disk.remove(&draft)?;
-    fs::copy(from, &path)
-        .and_then(|_| fs::File::open(&path)?.sync_all())
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    disk.rename(&draft, name)?;
-    Ok(disk.sync()?)
 }

@@ -5,7 +5,7 @@
 //! Raft's rule for elections. Like a new leader, the migration makes all of that log final.
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_format1::files::Freshness;
+use kestrel_format1::files::{Freshness, HistoryExtent};
 use kestrel_types::{
     BlockId, ClusterKeys, Generations, Height, ReplicaId, Term, Timeline, Timestamp, quorum,
 };
@@ -65,11 +65,15 @@ pub(super) fn decide(surveys: &[Survey], keys: &ClusterKeys) -> Result<Decision>
     let terms = terms.filter(|term| term.timeline() == timeline.first_term);
     let mut clocks = Vec::from_iter(surveys.iter().map(|it| it.clock));
     clocks.sort_unstable();
+    // Only a cluster that has never run still adopts the history that a restore gave it.
+    let histories = surveys
+        .iter()
+        .map(|it| it.restored_history.as_ref().filter(|_| end.is_none()).unwrap_or(&it.history));
     Ok(Decision {
         end,
         counted: sound.iter().map(|it| it.replica).collect(),
         term: terms.fold(timeline.first_term, Ord::max).next(),
-        floor: floor(surveys),
+        floor: floor(&Vec::from_iter(histories.cloned())),
         date: clocks[(clocks.len() - 1) / 2],
         timeline,
         generations,
@@ -105,14 +109,12 @@ fn require_quorum(sound: &[&Survey], surveyed: usize, replicas: usize) -> Result
     Ok(())
 }
 
-/// Blocks that no replica holds count as expired only as far as some replica gave them up. A history
+/// Blocks that no replica holds count as expired only as far as some replica gave them up. A run of blocks
 /// that ends below such blocks does not lower the floor, or they would count as lost for ever.
-fn floor(surveys: &[Survey]) -> Height {
-    let expired = surveys.iter().map(|it| it.history.expired_through).max().unwrap_or_default();
-    let span = |Survey { history, .. }: &Survey| {
-        Some((history.last.map_or(expired, |last| last.height), history.first?))
-    };
-    let mut held = Vec::from_iter(surveys.iter().filter_map(span));
+fn floor(histories: &[HistoryExtent]) -> Height {
+    let expired = histories.iter().map(|it| it.expired_through).max().unwrap_or_default();
+    let runs = histories.iter().flat_map(|it| &it.runs);
+    let mut held = Vec::from_iter(runs.map(|&(first, last)| (last, first)));
     held.sort_unstable();
     let mut floor = expired.next();
     for (last, first) in held.into_iter().rev() {
@@ -125,7 +127,6 @@ fn floor(surveys: &[Survey]) -> Height {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_format1::files::HistoryExtent;
     use kestrel_types::{ClusterId, SigningKey};
 
     use super::*;
@@ -150,6 +151,7 @@ mod tests {
                 end: (term > 0).then_some(BlockId { term: Term(term), height: Height(height) }),
                 last_final: None,
                 history: HistoryExtent::default(),
+                restored_history: None,
                 clock: Timestamp(replica.into()),
             }
         };
@@ -213,6 +215,11 @@ mod tests {
         assert_refused(&recovering, "another timeline");
     }
 
+    fn history(expired: u64, runs: impl IntoIterator<Item = (u64, u64)>) -> HistoryExtent {
+        let runs = runs.into_iter().map(|(first, last)| (Height(first), Height(last))).collect();
+        HistoryExtent { expired_through: Height(expired), runs, last: None }
+    }
+
     #[test]
     fn the_floor_keeps_all_that_any_replica_holds_and_hides_no_loss() {
         for (histories, expected) in [
@@ -222,12 +229,9 @@ mod tests {
             ([(0, Some(90)), (40, Some(60))], 41),
             ([(0, Some(90)), (0, Some(60))], 0),
         ] {
-            let mut surveys = surveys("u19 u19");
-            for (survey, (expired, first)) in surveys.iter_mut().zip(histories) {
-                survey.history.expired_through = Height(expired);
-                survey.history.first = first.map(Height);
-            }
-            assert_eq!(floor(&surveys), Height(expected), "{histories:?}");
+            let held =
+                histories.map(|(expired, first)| history(expired, first.map(|it| (it, 200))));
+            assert_eq!(floor(&held), Height(expected), "{histories:?}");
         }
     }
 
@@ -239,15 +243,15 @@ mod tests {
             ([(16, 83), (84, 200), (86, 200)], 16),
             ([(16, 71), (60, 85), (86, 200)], 16),
         ] {
-            let mut surveys = surveys("u19 u19 u19");
-            for (survey, (first, last)) in surveys.iter_mut().zip(spans) {
-                survey.history = HistoryExtent {
-                    expired_through: Height(first - 1),
-                    first: Some(Height(first)),
-                    last: Some(BlockId { term: Term(1), height: Height(last) }),
-                };
-            }
-            assert_eq!(floor(&surveys), Height(expected), "{spans:?}");
+            let held = spans.map(|(first, last)| history(first - 1, [(first, last)]));
+            assert_eq!(floor(&held), Height(expected), "{spans:?}");
         }
+    }
+
+    #[test]
+    fn a_gap_that_no_replica_can_fill_lies_below_the_floor() {
+        let gapped = history(0, [(1, 50), (120, 200)]);
+        assert_eq!(floor(&[gapped.clone(), history(83, [(84, 200)])]), Height(84));
+        assert_eq!(floor(&[gapped, history(50, [(51, 200)])]), Height(0));
     }
 }

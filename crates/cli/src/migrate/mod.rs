@@ -10,6 +10,7 @@
 
 mod apply;
 mod decide;
+mod keep;
 mod plan;
 mod survey;
 

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     LET_IT_SETTLE,
     decide::{Decision, decide},
+    keep::hash_file,
     survey::{OldReplica, Survey},
 };
 
@@ -100,11 +101,7 @@ impl Plan {
 }
 
 fn hashes(dir: &Path) -> Result<[Digest; 2]> {
-    let hash = |name| {
-        let file = fs::File::open(dir.join(name)).with_context(|| format!("cannot read {name}"))?;
-        anyhow::Ok(blake3::Hasher::new().update_reader(file)?.finalize().into())
-    };
-    Ok([hash(STATE)?, hash(BLOCKS)?])
+    Ok([hash_file(&dir.join(STATE))?, hash_file(&dir.join(BLOCKS))?])
 }
 
 /// The state at the end of the best log, and the blocks between a snapshot and there.

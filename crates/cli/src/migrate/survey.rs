@@ -8,7 +8,7 @@ use kestrel_format1::{
     OldLedger,
     files::{Freshness, HistoryExtent, OldLog, OldSnapshot, snapshot_names},
 };
-use kestrel_server::StoppedReplica;
+use kestrel_server::{StoppedReplica, restored_history_dir};
 use kestrel_store::RealDisk;
 use kestrel_types::{
     BlockId, Claim, ClusterId, FinalBlock, Generations, Header, ReplicaId, Term, Timeline,
@@ -33,6 +33,8 @@ pub(super) struct Survey {
     /// The highest block that any of its files shows to be final, unless that is the genesis.
     pub(super) last_final: Option<BlockId>,
     pub(super) history: HistoryExtent,
+    /// The history that a restore gave it, if no start has moved that into its data directory yet.
+    pub(super) restored_history: Option<HistoryExtent>,
     /// The date by its machine's clock.
     pub(super) clock: Timestamp,
 }
@@ -41,7 +43,9 @@ impl Survey {
     pub(super) fn read(path: &Path) -> Result<Self> {
         let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let survey = serde_json::from_slice(&bytes).ok();
-        survey.with_context(|| format!("{} is not from `kestrel migrate survey`", path.display()))
+        survey.with_context(|| {
+            format!("{} is not from `kestrel migrate survey` of this release", path.display())
+        })
     }
 
     /// Replaces nothing but an earlier survey.
@@ -88,7 +92,12 @@ impl<'a> OldReplica<'a> {
         let (cluster, replica) = (config.cluster, config.id);
         let genesis = OldSnapshot::open(home, genesis_name).ok().flatten().map(|it| *it.header());
         let log = OldLog::read(data, cluster, replica)?;
-        let history = HistoryExtent::read(data, cluster)?;
+        let history = HistoryExtent::read(std::slice::from_ref(data), cluster)?;
+        let restored = Some(restored_history_dir(&config.home, cluster)).filter(|it| it.is_dir());
+        let with_data = |dir| HistoryExtent::read(&[RealDisk::new(dir)?, data.clone()], cluster);
+        // If old data was put back after a migration, the marker that shows it is of this release.
+        let old_boot_id = files.old_boot_id();
+        let boot_ids = Vec::from_iter(old_boot_id.as_deref().into_iter().chain([&*files.boot_id]));
         let mut snapshots = Vec::new();
         for name in snapshot_names(data)? {
             snapshots.extend(OldSnapshot::open(data, &name)?.map(|it| *it.header()));
@@ -104,7 +113,7 @@ impl<'a> OldReplica<'a> {
         let survey = Survey {
             cluster,
             replica,
-            freshness: match log.freshness(&files.boot_markers, &files.boot_id)? {
+            freshness: match log.freshness(&files.boot_markers, &boot_ids)? {
                 Freshness::Unknown if vouch => Freshness::Current,
                 freshness => freshness,
             },
@@ -115,6 +124,7 @@ impl<'a> OldReplica<'a> {
             end: log.end().max(snapshot).filter(was_led),
             last_final: finals.filter(was_led).max_by_key(|id| id.height),
             history,
+            restored_history: restored.map(with_data).transpose()?,
             clock: Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64),
         };
         Ok(Self { files, survey, genesis, log })

@@ -226,16 +226,17 @@ impl OldLog {
         &self.carried.timeline
     }
 
-    /// Judges the log by the boot marker in `markers`, which counts only if it is of this boot.
-    pub fn freshness(&self, markers: &impl Disk, boot_id: &str) -> Result<Freshness> {
+    /// Judges the log by the boot marker in `markers`, which counts only if it has one of this boot's names.
+    pub fn freshness(&self, markers: &impl Disk, boot_ids: &[&str]) -> Result<Freshness> {
         if self.has_lost_records {
             return Ok(Freshness::Stale);
         }
         let ((cluster, replica), Carried { writes, stamp, .. }) = (self.owner, &self.carried);
         let name = format!("witness-{}-{replica}", cluster.0);
         let marker = MARKER.read::<(Digest, [u8; 16], [[u8; 8]; 3])>(markers, &name)?;
-        let this_boot = Digest::from(blake3::hash(boot_id.as_bytes()));
-        let Some((_, nonce, numbers)) = marker.filter(|(boot, ..)| *boot == this_boot) else {
+        let this_boot =
+            Vec::from_iter(boot_ids.iter().map(|it| Digest::from(blake3::hash(it.as_bytes()))));
+        let Some((_, nonce, numbers)) = marker.filter(|(boot, ..)| this_boot.contains(boot)) else {
             return Ok(Freshness::Unknown);
         };
         let [synced, term, height] = numbers.map(u64::from_le_bytes);

@@ -40,8 +40,8 @@ fn its_log_leads_from_its_snapshot_to_the_end_of_its_history() -> Result<()> {
         }
         let end = release.history()?.last().context("it has blocks")?.header;
         ensure!(*ledger.header() == end);
-        let extent = HistoryExtent::read(&disk, files::CLUSTER)?;
-        ensure!((extent.first, extent.last) == (Some(Height(1)), Some(end.id())));
+        let extent = HistoryExtent::read(std::slice::from_ref(&disk), files::CLUSTER)?;
+        ensure!((extent.runs, extent.last) == (vec![(Height(1), end.height)], Some(end.id())));
         Ok(())
     })
 }

@@ -77,10 +77,14 @@ pub(crate) fn boot_id(config: &Config) -> String {
 /// The kernel's boot id survives two ways of bringing back an old marker. A snapshot of the machine changes
 /// the hypervisor's generation counter, and a copy of the marker's directory has another inode.
 fn present_boot(config: &Config) -> Option<String> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let boot = kernel_boot_id()?;
     let generation = VmClock::find(config.vmclock.as_deref()).ok()?.map(|it| it.generation);
     let inode = fs::metadata(config.witness_dir()).ok()?.ino();
-    Some(format!("{} {generation:?} {inode}", boot.trim()))
+    Some(format!("{boot} {generation:?} {inode}"))
+}
+
+pub(super) fn kernel_boot_id() -> Option<String> {
+    Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().into())
 }
 
 /// Random bytes that differ between two runs from one snapshot of the machine. The kernel's generator is

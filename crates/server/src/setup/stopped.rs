@@ -46,6 +46,11 @@ impl StoppedReplica {
         Ok(Self { config, data, genesis, boot_markers, boot_id, _locks })
     }
 
+    /// How release 0.1.0 named this boot, if its boot marker can be believed.
+    pub fn old_boot_id(&self) -> Option<String> {
+        host::kernel_boot_id().filter(|_| host::keeps_boot_marker(&self.config))
+    }
+
     /// Whether the replica has never been part of a running cluster.
     pub fn awaits_bootstrap(&self) -> bool {
         self.config.home.join(BOOTSTRAP_HASH_FILE).exists()

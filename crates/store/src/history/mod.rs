@@ -26,6 +26,7 @@ mod catalog;
 mod files;
 mod floor;
 mod index;
+mod inventory;
 mod manifest;
 mod query;
 mod repair;
@@ -36,6 +37,7 @@ mod writer;
 
 pub use catalog::Extent;
 pub use index::ids::PaymentName;
+pub use inventory::SegmentFiles;
 use kestrel_types::Height;
 pub use manifest::{HistoryOwner, reassign_history};
 pub use query::find::Finder;

@@ -234,7 +234,10 @@ impl Lineage<'_> {
 }
 
 /// The head of an index, unless it is damaged or was made from another file of blocks.
-fn sound_head(disk: &impl Disk, serial: Serial) -> io::Result<Option<Indexed>> {
+pub(in crate::history) fn sound_head(
+    disk: &impl Disk,
+    serial: Serial,
+) -> io::Result<Option<Indexed>> {
     let read = || {
         let head = read_head(&IndexFile::open(disk, serial)?)?;
         let is_sound = match &head {
