@@ -242,6 +242,8 @@ class Client(Reports):
         """
         found = self.find_payments(payment_id, payer=payer, freshness="linearizable")
         legs = [it for entry in found.entries for it in entry.received if not it.returns]
+        if not legs and found.truncated_before:
+            raise errors.TooOld(f"payment {payment_id} may have settled, but is past retention")
         if not legs:
             raise errors.NotFound(f"this member has received no payment with the id {payment_id}")
         if len({(it.payer, it.payee) for it in legs}) > 1:
