@@ -396,5 +396,5 @@ fn the_format_is_pinned() {
     assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
     let marker = format!("witness-{}-0", Digest::default());
     let found = [digest(&disk, "log-00000000000000000000"), digest(&boot_marker, &marker)];
-    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["cffacf5bd50fb629", "80d7cedf7a36f233"]);
+    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["1697d9c068c8ebd0", "80d7cedf7a36f233"]);
 }

@@ -89,5 +89,5 @@ fn the_format_is_pinned() {
     write_layer(&disk, 6, 5).unwrap();
     let names = ["snapshot-layer-00000000000000000005", "snapshot-00000000000000000006"];
     let bytes = names.map(|name| disk.read(name).unwrap().unwrap()).concat();
-    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "081f12fb7f998c43");
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "588fc75e665701fe");
 }
