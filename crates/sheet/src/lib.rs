@@ -110,9 +110,11 @@ pub fn read<E: From<SheetError>>(
         line.iter().any(u8::is_ascii_digit)
             && line.split(|it| *it == delimiter).nth(last_required.unwrap_or(0)).is_some()
     };
+    // A mark that is closed in the same column of the next row takes in the end of one row and the start of the other.
+    let takes_in_a_row = |cell: &[u8]| cell.contains(&b'\n') && is_like_a_row(cell);
     while reader.read_byte_record(&mut record).map_err(SheetError::from)? {
         let line = reader.position().line() - 1;
-        if record.iter().flat_map(|cell| cell.split(|it| *it == b'\n').skip(1)).any(is_like_a_row) {
+        if record.iter().any(takes_in_a_row) {
             return Err(
                 SheetError::OpenQuote(record.position().map_or(line, csv::Position::line)).into()
             );

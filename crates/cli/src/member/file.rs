@@ -187,7 +187,11 @@ async fn send(
         }
         bar.set_position(done as u64);
     };
-    let sent = kestrel_files::send(&session.client, &file, progress).await;
+    session.catch_signals()?;
+    let sending = async { Ok(kestrel_files::send(&session.client, &file, progress).await) };
+    let sent = session.wait("the file's answers", sending).await.unwrap_or_else(|stopped| {
+        Ok(Sent { statuses: vec![Status::Unknown(stopped); file.items.len()], repeats: 0 })
+    });
     drop(bar);
     let sent = sent.with_context(|| path.display().to_string()).context(UNSENT)?;
 

@@ -203,6 +203,7 @@ fn a_row_that_an_export_has_damaged_is_refused() {
     let file = |rows| format!("from,to,amount,reference,id\n{rows}\n");
     for (rows, error) in [
         ("1,2,2,150.00,,", "line 2 has more cells"),
+        ("1,2,5,\"\n1,3,5,\"", "line 2 opens a quotation mark"),
         ("1,2,12,50,,", "line 2 has more cells"),
         ("1,2,2,150.00", "the amount may be `2,150.00`"),
         ("1,2,5,,2.02701E+14", "a spreadsheet has rounded"),

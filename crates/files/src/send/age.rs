@@ -1,17 +1,13 @@
 //! An id counts as new once its first use is past retention, so a file from before then might be paid twice.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use jiff::Timestamp;
-use kestrel_client::{Client, Error, Freshness};
+use kestrel_client::{Client, Error};
 use kestrel_types::Height;
 
 use super::SendError;
 use crate::{FileError, PaymentFile};
-
-/// A file from a clock that is a little fast waits for the ledger's date, for at most this long.
-const WAIT_MAX: Duration = Duration::from_secs(30);
-const PAUSE_MIN: Duration = Duration::from_millis(100);
 
 /// Refuses a file whose dates the ledger has not reached, or whose earlier runs it may not retain. Returns the `since`
 /// that each payment must name, so that a floor which rises during the run cannot have it paid again.
@@ -36,13 +32,12 @@ pub(super) async fn check(client: &Client, file: &PaymentFile) -> Result<Height,
 
 /// The last height that is past retention, if the file was made after it.
 pub(super) async fn since(client: &Client, file: &PaymentFile) -> Result<Height, SendError> {
-    let since = below_floor(client).await?;
-    if since == Height(0) {
-        return Ok(since);
+    match client.height_before(ledger_time(file.created.unwrap_or_default())).await {
+        Err(Error::TooOld) => {}
+        since => return Ok(since?),
     }
-    let retained = time_of(client, Some(since.next())).await?;
+    let retained = time_of(client, Some(below_floor(client).await?.next())).await?;
     let why = match file.created {
-        Some(created) if created > retained => return Ok(since),
         Some(created) => format!(
             "the file may date from {created:.0}, but the ledger recognises only payments since {retained:.0}, so \
              it could be paid twice. If your records show that it was not sent before then, give --late"
@@ -84,18 +79,15 @@ pub(super) async fn last_before(
 
 /// Whether the ledger's date reaches `date` soon. A file's date rules out older history only if no run is dated before it.
 async fn wait_for_date(client: &Client, date: Timestamp) -> Result<bool, Error> {
-    let mut waited = Duration::ZERO;
-    while let Ok(lead) = Duration::try_from(date.duration_since(time_of(client, None).await?)) {
-        let pause = lead.max(PAUSE_MIN);
-        waited += pause;
-        if waited > WAIT_MAX {
-            return Ok(false);
-        }
-        tokio::time::sleep(pause).await;
-        // This has an idle ledger make a block.
-        client.member(client.identity().member, Freshness::Linearizable).await?;
+    match client.height_before(ledger_time(date)).await {
+        Ok(_) | Err(Error::TooOld) => Ok(true),
+        Err(Error::Invalid(_)) => Ok(false),
+        Err(error) => Err(error),
     }
-    Ok(true)
+}
+
+fn ledger_time(time: Timestamp) -> kestrel_types::Timestamp {
+    kestrel_types::Timestamp(time.as_microsecond().try_into().unwrap_or(0))
 }
 
 /// The date of a block, or of the newest.

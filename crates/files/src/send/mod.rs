@@ -11,6 +11,7 @@ mod submit;
 use std::collections::{HashMap, HashSet};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
+use kestrel_api::Cursor;
 use kestrel_client::{Client, Error, Freshness};
 use kestrel_types::{EventKind, Height, OfferEnd, Operation, Place, Refusal, TimelineId};
 
@@ -87,8 +88,15 @@ pub async fn send(
         }
         Err(error) => return Err(error.into()),
     };
-    let known = statuses.iter().filter(|status| !matches!(status, Status::Withheld(..)));
-    let repeats = known.filter_map(Status::place).filter(|place| place.height <= start).count();
+    // A withheld row may have the place of another payment, and a refused answer that of its offer's end.
+    let own = file.items.iter().zip(&statuses).filter(|(item, status)| {
+        !matches!(
+            (&item.action, status),
+            (_, Status::Withheld(..)) | (Action::Answer { .. }, Status::Refused(..))
+        )
+    });
+    let repeats =
+        own.filter_map(|(_, status)| status.place()).filter(|place| place.height <= start).count();
     if repeats > 0
         && let Err(error) = follow_offers(client, &file.items, &mut statuses).await
     {
@@ -208,7 +216,8 @@ async fn follow_offers(
         return Ok(());
     };
     let now = client.feed_from_now().await?.cursor();
-    let mut feed = client.feed(first).only_events();
+    // Only a cursor from a replica names its timeline.
+    let mut feed = client.feed(Cursor { height: first.height, ..now }).only_events();
     while feed.cursor() < now && !open.is_empty() {
         for told in feed.next_page().await?.events {
             if let EventKind::OfferEnded(id, end) = told.event.kind

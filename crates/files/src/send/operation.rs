@@ -3,15 +3,18 @@
 use kestrel_client::{Client, Error, Freshness, PaymentSearch};
 use kestrel_types::{Amount, Currency, LedgerEvent, MemberId, Operation, PaymentId};
 
-use super::SendError;
+use super::{SendError, status::UETR_ADVICE};
 use crate::{Action, FileError, Item, Original};
 
 pub(super) async fn of(client: &Client, item: &Item) -> Result<Operation, SendError> {
     resolve(client, item).await.map_err(|error| match error {
-        Error::NotFound(why) | Error::Invalid(why) => FileError::at(item.line, why).into(),
-        Error::TooOld => {
-            FileError::at(item.line, "the retained history does not have that payment").into()
-        }
+        Error::NotFound(why) => FileError::at(item.line, format!("{why}. {UETR_ADVICE}")).into(),
+        Error::Invalid(why) => FileError::at(item.line, why).into(),
+        Error::TooOld => FileError::at(
+            item.line,
+            format!("the retained history does not have that payment. {UETR_ADVICE}"),
+        )
+        .into(),
         other => SendError::Client(other),
     })
 }

@@ -5,6 +5,9 @@ use kestrel_types::{Outcome, Place, Reason, Refusal};
 
 use crate::Action;
 
+/// A `TxId` beside a UETR never reaches the ledger.
+pub(super) const UETR_ADVICE: &str = "If it has a UETR, give OrgnlUETR";
+
 /// How a transaction stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -124,6 +127,9 @@ impl Status {
     pub fn reason(&self) -> Option<(String, String)> {
         Some(match self {
             Self::Settled(_) | Self::Offered(_) => return None,
+            Self::Refused(_, why @ Refusal::UnknownOffer) => {
+                ("NARR".into(), format!("{} {UETR_ADVICE}.", why.explanation()))
+            }
             Self::Refused(_, why) => {
                 (why.iso20022().unwrap_or("NARR").into(), why.explanation().into())
             }

@@ -4,7 +4,7 @@ use std::io::{Result, Write};
 
 use jiff::Timestamp;
 use kestrel_api::inert_cell;
-use kestrel_types::Place;
+use kestrel_types::{Place, Refusal};
 
 use super::xml::{ID_CHARS_MAX, Xml, printable, transaction_id, uetr};
 use crate::{Item, PaymentFile, Status};
@@ -64,7 +64,8 @@ fn transaction(
 
 fn iso_status(status: &Status) -> &'static str {
     match status {
-        Status::Settled(_) => "ACSC",
+        // An answer is reported by how its offer has ended.
+        Status::Settled(_) | Status::Refused(_, Refusal::OfferAccepted) => "ACSC",
         Status::Offered(_) | Status::Withheld(..) | Status::Unknown(_) => "PDNG",
         Status::Refused(..) | Status::Rejected(..) | Status::Conflict => "RJCT",
     }
