@@ -1,6 +1,6 @@
 # Payment files
 
-**Status:** current.
+**Status:** partly replaced by [claims of files](claims-of-files.md).
 
 **Summary:** `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine.
 

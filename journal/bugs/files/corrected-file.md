@@ -1,0 +1,24 @@
+# K17: A corrected file was paid again
+
+**Status:** partly fixed. A file is paid again under a new message id, under a later date once its ids are forgotten, or with a corrected reference or account if only 0.2.0 has sent it.
+
+## How it showed
+
+It was a known issue, and an independent test reproduced it. A corrected reference or account made a new payment. Past retention, so did a repeated `--late`, or the `--created` that the refusal printed.
+
+## Cause
+
+The ledger knew rows, and not files.
+
+## Fix
+
+The [claim](../../decisions/claims-of-files.md) refuses a changed file. A late run uses up a sequence number, which outlasts retention. No error prints a date that passes. Each late file takes one range for ever.
+
+## What was tried or ruled out
+
+A lasting number for every file would stop a member after 4,096 files, so only late runs take one. A new message id cannot be told from next month's equal payroll, nor an edit of a file of 0.2.0 from its unpaid rest.
+The second case first held by accident, because the ledger's table still had the id. It now sends 10,000 other ids first.
+
+## Test
+
+[`corrected_file_is_paid_again`](../../../check/cases/corrected_file_is_paid_again.py) and [`late_file_is_paid_again_past_retention`](../../../check/cases/late_file_is_paid_again_past_retention.py).
