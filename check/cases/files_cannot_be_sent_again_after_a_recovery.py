@@ -2,7 +2,7 @@
 
 Promised (docs/files.md): "Sending the pacs.008 again reports how its offers have ended", and to rows that differ only
 in their amounts you "add a new one below the others". What happens: every repeat exits with 5 and says to run it again.
-An accepted offer is reported as unknown, and so are paid rows, and the new row is never paid. With --control there is
+An accepted offer is reported as pending, paid rows as unknown, and the new row is never paid. With --control there is
 no recovery.
 """
 
