@@ -14,7 +14,8 @@
 //! has confirmed their date. A replica that has no bound meanwhile takes no payment.
 //!
 //! A monotonic clock that has jumped ahead would raise both bounds. So after a [gap](gaps) in its readings, a
-//! replica reports and stamps nothing until its peers' clocks bear the gap out. If they do not, it forgets both.
+//! replica reports and stamps nothing until its peers' clocks bear the gap out. If they do not, it forgets the
+//! date, and leaves the gap out of the elapsed time.
 //!
 //! A stolen replica may lie in its blocks and in its reports. So while a majority of the clocks agree, voters
 //! [bound](bounds) each block's times by them, and no [peer's word](hearsay) counts for more than they allow.
@@ -25,7 +26,7 @@ mod hearsay;
 mod suspicion;
 mod wall_clocks;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use kestrel_types::{
     Block, BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, Header, ReplicaId, ReplicaSet, Term,
@@ -76,6 +77,11 @@ impl LowerBound {
     fn at(self, now: Duration) -> Duration {
         let passed = now.saturating_sub(self.as_of);
         self.value + passed.saturating_sub(passed / DRIFT_DIVISOR + ROUNDING)
+    }
+
+    /// This bound, less what it has counted between these two readings of the clock.
+    fn without(self, readings: &Range<Duration>) -> Self {
+        Self { value: self.at(readings.start), as_of: self.as_of.max(readings.end) }
     }
 
     /// The better of this bound and one that holds `now`.
@@ -257,9 +263,10 @@ impl LedgerClock {
         clock: Clock,
     ) {
         let now = clock.raw;
-        if self.gaps.hear((from, Duration::from_millis(report.raw_ms)), delay, now) {
+        let reading = (from, Duration::from_millis(report.raw_ms));
+        if let Some(void) = self.gaps.hear(reading, delay, now) {
             (self.date_min, self.peers_date_min, self.is_first_hand) = (None, None, false);
-            self.stamp_age = LowerBound { value: Duration::ZERO, as_of: now };
+            self.stamp_age = self.stamp_age.without(&void);
         }
         if shared_end.is_some_and(|end| end.height >= self.stamp.block.height) {
             let age = Duration::from_micros(report.stamp_age_us);

@@ -3,7 +3,7 @@
 //! A running replica reads the clock at every heartbeat, so both look like a gap between two readings. Only
 //! other machines can tell them apart: if the time has passed, their clocks have advanced as far.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use kestrel_types::ReplicaId;
 
@@ -26,6 +26,8 @@ pub(super) struct Gaps {
 }
 
 struct Gap {
+    /// The last reading before the first of the gaps in this run.
+    began_at: Duration,
     /// When the first of the gaps in this run ended, and when the last did.
     doubted_since: Duration,
     ended_at: Duration,
@@ -51,8 +53,9 @@ impl Gaps {
     pub(super) fn read(&mut self, now: Duration, stretch: Duration) {
         let last_read = std::mem::replace(&mut self.last_read, now);
         if now > last_read + GAP_MAX + stretch && self.peers_needed > 0 {
-            let doubted_since = self.open.as_ref().map_or(now, |gap| gap.doubted_since);
-            self.open = Some(Gap { doubted_since, ended_at: now, agrees: BTreeMap::new() });
+            let (began_at, doubted_since) =
+                self.open.as_ref().map_or((last_read, now), |it| (it.began_at, it.doubted_since));
+            self.open = Some(Gap { began_at, doubted_since, ended_at: now, agrees: BTreeMap::new() });
         }
     }
 
@@ -62,17 +65,17 @@ impl Gaps {
         }
     }
 
-    /// Takes what a peer's clock said, at most `delay` ago if that is known. Returns whether this closes
-    /// a gap that a majority's clocks do not bear out.
+    /// Takes what a peer's clock said, at most `delay` ago if that is known. If this closes a gap that
+    /// a majority's clocks do not bear out, it returns the readings between which nothing may be counted.
     pub(super) fn hear(
         &mut self,
         (from, theirs): (ReplicaId, Duration),
         delay: Option<Duration>,
         now: Duration,
-    ) -> bool {
+    ) -> Option<Range<Duration>> {
         let Some(gap) = &mut self.open else {
             self.note((from, theirs), now);
-            return false;
+            return None;
         };
         let fresh_delay = delay.filter(|delay| gap.ended_at + *delay <= now);
         let agrees = self.readings.get(&from).is_some_and(|&(their_start, our_start)| {
@@ -87,8 +90,8 @@ impl Gaps {
         if agrees || fresh_delay.is_some() && !abstains {
             gap.agrees.entry(from).or_insert(agrees);
         }
-        let closed = self.open.take_if(|gap| gap.agrees.len() >= self.peers_needed);
-        closed.is_some_and(|gap| gap.agrees.values().any(|agrees| !agrees))
+        let closed = self.open.take_if(|gap| gap.agrees.len() >= self.peers_needed)?;
+        closed.agrees.values().any(|agrees| !agrees).then_some(closed.began_at..closed.ended_at)
     }
 }
 
@@ -103,8 +106,10 @@ mod tests {
             let mut gaps = Gaps::new(2, ms(0));
             gaps.note((old, ms(0)), ms(0));
             gaps.read(ms(12_000), ms(0));
-            assert!(!gaps.hear((new, ms(5)), Some(ms(80)), ms(12_100)) && gaps.is_open());
-            assert_eq!(gaps.hear((speaker, ms(at_ms)), Some(ms(80)), ms(at_ms)), is_void);
+            assert_eq!(gaps.hear((new, ms(5)), Some(ms(80)), ms(12_100)), None);
+            assert!(gaps.is_open());
+            let void = gaps.hear((speaker, ms(at_ms)), Some(ms(80)), ms(at_ms));
+            assert_eq!(void, is_void.then_some(ms(0)..ms(12_000)));
             assert!(!gaps.is_open());
         }
     }
