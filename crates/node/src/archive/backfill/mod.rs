@@ -199,13 +199,14 @@ impl Backfill {
         let HistoryOptions { message_bytes_max, copy_bytes_per_second, .. } = *history.options();
         let piece_bytes = PIECE_BYTES_MAX.min(message_bytes_max / MODESTY).max(1);
         let blocks_max = self.block_bytes.map_or(u64::MAX, |it| piece_bytes.div_ceil(it) as u64);
-        let block_bytes = self.block_bytes.unwrap_or_default();
         while self.pace.wait_for(now, 0.0).is_zero() {
             let choose = |piece: &window::Piece| self.sources.choose(piece.last, &piece.failed);
             let (peer, piece) = window.assign(blocks_max, choose)?;
             let (first, last) = (piece.first, piece.last);
             out(Note::Ask { first, last }.send(self.sources.on_request(peer, last, now)));
-            let bytes = (last.above(first) + 1) * block_bytes as u64;
+            // An answer of unknown size counts as a full one, or its repeats would pile up on a thin link.
+            let full = (message_bytes_max / MODESTY) as u64;
+            let bytes = self.block_bytes.map_or(full, |it| (last.above(first) + 1) * it as u64);
             self.pace.charge(now, bytes as f64 / copy_bytes_per_second as f64);
         }
         Some(now.saturating_add(self.pace.wait_for(now, 0.0)))
