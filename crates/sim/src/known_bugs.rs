@@ -1,15 +1,20 @@
 //! Runs that show a bug that is not fixed yet, and are expected to fail.
 
-use kestrel_types::ReplicaId;
+use kestrel_types::{ReplicaId, RulesVersion};
 use rayon::prelude::*;
 
 use crate::{
-    Mark, Violation,
+    Hardship, Mark, Violation,
     nemesis::{Fault, Mischief},
     rng::{Rng, ms},
     trace::Trace,
     world::{Happening, World},
 };
+
+/// Runs a seed under rules 2, which are those under which it first failed.
+fn replay(hardship: Option<Hardship>, seed: u64) {
+    assert_eq!(World::under(RulesVersion::V2, hardship, seed, Trace::new(false)).run(), Ok(()));
+}
 
 /// Runs each scenario with so many dice, until one leaves a client's errands open.
 fn find_starved(scenarios: &[u64], dice: u64) -> Option<(u64, u64, Violation)> {
@@ -93,7 +98,7 @@ fn the_blocks_after_a_snapshot_outlast_its_fetch() {
 #[test]
 #[should_panic(expected = "gave up blocks for no reason")]
 fn a_machine_that_restarts_during_a_pause_has_a_running_clock() {
-    assert_eq!(crate::run_seed(2_077_487, false).failures, []);
+    replay(None, 2_077_487);
 }
 
 /// The leader reaches only a bare majority, and one of those has miscomputed. Any change to the protocol
@@ -101,5 +106,51 @@ fn a_machine_that_restarts_during_a_pause_has_a_running_clock() {
 #[test]
 #[should_panic(expected = "no progress for 15s")]
 fn a_wrong_result_during_a_partial_partition_does_not_stall_the_ledger() {
-    assert_eq!(crate::run_seed(2_192_803, false).failures, []);
+    replay(None, 2_192_803);
+}
+
+/// This one is fixed. The leader's only peer cannot bear out its pause, and the time since must still count.
+#[test]
+fn a_leader_counts_the_time_around_a_pause_that_it_doubts() {
+    assert_eq!(crate::run_seed(10_022, false).failures, []);
+    replay(None, 2_182_536);
+}
+
+/// No peer in touch can tell that the machine has been restored.
+#[test]
+#[should_panic(expected = "and not current")]
+fn a_restored_machine_does_not_count_as_current() {
+    replay(Some(Hardship::RestoredMemory), 1_005_770);
+}
+
+/// In this seed and the next two, a restored leader keeps blocks that rival those which it has forgotten.
+#[test]
+#[should_panic(expected = "diverged at height")]
+fn a_restored_leader_does_not_diverge() {
+    replay(Some(Hardship::RestoredMemory), 1_006_179);
+}
+
+#[test]
+#[should_panic(expected = "got another result")]
+fn a_restored_leader_that_restarts_gives_up_its_rival_blocks() {
+    replay(Some(Hardship::RestoredMemory), 1_007_242);
+}
+
+#[test]
+#[should_panic(expected = "got another result")]
+fn a_restored_leaders_rival_block_is_not_executed() {
+    replay(Some(Hardship::RestoredMemory), 1_007_247);
+}
+
+/// In this seed and the next, a block counts none of a few microseconds or milliseconds. The cause is not traced.
+#[test]
+#[should_panic(expected = "counts 0ns")]
+fn a_block_after_a_long_pause_counts_its_microseconds() {
+    replay(Some(Hardship::LongPause), 1_007_134);
+}
+
+#[test]
+#[should_panic(expected = "counts 0ns")]
+fn a_block_after_a_long_pause_counts_its_milliseconds() {
+    replay(Some(Hardship::LongPause), 1_007_293);
 }

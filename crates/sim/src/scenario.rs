@@ -8,7 +8,8 @@ use kestrel_node::{Options, Schedule, SnapshotOptions};
 use kestrel_replica::{Pipeline, Tuning};
 use kestrel_store::{HistoryOptions, LogOptions};
 use kestrel_types::{
-    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Role, Timestamp,
+    AccountId, Amount, ClusterId, Currency, Digest, MemberId, MemberLimits, Role, RulesVersion,
+    Timestamp,
 };
 
 use crate::{
@@ -43,6 +44,8 @@ pub(crate) struct Scenario {
     limits: Limits,
     /// Whether the cluster was created from a backup, and so begins at some height and term.
     pub(crate) restored: bool,
+    /// The rules that the ledger begins with.
+    pub(crate) rules: RulesVersion,
     pub(crate) real_signatures: bool,
     /// Whether messages are encoded and decoded on their way.
     pub(crate) through_codec: bool,
@@ -92,6 +95,7 @@ impl Scenario {
             options: draw_options(rng),
             limits: if rng.chance(0.1) { tight_limits() } else { Limits::default() },
             restored: rng.chance(0.1),
+            rules: RulesVersion::NEWEST,
             real_signatures: replicas <= 3 && rng.chance(0.02),
             through_codec: rng.chance(0.2),
             delay_max: rng.pick(&[us(400), ms(5), ms(20), ms(40), ms(80)]),
@@ -199,7 +203,7 @@ impl Scenario {
                 .map(|key| (key.identity, key.credential(Role::Full)))
                 .collect(),
         };
-        Ledger::genesis(genesis, self.options.ledger).expect("it is sound")
+        Ledger::genesis_under(self.rules, genesis, self.options.ledger).expect("it is sound")
     }
 }
 

@@ -1,6 +1,6 @@
 //! An upgrade in the middle of the storm, by a hasty operator.
 //!
-//! The old release runs the newest real rules, and the new one the trial rules too. The operator
+//! The old release runs the rules that the ledger began with, and the new one the trial rules too. The operator
 //! upgrades replicas and rolls them back in any order, also after the activation, and asks for that
 //! whether or not they are ready. Gateways meanwhile send some parcels that cannot be read to their
 //! end, as one would that forwarded an operation of later rules.
@@ -20,7 +20,6 @@ use crate::{
     world::{Happening, World},
 };
 
-const OLD: RulesVersion = RulesVersion::NEWEST;
 const NEW: RulesVersion = RulesVersion::TRIAL;
 
 /// Which release each machine has, and what the operator has done about that.
@@ -28,6 +27,8 @@ pub(crate) struct Upgrade {
     /// Its own, so that a seed without an upgrade runs as if there were no such thing.
     rng: Rng,
     is_planned: bool,
+    /// The newest rules of the old release.
+    first: RulesVersion,
     /// The newest rules of the release that is installed on each machine.
     installed: Vec<RulesVersion>,
     /// Those of the release that each last started,
@@ -40,16 +41,17 @@ pub(crate) struct Upgrade {
 }
 
 impl Upgrade {
-    pub(crate) fn draw(seed: u64, replicas: usize) -> Self {
+    pub(crate) fn draw(seed: u64, replicas: usize, first: RulesVersion) -> Self {
         let mut rng = Rng::new(!seed);
         let is_planned = rng.chance(0.25);
         let done_already = if is_planned { rng.pick(&[0.0, 0.6, 0.9]) } else { 0.0 };
-        let release = |_| if rng.chance(done_already) { NEW } else { OLD };
+        let release = |_| if rng.chance(done_already) { NEW } else { first };
         let installed = (0..replicas).map(release).collect();
-        let (running, ever_ran) = (vec![OLD; replicas], vec![OLD; replicas]);
+        let (running, ever_ran) = (vec![first; replicas], vec![first; replicas]);
         Self {
             rng,
             is_planned,
+            first,
             installed,
             running,
             ever_ran,
@@ -66,28 +68,33 @@ impl Upgrade {
     pub(crate) fn start(&mut self, replica: ReplicaId) -> RulesSet {
         let (id, release) = (replica.index(), self.installed[replica.index()]);
         (self.running[id], self.ever_ran[id]) = (release, release.max(self.ever_ran[id]));
-        if release == NEW { RulesSet::KNOWN } else { RulesSet::RELEASED }
+        if release == NEW {
+            RulesSet::KNOWN
+        } else {
+            RulesSet { newest: release, has_trial: false }
+        }
     }
 }
 
 impl World {
     /// The operator takes one step, and plans the next.
     pub(crate) fn advance_upgrade(&mut self) {
+        let first = self.upgrade.first;
         let Upgrade { rng, installed, .. } = &mut self.upgrade;
         self.event_queue.after(rng.spread(ms(50), ms(1000)), Happening::Upgrade);
         let ids = (0..installed.len() as u8).map(ReplicaId);
-        let old = rng.shuffled(ids.clone().filter(|id| installed[id.index()] == OLD));
+        let old = rng.shuffled(ids.clone().filter(|id| installed[id.index()] == first));
         let any = ReplicaId(rng.index(ids.len()) as u8);
         let is_active =
-            self.chain.header(self.chain.height()).is_some_and(|it| it.next_rules > OLD);
+            self.chain.header(self.chain.height()).is_some_and(|it| it.next_rules > first);
         match rng.within(0..=9) {
             // On an empty disk the old release may meet the new rules in a peer's snapshot.
             0..4 if is_active => {
-                self.install(any, OLD);
+                self.install(any, first);
                 self.strike(any, Fault::Wipe);
             }
             0..4 => old.first().into_iter().for_each(|replica| self.install(*replica, NEW)),
-            4..6 => self.install(any, OLD),
+            4..6 => self.install(any, first),
             step => {
                 let without = if step < 8 { old } else { Vec::new() };
                 self.upgrade.activation_was_sent = true;
@@ -134,8 +141,9 @@ impl World {
         needed: UpgradeNeeded,
     ) -> Checked {
         self.upgrade.stops.push((replica, needed.height.previous()));
+        let first = self.upgrade.first;
         let Upgrade { rng, installed, running, activation_was_sent, .. } = &mut self.upgrade;
-        let has_reason = *activation_was_sent && running[replica.index()] == OLD;
+        let has_reason = *activation_was_sent && running[replica.index()] == first;
         ensure!(has_reason, KeepsRunning, "replica {replica} asked for an upgrade needlessly");
         if self.nemesis.is_retired() || rng.chance(0.3) {
             installed[replica.index()] = NEW;

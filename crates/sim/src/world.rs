@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use kestrel_node::Work;
 use kestrel_replica::{Clock, Envelope, Event};
-use kestrel_types::{MemberId, Place, ReplicaId, Verifier, codec};
+use kestrel_types::{MemberId, Place, ReplicaId, RulesVersion, Verifier, codec};
 
 use crate::{
     Marks,
@@ -103,6 +103,16 @@ impl World {
     }
 
     pub(crate) fn with(family: Option<Hardship>, seed: u64, trace: Trace) -> Self {
+        Self::under(RulesVersion::NEWEST, family, seed, trace)
+    }
+
+    /// Each header names the rules, so a seed takes another course under each version of them.
+    pub(crate) fn under(
+        rules: RulesVersion,
+        family: Option<Hardship>,
+        seed: u64,
+        trace: Trace,
+    ) -> Self {
         let has_observers = family == Some(Hardship::Observers);
         let hardship = match family {
             Some(Hardship::Observers) => Observers::companion(seed),
@@ -111,6 +121,7 @@ impl World {
         };
         let mut rng = Rng::new(seed);
         let mut scenario = Scenario::draw(&mut rng);
+        scenario.rules = rules;
         scenario.draw_relaxation(seed);
         scenario.draw_spreading(seed);
         hardship.inspect(|it| it.shape(&mut scenario, seed));
@@ -119,7 +130,7 @@ impl World {
             Changes::shape(&mut scenario, seed);
         }
         let replicas = scenario.replicas;
-        let upgrade = Upgrade::draw(seed, replicas);
+        let upgrade = Upgrade::draw(seed, replicas, rules);
         // The operator activates rules, raises the floor, and confirms the date after wrong clocks.
         if changes_voters
             || upgrade.is_planned()

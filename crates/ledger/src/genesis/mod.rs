@@ -4,7 +4,7 @@ mod accounts;
 
 use kestrel_types::{
     AccountId, Amount, ClusterId, Credential, Currency, Digest, Globals, Header, Identity, KeyId,
-    MemberId, Policy, Refusal, Timestamp,
+    MemberId, Policy, Refusal, RulesVersion, Timestamp,
 };
 use parking_lot::Mutex;
 
@@ -94,6 +94,15 @@ pub enum GenesisError {
 impl Ledger {
     /// A ledger that is final at height 0.
     pub fn genesis(genesis: Genesis, options: Options) -> Result<Self, GenesisError> {
+        Self::genesis_under(RulesVersion::NEWEST, genesis, options)
+    }
+
+    /// Likewise, as the release whose newest rules are `rules` would make it.
+    pub fn genesis_under(
+        rules: RulesVersion,
+        genesis: Genesis,
+        options: Options,
+    ) -> Result<Self, GenesisError> {
         let Genesis { cluster, secret, time, limits, members, credentials, policy, accounts } =
             genesis;
         if !limits.member.is_valid() {
@@ -122,7 +131,7 @@ impl Ledger {
         if state.positions.rows().len() > CLOSE_POSITIONS_MAX {
             return Err(GenesisError::Positions(state.positions.rows().len()));
         }
-        let header = Header { cluster, time, ..Header::default() };
+        let header = Header { cluster, time, rules, next_rules: rules, ..Header::default() };
         Self::from_rows(
             header,
             GenesisParams { secret, limits },

@@ -55,7 +55,8 @@ impl Gaps {
         if now > last_read + GAP_MAX + stretch && self.peers_needed > 0 {
             let (began_at, doubted_since) =
                 self.open.as_ref().map_or((last_read, now), |it| (it.began_at, it.doubted_since));
-            self.open = Some(Gap { began_at, doubted_since, ended_at: now, agrees: BTreeMap::new() });
+            self.open =
+                Some(Gap { began_at, doubted_since, ended_at: now, agrees: BTreeMap::new() });
         }
     }
 

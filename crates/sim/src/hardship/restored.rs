@@ -191,7 +191,7 @@ impl World {
     }
 
     fn resume_machine(&mut self, victim: ReplicaId, plot: Plot, number: u32) {
-        let mut past = Self::with(self.family, self.seed, Trace::new(false));
+        let mut past = Self::under(self.scenario.rules, self.family, self.seed, Trace::new(false));
         past.ends_at_snapshot = Some(number);
         past.run().expect("this run has come that far");
         // A peer that has rebooted has no reading of the victim's clock. That is a stated limit. One that

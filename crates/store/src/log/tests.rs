@@ -1,7 +1,7 @@
 use kestrel_types::{
     Block, BlockId, Certificate, Claim, Digest,
     DiskState::{Current, Stale, Unknown},
-    Generations, HardState, Header, Term,
+    Generations, HardState, Header, RulesVersion, Term,
 };
 
 use super::*;
@@ -74,7 +74,14 @@ fn hard_state(term: u64) -> HardState {
 }
 
 fn header(term: u64, height: u64) -> Header {
-    Header { term: Term(term), height: Height(height), ..Header::default() }
+    let rules = RulesVersion::V2;
+    Header {
+        term: Term(term),
+        height: Height(height),
+        rules,
+        next_rules: rules,
+        ..Header::default()
+    }
 }
 
 fn certificate(term: u64, height: u64) -> Record {
@@ -396,5 +403,5 @@ fn the_format_is_pinned() {
     assert_eq!(disk.list().unwrap(), ["log-00000000000000000000"]);
     let marker = format!("witness-{}-0", Digest::default());
     let found = [digest(&disk, "log-00000000000000000000"), digest(&boot_marker, &marker)];
-    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["1697d9c068c8ebd0", "80d7cedf7a36f233"]);
+    assert_eq!(found.map(|hex| hex[..16].to_owned()), ["cffacf5bd50fb629", "80d7cedf7a36f233"]);
 }

@@ -1,6 +1,6 @@
 use std::io;
 
-use kestrel_types::{Header, Height};
+use kestrel_types::{Header, Height, RulesVersion};
 
 use super::*;
 use crate::{Disk, SimDisk};
@@ -12,7 +12,8 @@ fn summary() -> Summary {
 }
 
 fn summary_at(height: u64) -> Summary {
-    let header = Header { height: Height(height), ..Header::default() };
+    let rules = RulesVersion::V2;
+    let header = Header { height: Height(height), rules, next_rules: rules, ..Header::default() };
     Summary { anchor: Anchor::Genesis(header), manifest: "list".into(), chunks: 3 }
 }
 
@@ -89,5 +90,5 @@ fn the_format_is_pinned() {
     write_layer(&disk, 6, 5).unwrap();
     let names = ["snapshot-layer-00000000000000000005", "snapshot-00000000000000000006"];
     let bytes = names.map(|name| disk.read(name).unwrap().unwrap()).concat();
-    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "588fc75e665701fe");
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "081f12fb7f998c43");
 }

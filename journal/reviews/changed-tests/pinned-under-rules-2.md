@@ -1,0 +1,8 @@
+# Seeds and stored bytes that were pinned under rules 2 stay under them
+
+A new ledger begins with rules 3, and each header names its rules. That changes the bytes of a default header, and the course of every seed.
+
+- The two tests `the_format_is_pinned` now name rules 2 in their headers, and keep their digests.
+- Seed 2192803 no longer stalled under rules 3, although nothing had fixed it, and 3,000 other dice for its scenario did not either. It and seed 2077487 now run under rules 2, where they fail as before.
+
+A second reading is still to come.
