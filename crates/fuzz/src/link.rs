@@ -80,6 +80,8 @@ fn report(id: u8) -> Report {
         room: Default::default(),
         refuses_members: false,
         history_copy: Default::default(),
+        closing_height: None,
+        outgrown_voters: Vec::new(),
         waiting_for: vec![peer],
         links_down: vec![LinkDown { peer, address: "b:1".into(), why: "refused".into() }],
         counters: Counters::default(),

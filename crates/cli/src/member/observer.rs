@@ -59,7 +59,7 @@ pub(super) async fn run(Args { command, options }: Args, json: bool) -> Result<E
             let is_known =
                 roster.replicas.remove(id).is_some() || profile.observers.get(id).is_some();
             ensure!(is_known, "there is no observer {id}: `kestrel observer list` shows them");
-            (id, vec![id], "stop it, and erase its disk".into())
+            (id, vec![id], String::new())
         }
     };
     let subject = ("observer", id.to_string());

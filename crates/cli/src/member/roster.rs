@@ -1,5 +1,7 @@
 //! `kestrel roster`: replaces voters, rotates their keys, and grows or shrinks the cluster while it serves.
 
+mod holders;
+
 use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +15,7 @@ use kestrel_types::{
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(super) use self::holders::Holders;
 use super::{
     newcomer::{Newcomer, unused_key},
     roster_order::{Current, RosterOptions, Wanted, entry_json, fetch},
@@ -71,7 +74,7 @@ struct Change {
     /// Go on although these voters, which stay, are down. They catch up when they return.
     #[arg(long, value_name = "REPLICA", value_delimiter = ',')]
     without: Vec<ReplicaId>,
-    /// Drop a released replica although the voters lack some of the history.
+    /// Drop a replica although the voters lack some of the history.
     #[arg(long, requires = "drop")]
     accept_missing: bool,
     /// How long to wait for the replicas to be ready, in seconds.
@@ -212,6 +215,12 @@ impl Change {
         let keys = |roster: &Roster| roster.voters().map(|id| roster.replicas[id].key.clone());
         let (subject, closes) =
             (("voters", list(roster.voters().iter())), keys(&roster) != keys(&before));
+        if closes {
+            roster.epoch.0 += 1;
+            profile.keys().check_growth(&roster)?;
+        } else if roster.epoch == Epoch::FIRST {
+            before.voters().iter().for_each(|id| _ = roster.replicas.remove(id));
+        }
         let obstacles = async || {
             let mut obstacles = Vec::new();
             if !self.accept_missing {
@@ -230,16 +239,7 @@ impl Change {
             Ok(obstacles)
         };
         wait_out(self.timeout, obstacles).await?;
-        if closes {
-            roster.epoch.0 += 1;
-        } else if roster.epoch == Epoch::FIRST {
-            before.voters().iter().for_each(|id| _ = roster.replicas.remove(id));
-        }
-        // A replica that an order has dropped meanwhile has passed none of these checks.
-        let is_unchecked = self.drop.iter().any(|id| before.replicas.get(*id).is_none());
-        let may_erase =
-            !is_unchecked || self.accept_missing || have_whole_history(session, profile).await;
-        Ok(Wanted { roster, dropped: self.drop.clone(), subject, next: self.next_steps(may_erase) })
+        Ok(Wanted { roster, dropped: self.drop.clone(), subject, next: self.next_steps() })
     }
 
     /// Makes each change that has not been made yet.
@@ -313,21 +313,12 @@ impl Change {
         })
     }
 
-    fn next_steps(&self, may_erase: bool) -> String {
+    fn next_steps(&self) -> String {
         let steps = [
             (true, "give every member, and whoever checks receipts, the new profile"),
             (
                 !self.release.is_empty(),
                 "keep each released replica running until `kestrel status` says that it may be erased",
-            ),
-            (
-                !self.drop.is_empty() && may_erase,
-                "stop each dropped replica, erase its disk and destroy its key",
-            ),
-            (
-                !may_erase,
-                "stop each dropped replica and destroy its key, but keep its disk until `kestrel status` \
-                 shows that the voters lack no history",
             ),
             (
                 !self.rotate.is_empty(),
@@ -371,6 +362,16 @@ fn unready(
         obstacles
             .push(format!("only {count} of the next voters are ready, and they need {needed}"));
     }
+    // A voter that sleeps through a growth is as good as a disk that has gone back.
+    let (old, awake) =
+        (before.voters(), before.voters().iter().filter(|id| ready.get(*id).is_some()));
+    let keeps_all = old != next.voters() && old.iter().all(|id| next.voters().contains(id));
+    if keeps_all && awake.count() < needed {
+        obstacles.push(format!(
+            "a growth that keeps every voter needs {needed} of them to be ready, or a minority of \
+             old disks could undo it"
+        ));
+    }
     obstacles
 }
 
@@ -386,6 +387,7 @@ pub(super) async fn await_ready(
         return Ok(());
     }
     let (keys, all) = (profile.keys(), Vec::from_iter(next.voters().iter()));
+    keys.check_growth(next)?;
     let obstacles = async || {
         let mut obstacles = Vec::new();
         if !accept_missing {
@@ -404,32 +406,36 @@ fn is_released(profile: &Profile, roster: &Roster, id: ReplicaId) -> bool {
         && roster.key(id).is_some_and(|key| profile.keys().has_voted(id, key))
 }
 
-/// Why the released replicas that `next` leaves out cannot be dropped yet.
+/// Why the voters, present or released, that `next` leaves out cannot be dropped yet.
 async fn lacking_history(
     session: &Session,
     profile: &Profile,
     before: &Roster,
     next: &Roster,
 ) -> Option<String> {
-    let dropped = before.observers().iter().filter(|id| next.replicas.get(*id).is_none());
-    let released = Vec::from_iter(dropped.filter(|id| is_released(profile, before, *id)));
-    (!released.is_empty() && !have_whole_history(session, profile).await).then(|| {
-        format!(
+    let is_dropped = |id: &ReplicaId| next.replicas.get(*id).is_none();
+    let released = before.observers().iter().filter(|id| is_released(profile, before, *id));
+    let (released, voters) = (Vec::from_iter(released.filter(is_dropped)), profile.voters().ids());
+    if !released.is_empty() && !Holders::among(session, voters).await.are_enough() {
+        return Some(format!(
             "the voters may still need the history of {}: wait until `kestrel status` says that \
              it may be erased. If that history is lost for good, add --accept-missing",
             name_replicas(&released)
+        ));
+    }
+    // A dead voter must be replaced soon, so one copy from which the others can fill theirs will do.
+    let dropped = Vec::from_iter(voters.iter().filter(is_dropped));
+    let sources = voters.iter().chain(next.voters().iter()).filter(|id| !is_dropped(id));
+    let may_be_last = next.epoch > before.epoch
+        && !dropped.is_empty()
+        && Holders::among(session, sources.collect()).await.whole == 0;
+    may_be_last.then(|| {
+        format!(
+            "no voter that stays has shown the whole history, so the last copy may be that of {}: \
+             start that and use --release. If that history is lost for good, add --accept-missing",
+            name_replicas(&dropped)
         )
     })
-}
-
-/// Whether a majority of the voters answer, and none of those lacks a block.
-async fn have_whole_history(session: &Session, profile: &Profile) -> bool {
-    let ask = async |id| {
-        timeout(ANSWER_MAX, session.client.pinned(id).has_whole_history()).await.ok()?.ok()
-    };
-    let voters = profile.voters().ids();
-    let answers = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
-    answers.len() >= voters.quorum() && !answers.contains(&false)
 }
 
 async fn wait_out(seconds: u32, obstacles: impl AsyncFn() -> Result<Vec<String>>) -> Result<()> {

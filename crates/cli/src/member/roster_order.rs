@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use super::{
     number::Numbering,
     proposal::Proposal,
+    roster::Holders,
     session::{Connection, Session},
 };
 use crate::{certificate, layout::Layout};
@@ -60,7 +61,7 @@ impl RosterOptions {
 
     /// Sends or proposes the roster unless it is in force, and updates the files.
     pub(super) async fn apply(&self, current: &Current, wanted: Wanted) -> Result<ExitCode> {
-        let (session, Wanted { roster, dropped, subject, next }) = (&current.session, wanted);
+        let (session, Wanted { roster, dropped, subject, mut next }) = (&current.session, wanted);
         let mut submitted = None;
         if roster != current.roster {
             let admin = Admin::SetRoster { roster };
@@ -80,6 +81,11 @@ impl RosterOptions {
         }
         let updated = self.update_files(current, &dropped).await;
         updated.context("the roster is changed, but not the profile: run the command again")?;
+        if !dropped.is_empty() {
+            let holders = Holders::among(session, session.client.profile().voters().ids()).await;
+            next += if next.is_empty() { "" } else { "; " };
+            next += holders.advice();
+        }
         let (name, whom) = subject.clone();
         match submitted {
             Some(submitted) => submitted.report(session, &[subject, ("next", next)]),

@@ -32,6 +32,16 @@ async fn retire(cluster: &Cluster, ids: &[u8]) -> Result<()> {
     Ok(())
 }
 
+/// Promotes so many that the founders would be a minority, and so replaces one of those too.
+async fn outgrow_the_founders(cluster: &mut Cluster, newcomers: &str) -> Result<()> {
+    let refusal = cluster.roster(&format!("change --promote {newcomers}")).await.unwrap_err();
+    assert!(refusal.to_string().contains("as a minority of the next"), "{refusal}");
+    let successor = add(cluster, 1).await?;
+    change(cluster, &format!("--promote {newcomers},{successor} --release 0")).await?;
+    status_says(cluster, "could fork the ledger").await;
+    retire(cluster, &[0]).await
+}
+
 fn new_key(cluster: &Cluster, file: &str) -> Result<String> {
     let made = kestrel_json(&cluster.dir(), &format!("key new-replica --out {file}"))?;
     Ok(made["public_key"].as_str().expect("it is text").into())
@@ -119,15 +129,19 @@ async fn a_cluster_grows_from_three_to_seven_and_shrinks_again_under_load() -> R
     let load = Load::start(&cluster).await?;
     for size in [5, 7] {
         let newcomers = add(&mut cluster, 2).await?;
-        change(&cluster, &format!("--promote {newcomers}")).await?;
+        if size == 5 {
+            change(&cluster, &format!("--promote {newcomers}")).await?;
+        } else {
+            outgrow_the_founders(&mut cluster, &newcomers).await?;
+        }
         status_says(&cluster, &format!("{size} of {size} vote, and {} more may fail", size / 2))
             .await;
     }
-    // The four newcomers are a majority by themselves.
-    (0..3).for_each(|id| cluster.kill(ReplicaId(id)));
+    // Four newcomers are a majority by themselves.
+    [1, 2, 11].into_iter().for_each(|id| cluster.kill(ReplicaId(id)));
     let mut paid = pay_a_while(&cluster).await?;
     cluster.start_all()?;
-    for (size, [one, other]) in [(5, [0, 9]), (3, [1, 7])] {
+    for (size, [one, other]) in [(5, [11, 9]), (3, [1, 7])] {
         change(&cluster, &format!("--release {one},{other}")).await?;
         retire(&cluster, &[one, other]).await?;
         status_says(&cluster, &format!("{size} of {size} vote, and {} more may fail", size / 2))
@@ -315,7 +329,7 @@ async fn backups_and_archives_are_audited_and_restored_with_the_founding_profile
         let mut new = Cluster::launch(Spec { genesis, ..spec(1) }).await?;
         assert_eq!(client(&new)?.submit(7, Seq(1), one_cent()).await?, last);
         let newcomers = add(&mut new, 2).await?;
-        change(&new, &format!("--promote {newcomers}")).await?;
+        outgrow_the_founders(&mut new, &newcomers).await?;
         client(&new)?.receipt(last.place).await?;
         assert_nothing_lost(&new, paid + 1 + pay_a_while(&new).await?).await?;
     }

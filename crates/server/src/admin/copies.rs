@@ -58,10 +58,14 @@ impl Copies<'_> {
     }
 
     /// Those that durably hold all that they can get. Blocks that are unreadable or not yet synced count as
-    /// missing, and are in no gap.
+    /// missing, and are in no gap. A report from before the present epoch's first block may be an observer's,
+    /// which serves blocks that it has not synced.
     fn complete(&self) -> impl Iterator<Item = &Report> {
-        self.reached().filter(|it| {
+        let all = self.reached().chain(self.released().flatten());
+        let closing_height = all.filter_map(|it| it.closing_height).max();
+        self.reached().filter(move |it| {
             is_current(it)
+                && Some(it.final_height) > closing_height
                 && it.serving
                 && !self.is_copying(it)
                 && it.history_missing_blocks <= count(&it.history_gaps)
@@ -89,7 +93,9 @@ impl Copies<'_> {
     /// history, and none lacks a block that it may have.
     pub(super) fn is_needless(&self, released: Option<&Report>) -> bool {
         let mut gaps = self.reached().flat_map(|it| &it.history_gaps);
-        self.complete().count() >= self.0.ids().quorum()
+        let closing_height = released.and_then(|it| it.closing_height);
+        let begun = self.complete().filter(|it| Some(it.final_height) > closing_height);
+        begun.count() >= self.0.ids().quorum()
             && gaps.all(|gap| released.is_some_and(|it| surely_lacks(it, gap)))
     }
 

@@ -218,6 +218,8 @@ impl Admin {
             history_gaps.splice(GAPS_REPORTED_MAX.., [rest]);
         }
         let first_to_end = self.tls.members.first_to_end();
+        let membership = self.gateway.identity().membership();
+        let outgrown = membership.keys.outgrown_voters(&membership.roster);
         Report {
             id: status.id,
             at: dispatcher.process_clock.clock().wall,
@@ -240,6 +242,8 @@ impl Admin {
             term: status.term,
             leader: status.leader,
             source: status.source,
+            closing_height: membership.keys.handovers().last().map(|it| it.header.height),
+            outgrown_voters: outgrown.unwrap_or_default().iter().collect(),
             ordered: status.ordered,
             executed: status.executed,
             durable: status.durable,

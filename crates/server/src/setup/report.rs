@@ -72,6 +72,12 @@ pub struct Report {
     /// The replica that it takes new blocks from, if it is an observer.
     #[serde(default)]
     pub source: Option<ReplicaId>,
+    /// The height of the block that closed the last epoch, as far as it knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closing_height: Option<Height>,
+    /// The voters of an earlier epoch that all remain, although they are now fewer than a majority.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outgrown_voters: Vec<ReplicaId>,
     /// Whether a client should use it.
     pub serving: bool,
     /// Its Raft term.

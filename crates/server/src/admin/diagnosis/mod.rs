@@ -407,7 +407,18 @@ impl Cluster<'_> {
             troubles.extend(own.map(|what| format!("Replica {} {what}", report.id)));
         }
         troubles.extend(self.ending_certificates());
+        troubles.extend(self.unfinished_growth());
         troubles
+    }
+
+    fn unfinished_growth(&self) -> Option<String> {
+        let voters = self.reached().map(|it| &it.outgrown_voters).find(|it| !it.is_empty())?;
+        Some(format!(
+            "The cluster once consisted of {} alone, so old copies of those disks could fork the \
+             ledger. To end that, drop one such replica with `kestrel roster change --drop`. If it \
+             still votes, first replace it with --promote and --release.",
+            name_replicas(voters)
+        ))
     }
 
     /// Warnings of the certificates that will soon shut members out.

@@ -53,6 +53,8 @@ fn cluster(sketch: &str) -> Reports {
             usage: Default::default(),
             history_missing_blocks: 0,
             history_copy: Default::default(),
+            closing_height: None,
+            outgrown_voters: Vec::new(),
             history_gaps: Vec::new(),
             history_floor: Height(1),
             room: Default::default(),

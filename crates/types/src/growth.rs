@@ -1,0 +1,116 @@
+//! Which growths of a cluster are safe.
+//!
+//! Replicas that all start on disks from an earlier epoch see an ordinary blackout of that epoch, and go on as
+//! its cluster. None of them can detect that. So the voters of an earlier epoch must not all remain once they are
+//! few enough to be a minority, whose disks may go back.
+
+use crate::{ClusterKeys, Epoch, ReplicaId, ReplicaRole, ReplicaSet, Roster};
+
+/// A change that would keep these replicas, which are all the voters of one epoch, as a minority of the voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "that would keep all the voters of one epoch ({}) as a minority of the next. On old copies of their \
+     disks they would be a whole cluster again, and fork the ledger. Promote one more replica and \
+     --release one of those in the same change, and then --drop it",
+    Vec::from_iter(.0.iter().map(|id| id.to_string())).join(", ")
+)]
+pub struct UnsafeGrowth(pub ReplicaSet);
+
+impl ClusterKeys {
+    /// The voters of an epoch that `roster` still lists in full, although they are fewer than its majority.
+    pub fn outgrown_voters(&self, roster: &Roster) -> Option<ReplicaSet> {
+        self.outgrown(roster, roster.replicas.ids()).next()
+    }
+
+    /// Fails if all of such a set would vote in `next`. A cluster in which they do already may still change.
+    pub fn check_growth(&self, next: &Roster) -> Result<(), UnsafeGrowth> {
+        let present = self.roster();
+        if next.epoch <= present.epoch {
+            return Ok(());
+        }
+        let known = Vec::from_iter(self.outgrown(present, present.voters()));
+        let new = self.outgrown(next, next.voters()).find(|it| !known.contains(it));
+        new.map_or(Ok(()), |voters| Err(UnsafeGrowth(voters)))
+    }
+
+    /// Each epoch's voters, if they are fewer than a majority in `last`, and all among its replicas `kept`.
+    fn outgrown<'a>(
+        &'a self,
+        last: &'a Roster,
+        mut kept: ReplicaSet,
+    ) -> impl Iterator<Item = ReplicaSet> + 'a {
+        let (mut later, majority) = (last, last.voters().quorum());
+        let epochs = (0..=self.roster().epoch.0).rev().map(Epoch);
+        epochs.filter_map(move |epoch| {
+            let roster = self.roster_of(epoch)?;
+            kept = kept.iter().filter(|id| is_same_replica(*id, roster, later)).collect();
+            later = roster;
+            let voters = roster.voters();
+            (voters.len() < majority && voters.iter().all(|id| kept.contains(id))).then_some(voters)
+        })
+    }
+}
+
+/// A voter keeps its disk when it rotates its key. Any other new key is that of a new machine.
+fn is_same_replica(id: ReplicaId, before: &Roster, after: &Roster) -> bool {
+    before.replicas.get(id).zip(after.replicas.get(id)).is_some_and(|(before, after)| {
+        before.key == after.key || [before.role, after.role] == [ReplicaRole::Voter; 2]
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Certificate, Claim, ClusterId, Handover, Header, RosterEntry};
+
+    /// Each letter is the key of one id: a capital votes, a small one observes, and a dot is absent.
+    fn roster(epoch: usize, sketch: &str) -> Roster {
+        let entry = |letter: u8| RosterEntry {
+            role: if letter.is_ascii_uppercase() {
+                ReplicaRole::Voter
+            } else {
+                ReplicaRole::Observer
+            },
+            key: [letter.to_ascii_uppercase(); 32].into(),
+            peer_address: String::new(),
+            client_address: String::new(),
+        };
+        let listed = (0..).map(ReplicaId).zip(sketch.bytes()).filter(|(_, it)| *it != b'.');
+        let replicas = listed.map(|(id, letter)| (id, entry(letter))).collect();
+        Roster { epoch: Epoch(epoch as u64), replicas, ..Roster::default() }
+    }
+
+    fn handover(roster: Roster) -> Handover {
+        let (header, balances, remainder): (Header, _, _) = Default::default();
+        let certificate = Certificate { claim: Claim::of(&header), signatures: Vec::new() };
+        Handover { header, certificate, roster, balances, remainder }
+    }
+
+    #[test]
+    fn no_change_newly_keeps_a_whole_epoch_as_a_minority() {
+        for (story, is_allowed, is_outgrown) in [
+            ("A ABC", false, true),
+            ("A aBCD", true, true),
+            ("A aBCD .BCD", true, false),
+            ("ABC ABCDE", true, false),
+            ("ABC abcDEF", true, false),
+            ("ABC ABCDEFG", false, true),
+            ("ABC ABCDE ABCDEFG", false, true),
+            ("ABC XYZDE XYZDEFG", false, true),
+            ("ABC aBCDEFGH", true, true),
+            ("ABC aBCDEFGH ABCDEFGh", false, true),
+            ("ABC aBCDEFGH XBCDEFGh", true, false),
+            ("ABCDEFG ABCdefg ABCDEFG", false, true),
+            ("ABC ABCDEFG XBCDEF.H", true, true),
+            ("ABC ABCDEFG .BCDEFGH", true, false),
+        ] {
+            let mut rosters =
+                Vec::from_iter(story.split(' ').enumerate().map(|(n, it)| roster(n, it)));
+            let (founding, next) = (rosters.remove(0), rosters.pop().unwrap());
+            let keys = ClusterKeys::new(ClusterId::default(), founding)
+                .trusting(rosters.into_iter().map(handover).collect());
+            assert_eq!(keys.check_growth(&next).is_ok(), is_allowed, "{story}");
+            assert_eq!(keys.outgrown_voters(&next).is_some(), is_outgrown, "{story}");
+        }
+    }
+}
