@@ -36,7 +36,8 @@ ask(funding)
 
 desk.admit(7, 8)
 desk.stop(5, 6)
-desk.order(change := f"roster change --promote 7,8 --release 0,1 --without 5,6 --timeout {PATIENCE_S}")
+change = f"roster change --promote 7,8 --release 0,1 --without 5,6 --timeout {PATIENCE_S}"
+run(f"order submit {desk.approved(change)} --without 5,6 {PATIENT}")
 run(change)
 ask("day close 2020-01-01")
 

@@ -80,7 +80,8 @@ impl Handover {
 }
 
 impl Operation {
-    fn roster_after(&self, epoch: Epoch) -> Option<&Roster> {
+    /// The roster that it asks for, if that is of a later epoch than this one.
+    pub fn roster_after(&self, epoch: Epoch) -> Option<&Roster> {
         let Self::Admin(admin) = self.inner() else { return None };
         let Admin::SetRoster { roster } = &**admin else { return None };
         (roster.epoch > epoch).then_some(roster)

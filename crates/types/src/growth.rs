@@ -1,4 +1,4 @@
-//! Which growths of a cluster are safe.
+//! Which changes of the voters are safe, and above all which growths.
 //!
 //! Replicas that all start on disks from an earlier epoch see an ordinary blackout of that epoch, and go on as
 //! its cluster. None of them can detect that. So the voters of an earlier epoch must not all remain once they are
@@ -6,15 +6,31 @@
 
 use crate::{ClusterKeys, Epoch, ReplicaId, ReplicaRole, ReplicaSet, Roster};
 
-/// A change that would keep these replicas, which are all the voters of one epoch, as a minority of the voters.
+/// A change of the voters that the ledger's rules allow, and that could lose acknowledged payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnsafeChange {
+    /// It keeps these replicas, which are all the voters of one epoch, as a minority of the voters.
+    #[error(
+        "that would keep all the voters of one epoch ({}) as a minority of the next. On old copies of their \
+         disks they would be a whole cluster again, and fork the ledger. Promote one more replica and \
+         --release one of those in the same change, and then --drop it",
+        Vec::from_iter(.0.iter().map(|id| id.to_string())).join(", ")
+    )]
+    Growth(ReplicaSet),
+    /// It shuts out a majority of the present voters.
+    #[error(
+        "a majority of the voters cannot be dropped at once, since the last blocks may be on their \
+         disks alone: use --release for those that run"
+    )]
+    MajorityDropped,
+}
+
+/// A growth that is safe only while this many of the present voters are ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "that would keep all the voters of one epoch ({}) as a minority of the next. On old copies of their \
-     disks they would be a whole cluster again, and fork the ledger. Promote one more replica and \
-     --release one of those in the same change, and then --drop it",
-    Vec::from_iter(.0.iter().map(|id| id.to_string())).join(", ")
+    "a growth that keeps every voter needs {0} of them to be ready, or a minority of old disks could undo it"
 )]
-pub struct UnsafeGrowth(pub ReplicaSet);
+pub struct TooFewAwake(pub usize);
 
 impl ClusterKeys {
     /// The voters of an epoch that `roster` still lists in full, although they are fewer than its majority.
@@ -22,15 +38,24 @@ impl ClusterKeys {
         self.outgrown(roster, roster.replicas.ids()).next()
     }
 
-    /// Fails if all of such a set would vote in `next`. A cluster in which they do already may still change.
-    pub fn check_growth(&self, next: &Roster) -> Result<(), UnsafeGrowth> {
-        let present = self.roster();
-        if next.epoch <= present.epoch {
-            return Ok(());
+    /// Checks the roster of the next epoch. A cluster whose outgrown voters all vote already may still change.
+    pub fn check_change(&self, next: &Roster) -> Result<(), UnsafeChange> {
+        let (present, voters) = (self.roster(), self.roster().voters());
+        let dropped = voters.iter().filter(|id| !is_same_replica(*id, present, next));
+        if dropped.count() >= voters.quorum() {
+            return Err(UnsafeChange::MajorityDropped);
         }
-        let known = Vec::from_iter(self.outgrown(present, present.voters()));
+        let known = Vec::from_iter(self.outgrown(present, voters));
         let new = self.outgrown(next, next.voters()).find(|it| !known.contains(it));
-        new.map_or(Ok(()), |voters| Err(UnsafeGrowth(voters)))
+        new.map_or(Ok(()), |voters| Err(UnsafeChange::Growth(voters)))
+    }
+
+    /// A voter that sleeps through a growth is as good as a disk that has gone back.
+    pub fn check_awake(&self, next: &Roster, ready: ReplicaSet) -> Result<(), TooFewAwake> {
+        let (old, new) = (self.roster().voters(), next.voters());
+        let keeps_all = old != new && old.iter().all(|id| new.contains(id));
+        let awake = old.iter().filter(|id| ready.contains(*id)).count();
+        if keeps_all && awake < new.quorum() { Err(TooFewAwake(new.quorum())) } else { Ok(()) }
     }
 
     /// Each epoch's voters, if they are fewer than a majority in `last`, and all among its replicas `kept`.
@@ -87,13 +112,16 @@ mod tests {
     }
 
     #[test]
-    fn no_change_newly_keeps_a_whole_epoch_as_a_minority() {
+    fn no_change_drops_a_majority_or_newly_keeps_a_whole_epoch_as_a_minority() {
         for (story, is_allowed, is_outgrown) in [
             ("A ABC", false, true),
             ("A aBCD", true, true),
             ("A aBCD .BCD", true, false),
             ("ABC ABCDE", true, false),
             ("ABC abcDEF", true, false),
+            ("ABC .bcDEF", true, false),
+            ("ABC ..cDEF", false, false),
+            ("ABC xyzDEF", false, false),
             ("ABC ABCDEFG", false, true),
             ("ABC ABCDE ABCDEFG", false, true),
             ("ABC XYZDE XYZDEFG", false, true),
@@ -109,7 +137,7 @@ mod tests {
             let (founding, next) = (rosters.remove(0), rosters.pop().unwrap());
             let keys = ClusterKeys::new(ClusterId::default(), founding)
                 .trusting(rosters.into_iter().map(handover).collect());
-            assert_eq!(keys.check_growth(&next).is_ok(), is_allowed, "{story}");
+            assert_eq!(keys.check_change(&next).is_ok(), is_allowed, "{story}");
             assert_eq!(keys.outgrown_voters(&next).is_some(), is_outgrown, "{story}");
         }
     }

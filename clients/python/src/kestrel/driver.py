@@ -398,6 +398,7 @@ class Driver:
                 target=self._ask_for_handovers, args=[link], daemon=True
             )
             self._asking.start()
+        response.not_serving |= self.directory.profile.has_ended(response.epoch, response.timeline)
         # A new voter that has yet to hear of its epoch would refuse payments, as an observer.
         if response.epoch < self._epoch and not self._asks_observers:
             response.not_serving |= replica.id not in self.directory.profile.voters(response.epoch)

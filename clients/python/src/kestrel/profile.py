@@ -94,6 +94,17 @@ class Profile:
             voters[entry.replica] = Replica(address, entry.public_key)
         return voters
 
+    def has_ended(self, epoch: int, timeline: int) -> bool:
+        """Whether a replica in this epoch and timeline is out of date, as one on an old disk is.
+
+        Only a recovery after the handover may go on with an epoch that was closed.
+        """
+        if epoch >= self.epoch:
+            return False
+        closing = self.handovers[epoch].finality
+        closed_in = max(closing.header.term, closing.term) // TIMELINE_TERMS
+        return timeline // TIMELINE_TERMS <= closed_in
+
     def extended(self, handovers: Iterable[Handover]) -> Self:
         """The profile with those of these that it lacks. Raises `InvalidProof` if one is false."""
         profile = self

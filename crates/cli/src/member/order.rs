@@ -18,6 +18,7 @@ use super::{
     order_file::OrderFile,
     proposal::{earlier_funding, operator},
     request_key::Key,
+    roster::Leeway,
     session::{Connection, Session},
 };
 use crate::{
@@ -44,9 +45,8 @@ enum Command {
         /// The order, or several copies of it that different approvers have signed.
         #[arg(required = true)]
         files: Vec<PathBuf>,
-        /// Send an order that drops a released replica although the voters lack some of the history.
-        #[arg(long)]
-        accept_missing: bool,
+        #[command(flatten)]
+        leeway: Leeway,
         #[arg(long, value_name = "HEIGHT|TIME", value_parser = parse_since, help = SINCE_HELP)]
         since: Option<Since>,
     },
@@ -63,8 +63,8 @@ pub(super) async fn run(Args { command, connection }: Args, json: bool) -> Resul
             show(json, &order.to_json(), order.in_words())
         }
         Command::Approve { file } => approve(&file, &connection.named_key()?, json),
-        Command::Submit { files, accept_missing, since } => {
-            submit(&files, accept_missing, since, &connection.open(MemberId::OPERATOR, json)?).await
+        Command::Submit { files, leeway, since } => {
+            submit(&files, &leeway, since, &connection.open(MemberId::OPERATOR, json)?).await
         }
     }
 }
@@ -105,7 +105,7 @@ fn confirm(order: &str) -> Result<()> {
 
 async fn submit(
     paths: &[PathBuf],
-    accept_missing: bool,
+    leeway: &Leeway,
     since: Option<Since>,
     session: &Session,
 ) -> Result<ExitCode> {
@@ -155,7 +155,7 @@ async fn submit(
             if let Operation::Admin(admin) = operation
                 && let Admin::SetRoster { roster } = &**admin
             {
-                super::roster::await_ready(session, roster, accept_missing)
+                super::roster::await_ready(session, roster, leeway)
                     .await
                     .context("nothing was sent")?;
             }

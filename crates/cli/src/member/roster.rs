@@ -1,21 +1,20 @@
 //! `kestrel roster`: replaces voters, rotates their keys, and grows or shrinks the cluster while it serves.
 
 mod holders;
+mod plan;
 
 use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
-use futures_util::future::join_all;
 use kestrel_client::Profile;
-use kestrel_server::name_replicas;
 use kestrel_types::{
     Epoch, PublicKey, ReplicaId, ReplicaKey, ReplicaMap, ReplicaRole, Roster, RosterEntry,
 };
 use serde_json::json;
-use tokio::time::{Instant, sleep, timeout};
 
-pub(super) use self::holders::Holders;
+use self::plan::Plan;
+pub(super) use self::{holders::Holders, plan::Leeway};
 use super::{
     newcomer::{Newcomer, unused_key},
     roster_order::{Current, RosterOptions, Wanted, entry_json, fetch},
@@ -23,8 +22,6 @@ use super::{
 };
 use crate::output::digits;
 
-const TIMEOUT_S: u32 = 10;
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica that has not answered in this time is taken to be down.
 const ANSWER_MAX: Duration = Duration::from_secs(4);
 
@@ -71,15 +68,8 @@ struct Change {
     /// Have this voter sign with the key that it has loaded from next-signing.key.
     #[arg(long, group = "changes", value_name = "REPLICA=PUBLIC_KEY", value_delimiter = ',')]
     rotate: Vec<Keyed<ReplicaId>>,
-    /// Go on although these voters, which stay, are down. They catch up when they return.
-    #[arg(long, value_name = "REPLICA", value_delimiter = ',')]
-    without: Vec<ReplicaId>,
-    /// Drop a replica although the voters lack some of the history.
-    #[arg(long, requires = "drop")]
-    accept_missing: bool,
-    /// How long to wait for the replicas to be ready, in seconds.
-    #[arg(long, default_value_t = TIMEOUT_S, value_name = "SECONDS")]
-    timeout: u32,
+    #[command(flatten)]
+    leeway: Leeway,
 }
 
 /// `NAME=PUBLIC_KEY`.
@@ -217,28 +207,11 @@ impl Change {
             (("voters", list(roster.voters().iter())), keys(&roster) != keys(&before));
         if closes {
             roster.epoch.0 += 1;
-            profile.keys().check_growth(&roster)?;
         } else if roster.epoch == Epoch::FIRST {
             before.voters().iter().for_each(|id| _ = roster.replicas.remove(id));
         }
-        let obstacles = async || {
-            let mut obstacles = Vec::new();
-            if !self.accept_missing {
-                obstacles.extend(lacking_history(session, profile, &current.roster, &roster).await);
-            }
-            if closes {
-                let ready = ready(&current.session).await?;
-                obstacles.extend(unready(&before, &roster, &ready, &self.without));
-                obstacles.extend(self.still_heard(&before, &ready));
-                if obstacles.is_empty() && !self.promote.is_empty() {
-                    let asked = roster.voters().iter().filter(|id| ready.get(*id).is_some());
-                    let answers = join_all(asked.map(|id| self.out_of_reach(current, id))).await;
-                    obstacles.extend(answers.into_iter().flatten());
-                }
-            }
-            Ok(obstacles)
-        };
-        wait_out(self.timeout, obstacles).await?;
+        let plan = Plan { session, profile, before: &current.roster, next: &roster };
+        plan.await_safe(&self.leeway).await?;
         Ok(Wanted { roster, dropped: self.drop.clone(), subject, next: self.next_steps() })
     }
 
@@ -274,43 +247,7 @@ impl Change {
         if ![3, 5, 7, voters.len()].contains(&count) {
             bail!("that would leave {count} voters, and a cluster has 3, 5 or 7");
         }
-        ensure!(
-            voters.iter().filter(|id| self.drop.contains(id)).count() < voters.quorum(),
-            "a majority of the voters cannot be dropped at once, since the last blocks may be on their \
-             disks alone: use --release for those that run"
-        );
         Ok(roster)
-    }
-
-    /// Why voters cannot be dropped yet.
-    fn still_heard(&self, before: &Roster, ready: &ReplicaMap<ReplicaKey>) -> Option<String> {
-        let is_live = |id: &ReplicaId| before.voters().contains(*id) && ready.get(*id).is_some();
-        let live = Vec::from_iter(self.drop.iter().copied().filter(is_live));
-        (!live.is_empty()).then(|| {
-            format!(
-                "the cluster still hears {}: use --release, or cut that off first",
-                name_replicas(&live)
-            )
-        })
-    }
-
-    /// What keeps one of the next voters from the new ones. An observer has only ever dialed out.
-    async fn out_of_reach(&self, current: &Current, from: ReplicaId) -> Option<String> {
-        let replica = current.session.client.pinned(from);
-        let Ok(Ok(mut unreachable)) = timeout(ANSWER_MAX, replica.unreachable_observers()).await
-        else {
-            return self.promote.contains(&from).then(|| {
-                let address = &current.roster.replicas[from].client_address;
-                format!("replica {from} does not answer at {address}, where members would dial it")
-            });
-        };
-        unreachable.retain(|id| self.promote.contains(id));
-        (!unreachable.is_empty()).then(|| {
-            format!(
-                "replica {from} cannot connect to the peer port of {}: check the firewalls",
-                name_replicas(&unreachable)
-            )
-        })
     }
 
     fn next_steps(&self) -> String {
@@ -331,123 +268,18 @@ impl Change {
     }
 }
 
-/// Why the epoch cannot be closed now. The ledger checks again, when the order is executed.
-fn unready(
-    before: &Roster,
-    next: &Roster,
-    ready: &ReplicaMap<ReplicaKey>,
-    without: &[ReplicaId],
-) -> Vec<String> {
-    let mut obstacles = Vec::new();
-    for id in next.voters().iter() {
-        let stays = before.voting_key(id) == next.voting_key(id);
-        obstacles.push(match ready.get(id) {
-            Some(key) if stays || *key == next.replicas[id].key => continue,
-            None if stays && without.contains(&id) => continue,
-            Some(_) => format!(
-                "replica {id} does not offer that key: put it beside its signing key as \
-                     next-signing.key, and restart it"
-            ),
-            None if stays => {
-                format!("replica {id} is not ready: start it, or add --without {id}")
-            }
-            None => format!("replica {id} is not ready: start it, and let it catch up"),
-        });
-    }
-    let (count, needed) = (
-        next.voters().iter().filter(|id| ready.get(*id).is_some()).count(),
-        next.voters().quorum(),
-    );
-    if count < needed {
-        obstacles
-            .push(format!("only {count} of the next voters are ready, and they need {needed}"));
-    }
-    // A voter that sleeps through a growth is as good as a disk that has gone back.
-    let (old, awake) =
-        (before.voters(), before.voters().iter().filter(|id| ready.get(*id).is_some()));
-    let keeps_all = old != next.voters() && old.iter().all(|id| next.voters().contains(id));
-    if keeps_all && awake.count() < needed {
-        obstacles.push(format!(
-            "a growth that keeps every voter needs {needed} of them to be ready, or a minority of \
-             old disks could undo it"
-        ));
-    }
-    obstacles
-}
-
-/// Waits until an approved roster would lose no history, and would not be refused as unready, since that
-/// would use its order up. Both held when it was proposed, but that may be days ago.
-pub(super) async fn await_ready(
-    session: &Session,
-    next: &Roster,
-    accept_missing: bool,
-) -> Result<()> {
+/// Waits until an approved roster passes the checks that it passed when it was proposed, which may be days ago.
+pub(super) async fn await_ready(session: &Session, next: &Roster, leeway: &Leeway) -> Result<()> {
     let (profile, before) = fetch(session).await?;
     if next.previous != before.previous {
         return Ok(());
     }
-    let (keys, all) = (profile.keys(), Vec::from_iter(next.voters().iter()));
-    keys.check_growth(next)?;
-    let obstacles = async || {
-        let mut obstacles = Vec::new();
-        if !accept_missing {
-            obstacles.extend(lacking_history(session, &profile, &before, next).await);
-        }
-        if next.epoch > before.epoch {
-            obstacles.extend(unready(keys.roster(), next, &ready(session).await?, &all));
-        }
-        Ok(obstacles)
-    };
-    wait_out(TIMEOUT_S, obstacles).await
+    Plan { session, profile: &profile, before: &before, next }.await_safe(leeway).await
 }
 
 fn is_released(profile: &Profile, roster: &Roster, id: ReplicaId) -> bool {
     roster.observers().contains(id)
         && roster.key(id).is_some_and(|key| profile.keys().has_voted(id, key))
-}
-
-/// Why the voters, present or released, that `next` leaves out cannot be dropped yet.
-async fn lacking_history(
-    session: &Session,
-    profile: &Profile,
-    before: &Roster,
-    next: &Roster,
-) -> Option<String> {
-    let is_dropped = |id: &ReplicaId| next.replicas.get(*id).is_none();
-    let released = before.observers().iter().filter(|id| is_released(profile, before, *id));
-    let (released, voters) = (Vec::from_iter(released.filter(is_dropped)), profile.voters().ids());
-    if !released.is_empty() && !Holders::among(session, voters).await.are_enough() {
-        return Some(format!(
-            "the voters may still need the history of {}: wait until `kestrel status` says that \
-             it may be erased. If that history is lost for good, add --accept-missing",
-            name_replicas(&released)
-        ));
-    }
-    // A dead voter must be replaced soon, so one copy from which the others can fill theirs will do.
-    let dropped = Vec::from_iter(voters.iter().filter(is_dropped));
-    let sources = voters.iter().chain(next.voters().iter()).filter(|id| !is_dropped(id));
-    let may_be_last = next.epoch > before.epoch
-        && !dropped.is_empty()
-        && Holders::among(session, sources.collect()).await.whole == 0;
-    may_be_last.then(|| {
-        format!(
-            "no voter that stays has shown the whole history, so the last copy may be that of {}: \
-             start that and use --release. If that history is lost for good, add --accept-missing",
-            name_replicas(&dropped)
-        )
-    })
-}
-
-async fn wait_out(seconds: u32, obstacles: impl AsyncFn() -> Result<Vec<String>>) -> Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(seconds.into());
-    loop {
-        let obstacles = obstacles().await?;
-        if obstacles.is_empty() {
-            return Ok(());
-        }
-        ensure!(Instant::now() < deadline, "{}", obstacles.join(". Also, "));
-        sleep(POLL_INTERVAL).await;
-    }
 }
 
 async fn ready(session: &Session) -> Result<ReplicaMap<ReplicaKey>> {

@@ -36,6 +36,16 @@ async fn retire(cluster: &Cluster, ids: &[u8]) -> Result<()> {
 async fn outgrow_the_founders(cluster: &mut Cluster, newcomers: &str) -> Result<()> {
     let refusal = cluster.roster(&format!("change --promote {newcomers}")).await.unwrap_err();
     assert!(refusal.to_string().contains("as a minority of the next"), "{refusal}");
+    let operator = cluster.client(MemberId::OPERATOR)?;
+    let mut roster = operator.next_roster().await?;
+    for (id, voter) in operator.keys_through(roster.epoch).await?.roster().replicas.iter() {
+        roster.replicas.insert(id, voter.clone());
+    }
+    roster.replicas.iter_mut().for_each(|(_, entry)| entry.role = ReplicaRole::Voter);
+    roster.epoch.0 += 1;
+    let growth = Operation::Admin(Admin::SetRoster { roster }.into());
+    let refusal = operator.submit(99, Seq(1), growth).await.unwrap_err();
+    assert!(refusal.to_string().contains("as a minority of the next"), "{refusal}");
     let successor = add(cluster, 1).await?;
     change(cluster, &format!("--promote {newcomers},{successor} --release 0")).await?;
     status_says(cluster, "could fork the ledger").await;

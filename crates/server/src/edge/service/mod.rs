@@ -8,6 +8,7 @@
 //! access    who is calling, and the one way to look at the state on their behalf
 //! keys      checks of keys that are not yet known to be good
 //! submit    batches in, answers out
+//! roster    the check of a change of the voters
 //! state     reads of the final state
 //! balances  all balances at one height
 //! listings  members, and a member's accounts, holds and offers
@@ -37,6 +38,7 @@ mod keys;
 mod listings;
 mod live_feeds;
 mod payments;
+mod roster;
 mod state;
 mod status;
 mod stream_watcher;

@@ -144,6 +144,7 @@ impl Service {
         checked.map_err(|refusal| self.gateway.refuse(key.identity.member, refusal))?;
         self.authenticate(key).await?;
         self.check_floors(key, &batch).await?;
+        self.check_rosters(&batch)?;
         // The replica may have been closed while the key was checked.
         self.gateway.lockout().admit(key.identity)?;
         let submitted = self.gateway.submit_since(&batch, since);
@@ -171,10 +172,12 @@ impl Service {
         if !self.stream_watcher.is_serving() {
             routing.mark_changed();
         }
+        let service = self.clone();
         Ok(SubmitStream {
             sender: key.identity,
             session: Session::new(key.identity, self.timeline())
                 .checking(check)
+                .guarded_by(move |batch| service.check_rosters(batch))
                 .obeying_keep_alive(obeys_keep_alive),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
