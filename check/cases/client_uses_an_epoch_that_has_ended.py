@@ -1,7 +1,7 @@
-"""The only voter rotates its key, which closes an epoch. It then starts on a copy of its disk from before that.
+"""One voter rotates its key, which closes an epoch. All three then start on copies of their disks from before that.
 
 No replica can know, but the clients' profile holds the handover. What happens: they read an old balance there, and
-pay on a fork. With --control the copy is from after the rotation, and the clients must be served.
+pay on a fork. With --control the copies are from after the rotation, and the clients must be served.
 """
 
 import shutil
@@ -11,28 +11,30 @@ from desk import Desk
 
 from kestrel import Client, Profile, Unknown
 
-desk = Desk(replicas=1).open()
-home, key = desk.dir / "replica-0", new_key(desk, "next")
+VOTERS = (0, 1, 2)
+desk = Desk(replicas=3).open()
+key = new_key(desk, "next")
 
 
 def restart_after(step):
-    desk.stop(0)
-    step()
-    desk.start(0)
-    assert desk.ready(0)
+    desk.stop(*VOTERS)
+    for i in VOTERS:
+        step(i, desk.dir / f"replica-{i}")
+    desk.start(*VOTERS)
+    assert desk.ready(*VOTERS)
 
 
-def go_back():
-    desk.reboot(0)
+def go_back(i, home):
+    desk.reboot(i)
     shutil.rmtree(home)
-    shutil.move("new" if IS_CONTROL else "old", home)
+    shutil.move(f"new-{i}" if IS_CONTROL else f"old-{i}", home)
 
 
-shutil.move("next.key", home / "next-signing.key")
-restart_after(lambda: shutil.copytree(home, "old"))
-change(desk, "--rotate", f"0={key}")
+shutil.move("next.key", desk.dir / "replica-2/next-signing.key")
+restart_after(lambda i, home: shutil.copytree(home, f"old-{i}"))
+change(desk, "--rotate", f"2={key}")
 desk.ask("transfer --from 101 --to 205 --amount 700", 1)
-restart_after(lambda: shutil.copytree(home, "new"))
+restart_after(lambda i, home: shutil.copytree(home, f"new-{i}"))
 restart_after(go_back)
 
 seconds = 60 if IS_CONTROL else 5
