@@ -8,7 +8,6 @@ import shutil
 
 from core_kit import IS_CONTROL, change, new_key, verdict
 from desk import Desk
-
 from kestrel import Client, Profile, Unknown
 
 VOTERS = (0, 1, 2)

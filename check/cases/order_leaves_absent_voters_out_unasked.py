@@ -1,9 +1,9 @@
-"""An order to replace a voter is proposed and approved while all seven are ready. When it is submitted, three voters that
-stay are paused. One other replica then crashes, and the three go on.
+"""An order to replace a voter is proposed and approved while all seven are ready. When it is submitted, three voters
+that stay are paused. One other replica then crashes, and the three go on.
 
-Promised (docs/roster.md): "`kestrel order submit` waits for readiness first", and only `--without` goes on although voters
-that stay are down. docs/guarantees.md: any number of processes may be killed or paused, which costs time.
-What happens: `order submit` goes on without the three and says nothing, so they count as rebooted. Six connected replicas,
+Promised (docs/roster.md): "`kestrel order submit` waits for readiness first", and only `--without` goes on although
+voters that stay are down. docs/guarantees.md: any number of processes may be killed or paused, which costs time. What
+happens: `order submit` goes on without the three and says nothing, so they count as rebooted. Six connected replicas,
 none of which has even restarted, then settle nothing. With --control the three are paused just after the change.
 """
 

@@ -1,8 +1,7 @@
 """A member asks a released voter for its feed, while the whole cluster is healthy.
 
-Promised (docs/roster.md): a released voter "still answers a read, as an observer does".
-What happens: an empty page fails with "this replica is out of touch with a majority", which is false. With --control the
-member asks an observer.
+Promised (docs/roster.md): a released voter "still answers a read, as an observer does". What happens: an empty page
+fails with "this replica is out of touch with a majority", which is false. With --control the member asks an observer.
 """
 
 import time
