@@ -79,6 +79,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
+| [Clients used replicas of an epoch that they knew to have ended](clients/ended-epoch-is-used.md) | fixed |
 | [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
@@ -107,6 +108,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W13: `kestrel request` called the operator's number unused](command-line/W13-request-of-the-operator.md) | fixed |
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
 | [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
+| [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
+| [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 
 ## Consensus
@@ -138,6 +141,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
 | [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
+| [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 
 ## Files
@@ -301,6 +305,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
+| [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
+| [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
 
 ## Storage
 
