@@ -40,6 +40,9 @@ UNKNOWN_NAME = (
     "you pay it under another number"
 )
 
+# What takes the number of a refusal that a recovery has lost.
+FILLER = model.Transfer(0, 0, 0, "logbook: refused before a recovery")
+
 End = Decision | KestrelError
 
 
@@ -122,6 +125,8 @@ class Logbook:
     def _open(self) -> None:
         reply, file = self._client._used(self._number), self._file
         self._is_retired = reply.retired
+        # How many names the file held when the ledger last showed it to be current.
+        self._names_checked = len(file.seqs)
         if reply.retired and not file.seqs:
             raise LogbookError(UNKNOWN_NAME)
         if not self._is_current(reply):
@@ -138,7 +143,10 @@ class Logbook:
 
     def _check(self) -> GetClientResponse | None:
         """The ledger's height and timeline, unless the file is behind it."""
+        names = len(self._file.seqs)
         while self._is_current(reply := self._client._used(self._number)):
+            if not reply.retired:
+                self._names_checked = max(self._names_checked, names)
             needs_fence = self._file.old and not reply.retired
             if not needs_fence or not (fence := missing_fence(self._number, reply.used)):
                 return reply
@@ -147,6 +155,7 @@ class Logbook:
             # The next read shows what any of these means.
             if not isinstance(end, Decision | Conflict | Recovered | Retired | TooOld):
                 raise end
+        self._names_checked = 0
         return None
 
     def _is_current(self, reply: GetClientResponse) -> bool:
@@ -245,19 +254,33 @@ class Logbook:
 
     def _attempt(self, requests: Sequence[Request], checked: GetClientResponse | None) -> list[End]:
         """A file that is behind sends nothing. Nor is a refused name sent again, since a recovery
-        may have lost the refusal, and the name would be paid beside its replacement.
+        may have lost the refusal, and the name would be paid beside its replacement. Its number is
+        then filled, so that it is no gap.
         """
-        ends = dict[int, End]()
-        if checked:
-            sent = {nth: it for nth, it in enumerate(requests) if it.seq not in self._file.refusals}
-            timeline, height = checked.timeline, checked.height
-            answers = self._client._send(
-                self._number, [*sent.values()], timeline, height, height, BATCH_REQUESTS_MAX
-            )
-            ends.update(zip(sent, answers, strict=True))
+        if not checked:
+            return [self._look_up(it, is_current=False) for it in requests]
+        ends, sent, fillers = dict[int, End](), dict[int, Request](), set[int]()
+        for nth, request in enumerate(requests):
+            seq = request.seq
+            if checked.retired and seq > self._names_checked:
+                end = self._look_up(request, is_current=False)
+                ends[nth] = LogbookError(UNKNOWN_NAME) if isinstance(end, LogbookError) else end
+            elif seq not in self._file.refusals:
+                sent[nth] = request
+            elif not checked.retired and not any(it.first <= seq <= it.last for it in checked.used):
+                sent[nth] = model.wire_request(seq, FILLER)
+                if id := self._file.ids[seq]:
+                    sent[nth].payment_id = id
+                fillers.add(nth)
+        # Checksums that were left out rule nothing out.
+        timeline, height = checked.timeline, checked.height
+        since = 0 if checked.truncated else height
+        answers = self._client._send(
+            self._number, [*sent.values()], timeline, height, since, BATCH_REQUESTS_MAX
+        )
+        ends.update(it for it in zip(sent, answers, strict=True) if it[0] not in fillers)
         return [
-            ends.get(nth) or self._look_up(it, is_current=bool(checked))
-            for nth, it in enumerate(requests)
+            ends.get(nth) or self._look_up(it, is_current=True) for nth, it in enumerate(requests)
         ]
 
     def _look_up(self, request: Request, is_current: bool) -> End:
@@ -267,6 +290,8 @@ class Logbook:
             found = None
         except TooOld as error:
             return error if is_current else self._behind()
+        if found and found.operation == FILLER:
+            found = None
         id = request.payment_id or None
         if found and (found.payment_id == id or self._is_old_payment(found)):
             is_same = found.operation == model.operation(request)

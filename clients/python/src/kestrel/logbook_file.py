@@ -28,6 +28,7 @@ from .model import Decision, Place, payment_id_of
 WITH_ID, WITHOUT_ID, REFUSAL, CONVERSION = b"> ", b"- ", b"! ", b"^ "
 OLD_NEW_GROUP, OLD_SAME_GROUP = b"+ ", b"= "
 LINE = re.compile(rb"(\w{8})([ *])([->!^+=] )(.*)", re.DOTALL)
+SECTOR_BYTES = 512
 FIND_THEM = "Its payments may have been made: find them in the feed before you pay any again"
 
 
@@ -86,6 +87,25 @@ class LogbookFile:
             if nth < len(lines) and b"\0" not in line:
                 raise LogbookError(f"line {nth + 1} of {self.path} is damaged. {FIND_THEM}")
             break
+        if not is_new and self._hides_a_refusal(data[self._length :]):
+            nth = data.count(b"\n", 0, self._length) + 1
+            raise LogbookError(f"line {nth} of {self.path} is damaged. {FIND_THEM}")
+
+    def _hides_a_refusal(self, rest: bytes) -> bool:
+        """Whether the `rest` after the last sound line holds a refusal that may have been reported.
+
+        The ledger's checksums guard a lost name, but nothing guards a lost refusal.
+        """
+        # A power cut leaves zeros from the start of a line or a sector to the end of a sector or
+        # of the file.
+        if (zeros := re.match(rb"[^\0\n]*(\0+)", rest)) and all(
+            at in (0, len(rest)) or (self._length + at) % SECTOR_BYTES == 0 for at in zeros.span(1)
+        ):
+            return False
+        lines, _, unended = rest.rpartition(b"\n")
+        check, _, text = unended.partition(b" ! ")
+        has_lost_its_newline = self._hash("", REFUSAL, text[:-1])[:8].encode() == check
+        return has_lost_its_newline or bool(re.search(rb"(?m) ! |( \d+){3} \S*$", lines))
 
     def _hash(self, last_link: str, kind: bytes, text: bytes) -> str:
         before = self._first_link if kind in (REFUSAL, CONVERSION) else last_link

@@ -55,8 +55,8 @@ pub(super) async fn send_again(
 ) -> Result<Decision, Error> {
     let error = match send(session, scope, *key, operation).await {
         Err(error @ (Error::Invalid(_) | Error::Forbidden(_))) => error,
-        // The number's first use may be this very payment, with an id that this run lacks or that is too old.
-        Err(Error::Conflict) if key.has_number() && key.id.is_some() => Error::Conflict,
+        // The number's first use may be this very payment, under an id that this run was not given.
+        Err(Error::Conflict) if key.id == Some(key.id_of_number()) => Error::Conflict,
         result => return result,
     };
     let chosen = Key { id: key.id.filter(|id| *id != key.id_of_number()), ..*key };

@@ -15,6 +15,7 @@ mod reading;
 mod repeats;
 mod returns;
 mod sessions;
+mod since;
 mod verify;
 
 use kestrel_lab::cluster::{Cluster, Spec};

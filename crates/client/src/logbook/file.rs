@@ -30,6 +30,7 @@ use super::{
 use crate::{Decision, locked::LockedFile};
 
 const CHECK_DIGITS: usize = 8;
+const SECTOR_BYTES: usize = 512;
 const WITH_ID: &str = "> ";
 const WITHOUT_ID: &str = "- ";
 const REFUSAL: &str = "! ";
@@ -50,6 +51,8 @@ pub(super) struct LogbookFile {
     pub(super) refusals: HashMap<Seq, Decision>,
     pub(super) old: Option<Version4>,
     pub(super) needs_conversion: bool,
+    /// How many names it held when the ledger last showed it to be current.
+    pub(super) names_checked: u64,
     first_link: String,
     last_link: String,
     /// Where the next line goes. Whatever follows is torn, and is cut off only then.
@@ -95,8 +98,37 @@ impl LogbookFile {
             }
             break;
         }
-        own.is_torn = own.length < bytes.len() as u64;
+        let (sound, rest) = bytes.split_at(own.length as usize);
+        if own.hides_a_refusal(rest) {
+            return Err(LogbookError::Damaged(sound.split(|&byte| byte == b'\n').count()));
+        }
+        own.is_torn = !rest.is_empty();
         Ok(own)
+    }
+
+    /// Whether the `rest` after the last sound line holds a refusal that may have been reported. The ledger's
+    /// checksums guard a lost name, but nothing guards a lost refusal.
+    fn hides_a_refusal(&self, rest: &[u8]) -> bool {
+        // A power cut leaves zeros from the start of a line or a sector to the end of a sector or of the file.
+        let start = rest.iter().position(|byte| b"\0\n".contains(byte)).unwrap_or(rest.len());
+        let end = start + rest[start..].iter().take_while(|&&byte| byte == 0).count();
+        let is_edge = |at: usize| {
+            at == 0 || at == rest.len() || (self.length as usize + at).is_multiple_of(SECTOR_BYTES)
+        };
+        if start < end && is_edge(start) && is_edge(end) {
+            return false;
+        }
+        let rest = String::from_utf8_lossy(rest);
+        let (lines, unended) = rest.rsplit_once('\n').unwrap_or(("", &rest));
+        let is_refusal = |line: &str| {
+            let numbers = line.rsplit(' ').skip(1).take_while(|it| it.parse::<u64>().is_ok());
+            line.contains(" ! ") || numbers.count() >= 3
+        };
+        let has_lost_its_newline = unended.split_once(" ! ").is_some_and(|(check, text)| {
+            let text = text.strip_suffix(|_| true).unwrap_or_default();
+            self.link(REFUSAL, text)[..CHECK_DIGITS] == *check
+        });
+        has_lost_its_newline || lines.split('\n').any(is_refusal)
     }
 
     fn link(&self, kind: &str, text: &str) -> String {
@@ -322,6 +354,25 @@ mod tests {
         )
         .unwrap();
         assert!(matches!(open(&path), Err(LogbookError::Damaged(3))));
+    }
+
+    #[test]
+    fn a_refusal_is_dropped_only_if_a_crash_has_torn_it() {
+        let (_directory, path, names) = written(&["a"]);
+        let (outcome, place) = (Outcome::Refused(Refusal::InsufficientFunds), Place::default());
+        open(&path).unwrap().record_refusal(Seq(1), Decision { outcome, place }).unwrap();
+        let whole = fs::read(&path).unwrap();
+        for at in names.len()..whole.len() {
+            for byte in [0, whole[at] ^ 1, whole[at] ^ 0x80] {
+                fs::write(&path, [&whole[..at], &[byte], &whole[at + 1..]].concat()).unwrap();
+                assert!(matches!(open(&path), Err(LogbookError::Damaged(3))), "{byte} at {at}");
+            }
+            fs::write(&path, &whole[..at]).unwrap();
+            assert!(open(&path).unwrap().refusals.is_empty());
+        }
+        let zeros = vec![0; SECTOR_BYTES - names.len()];
+        fs::write(&path, [names.as_bytes(), &zeros, &whole[names.len()..]].concat()).unwrap();
+        assert!(open(&path).unwrap().refusals.is_empty());
     }
 
     /// A power cut kept only the second of two sectors.

@@ -8,13 +8,18 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{LogbookError, file::LogbookFile, version4::missing_fence};
-use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin};
+use crate::{Client, Decision, Error, Freshness, Recorded, protocol::Origin, sender::remark};
 
 /// A file, and the client number that it is of.
 pub(super) struct Book {
     pub(super) client: Client,
     pub(super) number: u64,
     pub(super) file: Mutex<LogbookFile>,
+}
+
+/// What takes the number of a refusal that a recovery has lost.
+fn filler() -> Operation {
+    remark("logbook: refused before a recovery".into())
 }
 
 /// A payment that waits for the next check.
@@ -65,13 +70,15 @@ impl Queue {
 impl Book {
     /// Fails if the file is behind the ledger. Says whether the client number is retired.
     pub(super) async fn check_at_opening(&self) -> Result<bool, LogbookError> {
-        if !self.check().await?.ok_or(LogbookError::Behind)?.retired() {
+        let is_retired = self.check().await?.ok_or(LogbookError::Behind)?.retired();
+        let (names, old) = {
+            let mut file = self.file.lock();
+            file.names_checked = file.seqs.len() as u64;
+            (file.names_checked, file.old.clone())
+        };
+        if !is_retired {
             return Ok(false);
         }
-        let (names, old) = {
-            let file = self.file.lock();
-            (file.seqs.len() as u64, file.old.clone())
-        };
         if names == 0 {
             return Err(LogbookError::UnknownName);
         }
@@ -92,7 +99,11 @@ impl Book {
 
     /// As [`Self::check`], once no process of release 0.1.0 can take a new name.
     async fn check_before_sending(&self) -> Result<Option<GetClientResponse>, LogbookError> {
+        let names = self.file.lock().seqs.len() as u64;
         while let Some(reply) = self.check().await? {
+            if !reply.retired() {
+                self.file.lock().names_checked = names;
+            }
             let needs_fence = self.file.lock().old.is_some() && !reply.retired();
             let Some((seq, fence)) =
                 needs_fence.then(|| missing_fence(self.number, &reply.used)).flatten()
@@ -106,12 +117,14 @@ impl Book {
                 Err(error) => return Err(error.into()),
             }
         }
+        self.file.lock().names_checked = 0;
         Ok(None)
     }
 
     fn origin(&self, checked: &GetClientResponse) -> Origin {
         let origin = Origin::named(self.number, TimelineId(checked.timeline()), checked.height);
-        Origin { since: Some(checked.height), ..origin }
+        // Checksums that were left out rule nothing out.
+        Origin { since: Some(if checked.truncated() { 0 } else { checked.height }), ..origin }
     }
 
     /// Syncs the file. Gives the ledger's height and timeline, unless the file is behind it.
@@ -175,9 +188,21 @@ impl Book {
     }
 
     /// A file that is behind sends nothing. Nor is a refused name sent again, since a recovery may have lost
-    /// the refusal, and the name would be paid beside its replacement.
+    /// the refusal, and the name would be paid beside its replacement. Its number is then filled, so that it is no gap.
     fn attempt(self: &Arc<Self>, payment: Payment, checked: Option<&GetClientResponse>) {
+        // Since a retirement, nothing shows whether a copy has paid a name that is new to this file.
+        let is_unknown = checked.is_some_and(|it| it.retired())
+            && payment.seq.0 > self.file.lock().names_checked;
+        let checked = checked.filter(|_| !is_unknown);
         let (book, seq, is_current) = (Arc::clone(self), payment.seq, checked.is_some());
+        let filled = checked.filter(|it| self.has_lost_refusal(seq, it)).map(|checked| {
+            let id = self.file.lock().payment_id(seq);
+            self.client.submit_from(
+                self.origin(checked),
+                seq,
+                id.into_iter().fold(filler(), Operation::with_id),
+            )
+        });
         let sent =
             checked.filter(|_| !self.file.lock().refusals.contains_key(&seq)).map(|checked| {
                 let origin = self.origin(checked);
@@ -187,7 +212,15 @@ impl Book {
                 )
             });
         tokio::spawn(async move {
+            if let Some(filled) = filled {
+                // The lookup shows what became of the number.
+                _ = filled.await;
+            }
             let answer = match sent {
+                None if is_unknown => match book.look_up(&payment, false).await {
+                    Err(Error::Logbook(_)) => Err(LogbookError::UnknownName.into()),
+                    answer => answer,
+                },
                 None => book.look_up(&payment, is_current).await,
                 Some((answer, timeline)) => match answer.await {
                     // A new check gives a new timeline, or a later `since`.
@@ -210,10 +243,19 @@ impl Book {
         });
     }
 
+    fn has_lost_refusal(&self, seq: Seq, checked: &GetClientResponse) -> bool {
+        self.file.lock().refusals.contains_key(&seq)
+            && !checked.retired()
+            && !checked.used.iter().any(|it| (it.first..=it.last).contains(&seq.0))
+    }
+
     async fn look_up(&self, payment: &Payment, is_current: bool) -> Result<Decision, Error> {
         let Payment { seq, operation, .. } = payment;
         let refusal = self.file.lock().refusals.get(seq).copied().filter(|_| is_current);
         match self.status(*seq).await {
+            Ok(Some(found)) if *found.operation.without_id() == filler() => {
+                refusal.ok_or_else(|| LogbookError::Behind.into())
+            }
             Ok(Some(found))
                 if found.operation.payment_id() == operation.payment_id()
                     || self.is_old_payment(*seq, &found).await? =>
