@@ -9,6 +9,7 @@ import pytest
 from forgetful import PAY, Ledger
 
 from kestrel import Client, Logbook, LogbookError
+from kestrel.logbook_file import REFUSAL, WITH_ID, LogbookFile
 from kestrel.v1.ledger_pb2 import GetClientRequest, GetClientResponse, SeqRange
 
 
@@ -62,3 +63,26 @@ def test_a_logbook_of_an_older_version_is_refused_and_left_as_it_is(tmp_path: Pa
     with pytest.raises(LogbookError, match="of version 4 or 5"):
         Logbook(bank, 7, path)
     assert path.read_text() == text
+
+
+def test_a_refusal_is_dropped_only_if_a_crash_has_torn_it(tmp_path: Path) -> None:
+    path = tmp_path / "logbook"
+
+    def refusals(data: bytes) -> int:
+        path.write_bytes(data)
+        (file := LogbookFile(path, 1, 7)).close()
+        return len(file.refusals)
+
+    file = LogbookFile(path, 1, 7)
+    file.append([(WITH_ID, b"a")])
+    names = path.read_bytes()
+    file.append([(REFUSAL, b"1 0 0 insufficient_funds")])
+    file.close()
+    whole = path.read_bytes()
+    assert refusals(whole) == 1
+    for at in range(len(names), len(whole)):
+        for byte in (0, whole[at] ^ 1, whole[at] ^ 0x80):
+            with pytest.raises(LogbookError, match="line 3"):
+                refusals(whole[:at] + bytes([byte]) + whole[at + 1 :])
+        assert refusals(whole[:at]) == 0
+    assert refusals(names.ljust(512, b"\0") + whole[len(names) :]) == 0

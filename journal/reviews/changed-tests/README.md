@@ -12,6 +12,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests changed for the relaxed interval and for coalesced votes](batching.md).
+- [Tests that changed with the claims of files](claims-of-files.md). Four tests relied on a reused name or on advice that was unsafe. Each still reaches its trigger.
 - [Tests that demanded four copies](copies-become-parity.md).
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
@@ -48,6 +49,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
+- [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
 - [Tests changed for whole answers](whole-answers.md).
 - [The tests of W11 and V4 move to the archiver](wrong-results-move-to-the-archiver.md).

@@ -105,7 +105,7 @@ class LogbookFile:
         lines, _, unended = rest.rpartition(b"\n")
         check, _, text = unended.partition(b" ! ")
         has_lost_its_newline = self._hash("", REFUSAL, text[:-1])[:8].encode() == check
-        return has_lost_its_newline or bool(re.search(rb"(?m) ! |( \d+){3} \S*$", lines))
+        return has_lost_its_newline or bool(re.search(rb"(?m) !|( \d+){3} \S*$", lines))
 
     def _hash(self, last_link: str, kind: bytes, text: bytes) -> str:
         before = self._first_link if kind in (REFUSAL, CONVERSION) else last_link

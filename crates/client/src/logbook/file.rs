@@ -122,7 +122,7 @@ impl LogbookFile {
         let (lines, unended) = rest.rsplit_once('\n').unwrap_or(("", &rest));
         let is_refusal = |line: &str| {
             let numbers = line.rsplit(' ').skip(1).take_while(|it| it.parse::<u64>().is_ok());
-            line.contains(" ! ") || numbers.count() >= 3
+            line.contains(" !") || numbers.count() >= 3
         };
         let has_lost_its_newline = unended.split_once(" ! ").is_some_and(|(check, text)| {
             let text = text.strip_suffix(|_| true).unwrap_or_default();

@@ -1,0 +1,16 @@
+# Tests that changed with the records of unfinished commands
+
+**Status:** not yet checked by a second reader.
+
+**Summary:** An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
+
+[The fix](../../bugs/command-line/command-invites-a-second-payment.md) changed no test's limits, timing or seed.
+
+| Test | Change | Why |
+|---|---|---|
+| `tls_key_alone_collects_the_operators_key`, `test_an_independent_library_keeps_all_that_is_written`, `each_read_is_answered_as_over_http`, `the_operator_takes_a_member_and_an_account_through_their_lives`, `a_number_is_found_with_the_key_that_its_command_took_by_default` | Each issue has a reference or a number | It would not be sent otherwise. The assertions are the same |
+| `an_issue_that_is_run_again_after_an_unknown_outcome_is_paid_once` | It runs a transfer, and is named `a_payment_that_is_run_again_after_an_unknown_outcome_is_paid_once`. The planted bug `issue-run-again` names it | The record moved from issues to payments. A new test shows that an issue needs a name |
+| `a_client_number_is_used_again_unless_its_request_is_in_doubt` | It asserts that the equal command is refused, and gives the next two a reference | They must be sent to show their numbers |
+| `a_member_that_was_suspended_after_the_backup_cannot_pay_after_the_restore` | The last payment has a reference | An equal one would fail without reaching the ledger, and the test would pass for the wrong reason |
+| The storm's `type_commands` | If a command names an unfinished equal one, it is repeated with the options that it printed, and the answer is judged | Otherwise every command after the first killed one would send nothing, and be skipped in silence |
+| `a_fork_stays_visible_until_a_recovery_explains_it` | In the new timeline it expects that timeline's height as the token, and that the next read is linearizable | The old token may be of lost blocks, [as in Python](../../bugs/clients/python-token-outlives-its-timeline.md) |
