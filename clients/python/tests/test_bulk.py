@@ -51,7 +51,8 @@ def test_a_name_that_one_batch_had_refused_is_not_paid_for_the_next_after_a_reco
     with Logbook(ledger, 7, tmp_path / "logbook") as logbook:
         *_, first, second = logbook.submit_many((str(n), PAY) for n in [*range(2048), 2047])
     assert isinstance(first, Decision) and not first.settled
-    assert (second, len(ledger.log)) == (first, 2047)
+    assert second == first
+    assert [it.request.transfer.amount for it in ledger.log] == [PAY.amount] * 2047 + [0]
 
 
 def test_the_columns_of_a_feed_hold_the_events_that_a_search_gives_as_rows(tmp_path: Path) -> None:

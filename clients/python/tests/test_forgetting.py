@@ -189,7 +189,8 @@ def test_a_refused_name_stays_refused_after_a_recovery_has_lost_that(tmp_path: P
     ledger.refuses = False
     ledger.recover([])
     with Logbook(ledger, 7, tmp_path / "active") as active:
-        assert (active.submit("a", PAY), refusal.settled, ledger.log) == (refusal, False, [])
+        assert [active.submit("a", PAY) for _ in range(2)] == [refusal] * 2 and not refusal.settled
+    assert [(it.request.seq, it.request.transfer.amount) for it in ledger.log] == [(1, 0)]
 
 
 def test_past_retention_a_retired_logbook_opens_with_two_reads_and_outlasts_that(

@@ -16,7 +16,7 @@ If a refused name's number is unused, both clients send a transfer of zero under
 
 ## Test
 
-[`logbook_cannot_repay_what_a_recovery_lost.py`](../../../check/cases/logbook_cannot_repay_what_a_recovery_lost.py).
+[`logbook_cannot_repay_what_a_recovery_lost.py`](../../../check/cases/logbook_cannot_repay_what_a_recovery_lost.py), and `a_logbook_fills_the_number_of_a_lost_refusal` for Rust. [Two tests changed](../../reviews/changed-tests/filled-refusals.md).
 
 ## Cost
 

@@ -132,6 +132,17 @@ async fn retire_client_7(cluster: &Cluster) {
     assert_eq!(retired.outcome, Outcome::Settled);
 }
 
+#[tokio::test]
+async fn a_logbook_that_is_retired_while_open_calls_a_new_name_unknown() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await.unwrap();
+    assert_eq!(pay_invoice(&mut logbook, "paid").await, Ok(Outcome::Settled));
+    retire_client_7(&cluster).await;
+    assert_eq!(pay_invoice(&mut logbook, "new").await, Err(LogbookError::UnknownName.into()));
+    assert_eq!(pay_invoice(&mut logbook, "paid").await, Ok(Outcome::Settled));
+}
+
 /// `Error::Retired` says that a payment was never made, and may be sent under another number.
 #[tokio::test]
 async fn no_old_copy_of_a_retired_logbook_calls_a_paid_invoice_unpaid() {

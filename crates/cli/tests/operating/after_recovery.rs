@@ -851,6 +851,25 @@ async fn a_payment_that_only_some_replicas_call_too_old_lets_one_copy_go_on() ->
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_logbook_fills_the_number_of_a_lost_refusal() -> Result<()> {
+    let cluster = with_a_survivor_behind().await?;
+    let bank = client(&cluster)?;
+    let invoice = || Operation::Transfer(Transfer::new(PAYEE, PAYER, Amount(2)));
+    let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await?;
+    let refused = logbook.number("invoice", invoice())?.send().await?;
+    assert_ne!(refused.outcome, Outcome::Settled);
+    recover_without(&cluster, &[0, 1].map(ReplicaId)).await?;
+    assert_eq!(pay_invoice(&mut logbook, "funds").await, Ok(Outcome::Settled));
+
+    for _ in 0..2 {
+        assert_eq!(logbook.number("invoice", invoice())?.send().await, Ok(refused));
+    }
+    let filled = bank.status(7, Seq(1), Freshness::Linearizable).await?.expect("it is no gap");
+    assert_ne!(filled.decision.outcome, Outcome::Settled);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_sole_logbook_that_is_retired_after_a_recovery_gets_its_answers() -> Result<()> {
     let cluster = launch(3).await?;
     let (bank, path) = (client(&cluster)?, cluster.dir().join("logbook"));
