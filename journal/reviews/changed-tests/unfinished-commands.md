@@ -14,3 +14,6 @@
 | `a_member_that_was_suspended_after_the_backup_cannot_pay_after_the_restore` | The last payment has a reference | An equal one would fail without reaching the ledger, and the test would pass for the wrong reason |
 | The storm's `type_commands` | If a command names an unfinished equal one, it is repeated with the options that it printed, and the answer is judged | Otherwise every command after the first killed one would send nothing, and be skipped in silence |
 | `a_fork_stays_visible_until_a_recovery_explains_it` | In the new timeline it expects that timeline's height as the token, and that the next read is linearizable | The old token may be of lost blocks, [as in Python](../../bugs/clients/python-token-outlives-its-timeline.md) |
+
+The first version of the storm's change recorded only the repeat. The judge took that for the payment's first sending, and reported payments that were ordered before they were sent, and holds that ended at the wrong time.
+The storm now also records the killed attempt under the number and id that it learns later.
