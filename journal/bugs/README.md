@@ -81,11 +81,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
 | [Clients used replicas of an epoch that they knew to have ended](clients/ended-epoch-is-used.md) | fixed |
 | [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
+| [A logbook dropped a damaged refusal, and paid the name](clients/logbook-drops-a-damaged-refusal.md) | fixed |
+| [A logbook with over 1,024 ranges paid a name that its copy had paid](clients/logbook-with-many-gaps.md) | fixed |
+| [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
+| [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
+| [One bad call of the Rust client failed the sound ones beside it](clients/rust-fails-sound-commands.md) | fixed |
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 
 ## Command line
@@ -108,9 +113,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W13: `kestrel request` called the operator's number unused](command-line/W13-request-of-the-operator.md) | fixed |
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
 | [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
+| [A command spoke of a settled payment as if nothing had been sent](command-line/command-invites-a-second-payment.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
+| [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
+| [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
 
 ## Consensus
 

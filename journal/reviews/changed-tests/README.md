@@ -18,6 +18,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
 - [Tests that changed with epochs](epochs.md). The log's pinned digest changed, and two simulator or ledger fixtures learnt of epochs. No older fault test's limits or seeds changed.
 - [The rival executors' test of openings](executors-openings.md). `experiments/executors/tests/against_model.rs` sorted the ledger's openings and not the model's, so it failed. It now sorts neither.
+- [Tests that changed when logbooks began to fill lost refusals](filled-refusals.md). Two tests demanded that nothing be sent for a refused name after a recovery. They now demand exactly one transfer of zero.
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
@@ -51,6 +52,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
+- [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
 - [Tests changed for whole answers](whole-answers.md).
 - [The tests of W11 and V4 move to the archiver](wrong-results-move-to-the-archiver.md).
