@@ -12,8 +12,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
-use kestrel_server::{Authority, CLUSTER_SIZES, write_approvers, write_secret};
-use kestrel_store::RealDisk;
+use kestrel_server::{Authority, CLUSTER_SIZES, first_header_file, write_approvers, write_secret};
+use kestrel_store::{Disk, RealDisk};
 use kestrel_types::{
     ClusterId, Digest, MemberId, MemberLimits, PublicKey, ReplicaId, SigningKey, Timestamp,
     VerifyingKey,
@@ -304,6 +304,10 @@ pub(crate) fn sync_files(dir: &Path) -> std::io::Result<()> {
 
 /// Gives a replica's directory the genesis, unless it has it.
 pub(crate) fn share_genesis(original: &Path, home: &Path) -> std::io::Result<()> {
+    let first_header = first_header_file(&original.to_string_lossy());
+    if fs::exists(&first_header)? {
+        RealDisk::new(home)?.replace(&first_header_file(GENESIS_FILE), &fs::read(first_header)?)?;
+    }
     let (copy, draft) = (home.join(GENESIS_FILE), home.join("genesis.new"));
     if copy.exists() || fs::hard_link(original, &copy).is_ok() {
         return Ok(());

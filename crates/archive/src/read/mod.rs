@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 pub use self::statement::ArchivedStatement;
 use crate::{
     Archive, Backup, progress,
-    storage::{Snapshot, finality_of},
+    storage::{Loss, Snapshot, finality_of},
     verify::{Blocks, Contents},
 };
 
@@ -138,11 +138,26 @@ impl Reader {
     /// what the replicas still held at the newest snapshot of all.
     pub fn for_restore(&self, first: Option<Height>) -> Result<Backup> {
         let newest = &self.snapshots[self.snapshots.len() - 1];
-        let first = first.unwrap_or(self.archive.head(newest)?.floor);
+        let first = first.map_or_else(|| self.floor_for_restore(newest), Ok)?;
         let sealed = self.sealed_snapshots()?;
         let start = sealed[sealed.len() - 1].height;
         let first = first.min(start.next()).max(self.first);
         self.span(vec![start], first..=self.end.header.height)
+    }
+
+    /// The floor in this snapshot, or else above any lost blocks that the operator has given up.
+    fn floor_for_restore(&self, snapshot: &Snapshot) -> Result<Height> {
+        let mut floor = self.archive.head(snapshot)?.floor.max(self.first);
+        let accepted = self.archive.accepted()?;
+        if accepted.is_empty() {
+            return Ok(floor);
+        }
+        for hole in self.archive.holes_above(self.first.previous(), snapshot.height)?.0 {
+            if accepted.iter().any(|it| it.summary == Loss::Blocks(hole.clone()).alarm().summary) {
+                floor = floor.max(hole.end().next());
+            }
+        }
+        Ok(floor)
     }
 
     /// Checks every span that holds any of these heights, `jobs` at a time. Each has a ledger in memory.

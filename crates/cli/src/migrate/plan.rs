@@ -14,7 +14,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_format1::{Migration, OldLedger};
 use kestrel_ledger::Options;
-use kestrel_store::{Disk, RealDisk, history::StoredBlock};
+use kestrel_store::{
+    Disk, RealDisk,
+    history::{SegmentFiles, StoredBlock},
+};
 use kestrel_types::{BlockId, Digest, Header, KeyId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +107,21 @@ fn hashes(dir: &Path) -> Result<[Digest; 2]> {
     Ok([hash_file(&dir.join(STATE))?, hash_file(&dir.join(BLOCKS))?])
 }
 
+/// Gives these consecutive blocks the certificates that the history has for them. The log keeps only some, and
+/// the last one from before a recovery is what shows that a reader's cursor is still good.
+fn add_certificates(blocks: &mut [StoredBlock], data: &RealDisk) -> Result<()> {
+    let Some(first) = blocks.first().map(|it| it.header.height) else { return Ok(()) };
+    for segment in SegmentFiles::list(data)?.iter().filter(|it| *it.heights.end() >= first) {
+        for held in segment.blocks(data)? {
+            let own = blocks.get_mut(held.header.height.0.saturating_sub(first.0) as usize);
+            if let Some(own) = own.filter(|it| it.header == held.header) {
+                own.certificate = held.certificate.or(own.certificate.take());
+            }
+        }
+    }
+    Ok(())
+}
+
 /// The state at the end of the best log, and the blocks between a snapshot and there.
 fn execute_best_log(
     at_hand: &[OldReplica<'_>],
@@ -119,7 +137,10 @@ fn execute_best_log(
             Ok(())
         };
         match replica.replay(last, keep) {
-            Ok(ledger) => return Ok((ledger, blocks)),
+            Ok(ledger) => {
+                add_certificates(&mut blocks, &replica.files.data)?;
+                return Ok((ledger, blocks));
+            }
             Err(error) => failures += &format!("replica {}: {error:#}. ", replica.survey.replica),
         }
     }

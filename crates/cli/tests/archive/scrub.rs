@@ -141,3 +141,34 @@ async fn a_loss_that_grows_after_it_was_accepted_is_a_new_alarm() -> Result<()> 
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_archiver_goes_on_above_lost_blocks() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    for amount in 1..=3 {
+        pay(&cluster, amount..=amount).await?;
+        kestrel(&cluster, &once("--to a")).await?;
+    }
+    // The replica still has these blocks.
+    let packs = || files(&cluster.dir().join("a/blocks"));
+    damage(&packs().pop().context("it has no pack")?)?;
+    let places = pay(&cluster, 4..=60).await?;
+    kestrel(&cluster, &once("--to a")).await?;
+    assert_holds(&cluster, &["a"], 60).await?;
+
+    kestrel(&cluster, &format!("floor raise --to {} --yes", places[56].height)).await?;
+    let operator = cluster.client(MemberId::OPERATOR)?;
+    let gone = || async {
+        operator.export_history(Height(1), places[0].height).await.ok().filter(Vec::is_empty)
+    };
+    eventually(gone).await.context("the replica still has them")?;
+    damage(&packs()[1])?;
+    run(&cluster, &once("--to a")).await?.assert_says(65, "has lost blocks");
+    let height = super::alarms::only_alarm(&cluster).await?.height;
+    kestrel(&cluster, &format!("archive resolve {height} --accept --from a")).await?;
+    kestrel(&cluster, &once("--to a")).await?;
+    let [from, to] = [0, 1].map(|nth| places[nth].height);
+    let period = format!("--from a --from-height {from} --to-height {to}");
+    assert_eq!(changes(&cluster, &period).await?, [4, 5]);
+    kestrel(&cluster, "restore a --dir new").await.map(drop)
+}

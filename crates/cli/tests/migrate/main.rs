@@ -240,6 +240,19 @@ fn a_migration_that_is_interrupted_at_each_step_is_finished_by_the_next() -> Res
 }
 
 #[test]
+fn files_that_were_set_aside_before_are_not_replaced() -> Result<()> {
+    let fixture = Fixture::unpack("stopped")?;
+    let kept = ["data/format1-log-00000000000000000000", "format1-genesis.snapshot"]
+        .map(|name| fixture.path("replica-0").join(name));
+    kept.iter().try_for_each(|path| fs::write(path, "the last copy"))?;
+    fixture.run(MIGRATE)?;
+    for path in kept {
+        assert!(fs::read(&path)? == b"the last copy", "{} was replaced", path.display());
+    }
+    Ok(())
+}
+
+#[test]
 fn blocks_that_only_one_log_still_holds_reach_the_history() -> Result<()> {
     let mut fixture = Fixture::unpack("stopped")?;
     for path in fixture.files()?.into_keys() {

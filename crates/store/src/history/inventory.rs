@@ -5,6 +5,7 @@ use std::{io, ops::RangeInclusive};
 use kestrel_types::{BlockId, ClusterId, Height};
 
 use super::{
+    StoredBlock,
     files::Serial,
     index::Indexed,
     manifest::Manifest,
@@ -21,20 +22,24 @@ pub struct SegmentFiles {
     pub heights: RangeInclusive<Height>,
 }
 
+fn scan(disk: &impl Disk, serial: Serial) -> io::Result<Vec<StoredBlock>> {
+    let name = serial.blocks_file();
+    let bytes = disk.read(&name)?.unwrap_or_default();
+    let scan = Scan::of(&name, &bytes, Manifest::salt(disk)?)?;
+    Ok(scan.blocks().flatten().map(|(block, _)| block).collect())
+}
+
 impl SegmentFiles {
     /// Every segment on this disk that holds a block. Those without a sound index are searched for sound frames.
     pub fn list(disk: &impl Disk) -> io::Result<Vec<Self>> {
-        let (salt, mut segments) = (Manifest::salt(disk)?, Vec::new());
+        let mut segments = Vec::new();
         for serial in Serial::all(disk)? {
             if let Some(Indexed::Segment(summary, _)) = sound_head(disk, serial)? {
                 let (last_origin, heights) = (summary.last_origin, summary.first..=summary.last);
                 segments.push(Self { serial, last_origin, heights });
                 continue;
             }
-            let name = serial.blocks_file();
-            let bytes = disk.read(&name)?.unwrap_or_default();
-            let scan = Scan::of(&name, &bytes, salt)?;
-            let mut headers = Vec::from_iter(scan.blocks().flatten().map(|(it, _)| it.header));
+            let mut headers = Vec::from_iter(scan(disk, serial)?.into_iter().map(|it| it.header));
             headers.sort_by_key(|it| it.height);
             if let Some((first, last)) = headers.first().zip(headers.last()) {
                 let (last_origin, heights) = (Origin::of(last), first.height..=last.height);
@@ -42,6 +47,11 @@ impl SegmentFiles {
             }
         }
         Ok(segments)
+    }
+
+    /// Its sound blocks, in no particular order.
+    pub fn blocks(&self, disk: &impl Disk) -> io::Result<Vec<StoredBlock>> {
+        scan(disk, self.serial)
     }
 
     /// The name of the file of blocks.

@@ -7,7 +7,7 @@
 
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_store::history::Unavailable;
-use kestrel_types::{Header, Height, MemberKey, Place, TIMELINE_TAG_BITS, Term};
+use kestrel_types::{Header, Height, MemberKey, Place, RulesVersion, TIMELINE_TAG_BITS, Term};
 
 use super::{History, Service};
 
@@ -98,6 +98,17 @@ fn is_in_backup(
     }
     if end.cluster == genesis.cluster {
         return Ok(false);
+    }
+    // The restore of a backup of format 1 adds a migration block, which the old cluster never had.
+    // Unlike that of `kestrel migrate`, it has its parent's term.
+    if height == end.height && end.rules == RulesVersion::V2 {
+        match history.header(height.previous()) {
+            Ok(parent) if parent.rules == RulesVersion::V1 && parent.term == end.term => {
+                return Ok(false);
+            }
+            Err(error) if height > history.extent().oldest.max(Height(1)) => return Err(error),
+            _ => {}
+        }
     }
     if tag == end.term.timeline_tag(end.cluster) {
         return Ok(true);

@@ -6,7 +6,8 @@ use kestrel_replica::Retry;
 use kestrel_store::history::{StatementEntry, StatementQuery, Unavailable};
 use kestrel_types::{
     AccountId, Answer, ClientId, Effect, Executed, Header, Height, LedgerEvent, MemberId,
-    MemberKey, Operation, Outcome, Place, Request, Seq, TEXT_BYTES_MAX, Timestamp, Transfer,
+    MemberKey, Operation, Outcome, Place, Request, RulesVersion, Seq, TEXT_BYTES_MAX, Timestamp,
+    Transfer, codec,
 };
 
 use super::{
@@ -314,6 +315,14 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
     }
 }
 
+/// The time from which a block's holds count. Under the first rules, the block gave that after its own time.
+fn holds_from(Executed { header, block, .. }: &Executed) -> Timestamp {
+    match codec::decode_prefix::<(Timestamp, Timestamp)>(&block.bytes) {
+        Ok(((_, stated), _)) if header.rules == RulesVersion::V1 => header.time.max(stated),
+        _ => header.time,
+    }
+}
+
 /// Reads past the history's cache, which a sweep of the log would empty for the feeds.
 fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogResponse, Unavailable> {
     history.require_retained(Height(from))?;
@@ -330,7 +339,7 @@ fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogRespo
             page.blocks.push(pb::LogBlock {
                 height: header.height.0,
                 time_us: header.time.0,
-                holds_from_us: header.time.0,
+                holds_from_us: holds_from(&block.executed).0,
                 batches: body
                     .batches
                     .iter()

@@ -1,0 +1,23 @@
+# The migration set the floor below blocks that nobody held
+
+**Status:** partly fixed. The blocks that are set aside are kept, but no command serves them or backs them up.
+
+## How it showed
+
+An independent test of the migration migrated a restored cluster before its first start. The floor was 0, and a rebuilt replica waited for ever. A review had found the same for a gap inside one history (K11).
+
+## Cause
+
+A survey gave only the two ends of the history, and read only the data directory.
+
+## Fix
+
+A survey lists each unbroken run of segments, and the history that a restore has left beside the settings. The floor is where the runs stop joining. Every segment below it is kept as `expired-history-*`, and its heights are named.
+
+## Test
+
+`check/cases/migration_of_an_unstarted_restore_calls_old_blocks_lost.py`, and `a_gap_that_no_replica_can_fill_lies_below_the_floor` in `crates/cli/src/migrate/decide.rs`.
+
+## Cost
+
+A survey reads the head of each segment's index.
