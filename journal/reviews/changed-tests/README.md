@@ -12,6 +12,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests changed for the relaxed interval and for coalesced votes](batching.md).
+- [Tests that changed with the claims of files](claims-of-files.md). Four tests relied on a reused name or on advice that was unsafe. Each still reaches its trigger.
 - [Tests that demanded four copies](copies-become-parity.md).
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
@@ -36,6 +37,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [A return that is ordered before its payment](return-before-its-payment.md). For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
+- [Tests changed for the scrub's alarm and the survey's runs](scrub-raises-an-alarm.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
 - [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. One new scenario was narrowed after it failed on other seeds.
 - [Tests that changed with signed batches](signed-batches.md). One expected failure became two passing tests, and the tests that use bearer keys now say so.
