@@ -26,6 +26,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
+| [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
 
 ## Backup
 
@@ -260,7 +261,19 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | fixed |
 | [W13: `retention_mib = N` kept as little as N - 32](retention/W13-retention-kept-less.md) | fixed |
 | [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | fixed |
+| [An archive that lost the record of its start forgot its history](retention/archive-forgets-its-start.md) | fixed |
+| [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
+| [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
+| [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
+| [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
+| [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
+| [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
+| [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
+| [`archive scrub` succeeded although a write had failed](retention/scrub-hides-a-failed-write.md) | fixed |
+| [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
+| [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
+| [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
 
 ## Security
 
@@ -377,3 +390,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V4: A bad copy of an old block stops a sound release](upgrades/V4-bad-copy-stops-a-sound-release.md) | fixed |
 | [V7: The upgrade guide spared the other replicas after a check that had only hashed](upgrades/V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
 | [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |
+| [A cursor from a lost block passed after a backup of 0.1.0 was restored](upgrades/cursor-passes-an-old-backup.md) | fixed |
+| [The migrated log misdated the holds of old blocks](upgrades/migrated-log-misdates-holds.md) | fixed |
+| [The migration believed no boot marker of 0.1.0](upgrades/migration-ignores-old-boot-markers.md) | fixed |
+| [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
+| [One flipped bit made the migration delete a segment](upgrades/migration-passes-over-a-damaged-segment.md) | fixed |
+| [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
+| [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
+| [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |
