@@ -83,6 +83,7 @@ impl IdSearch {
             Ok(is_used) => self.found.extend(is_used.then_some(at)),
             // The sender has said that the id cannot be in that gap.
             Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}
+            Err(Unavailable::Unfinished) => self.doubtful.push((at, id)),
             Err(_) => self.has_failed = true,
         }
     }
@@ -92,9 +93,14 @@ impl IdSearch {
     fn find_original<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
         if let Some(at) = self.returns.pop_if(|_| !self.submission.is_abandoned())
             && let Some(sent) = self.batch.requests[usize::from(at)].operation.as_return()
-            && let Ok(Some(found)) = finder.find_original(self.batch.client.member, sent)
         {
-            self.batch.annex.originals.insert(at, Evidence::Found(found));
+            match finder.find_original(self.batch.client.member, sent) {
+                Ok(Some(found)) => {
+                    _ = self.batch.annex.originals.insert(at, Evidence::Found(found))
+                }
+                Err(Unavailable::Unfinished) => self.returns.push(at),
+                Ok(None) | Err(_) => {}
+            }
         }
     }
 

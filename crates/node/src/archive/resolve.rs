@@ -17,7 +17,7 @@ use std::{
 use kestrel_replica::{Event, Reply, Retry, Submission, Unresolved};
 use kestrel_store::{
     Disk, HistoryReader,
-    history::{Attempt, Finder, Unavailable},
+    history::{Attempt, Bookmark, Finder, Unavailable},
 };
 use kestrel_types::{
     Answer, Batch, ClientId, Effect, Evidence, MemberId, Outcome, Place, Refusal, Request, codec,
@@ -64,7 +64,8 @@ pub struct Resolver<D: Disk> {
 
 #[derive(Default)]
 struct Queue {
-    batches: VecDeque<Job>,
+    /// Each with the place at which its next step goes on.
+    batches: VecDeque<(Job, Bookmark)>,
     bytes: usize,
 }
 
@@ -111,7 +112,7 @@ impl<D: Disk> Resolver<D> {
         let queue = self.queues.entry(member).or_default();
         queue.bytes += job.bytes();
         self.bytes += job.bytes();
-        queue.batches.push_back(job);
+        queue.batches.push_back((job, Bookmark::default()));
     }
 }
 
@@ -145,7 +146,7 @@ impl Queue {
     fn take_turn<D: Disk>(&mut self, history: &HistoryReader<D>, out: &mut dyn FnMut(Work)) {
         // The first lookup reads the index that the others reuse, and may alone cost a whole turn.
         let (finder, mut cost_max) = (&mut history.finder(), None);
-        while let Some(job) = self.batches.front_mut() {
+        while let Some((job, bookmark)) = self.batches.front_mut() {
             if let Job::Repeats(pending) = job
                 && pending.unresolved.interest.is_gone()
             {
@@ -154,9 +155,9 @@ impl Queue {
                 self.batches.pop_front();
                 continue;
             }
-            job.step(finder);
+            finder.bounded(TURN_BYTES, bookmark, |finder| job.step(finder));
             let is_over = finder.cost() >= *cost_max.get_or_insert(finder.cost() + TURN_BYTES);
-            if let Some(done) = self.batches.pop_front_if(Job::is_done) {
+            if let Some((done, _)) = self.batches.pop_front_if(|(job, _)| job.is_done()) {
                 self.bytes -= done.bytes();
                 done.finish(history, out);
             } else if is_over {
@@ -264,6 +265,7 @@ impl Pending {
             Ok(answer) => answer,
             Err(Unavailable::Expired { .. }) => Answer::TooOld,
             Err(Unavailable::Missing(_) | Unavailable::Unreadable(_)) => Answer::HistoryMissing,
+            Err(Unavailable::Unfinished) => return,
         });
     }
 

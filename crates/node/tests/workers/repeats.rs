@@ -111,6 +111,33 @@ fn scattered_repeats_delay_another_member_by_one_turn() {
     assert_eq!(replies.len(), 5);
 }
 
+/// A lookup that finds nothing reads every block that mentions its id.
+#[test]
+fn a_search_through_many_blocks_takes_many_turns_and_ends() {
+    let (disk, id) = (SimDisk::new(), PaymentId([1; 16]));
+    let mut history = History::open(disk.clone(), HistoryOptions::default()).unwrap();
+    let mut ledger = genesis();
+    for nth in 0..BLOCKS {
+        let mut own = batch(0, [nth + 1]);
+        own.requests[0].operation = own.requests[0].operation.clone().with_id(id);
+        let others = (1..=OTHERS_BATCHES).map(|client| batch(client, nth * FULL..(nth + 1) * FULL));
+        let block = block_of(2, nth + 1, [own].into_iter().chain(others));
+        let mut executed = ledger.execute(&[block]).remove(0);
+        // Each block then mentions the id, as it would with a return of that payment.
+        Arc::make_mut(&mut executed).effects[0] =
+            Effect::Recorded(Outcome::Refused(Refusal::UnknownPayee));
+        history.append(&FinalBlock { executed, certificate: None }).unwrap();
+    }
+    let (mut hostile, mut honest) = (batch(0, [0]), batch(0, [0]));
+    hostile.requests[0].operation = Operation::Accept { payer: MemberId(1), id };
+    honest.client.member = MemberId(2);
+    let replies = resolve(&history, &disk, vec![repeat(1, &hostile), repeat(0, &honest)]);
+    assert!(matches!(replies[0], (CallId(0), _, ..1_000_000)), "{replies:?}");
+    let (_, answers, bytes) = &replies[1];
+    assert!(matches!(answers[..], [Answer::Final(Outcome::Refused(Refusal::UnknownOffer), _)]));
+    assert!(*bytes > 5_000_000, "{bytes}");
+}
+
 /// The caller goes while its batches wait, one of them half done.
 #[test]
 fn nothing_more_is_read_for_batches_whose_caller_has_gone() {

@@ -40,7 +40,7 @@ pub use index::ids::PaymentName;
 pub use inventory::SegmentFiles;
 use kestrel_types::Height;
 pub use manifest::{HistoryOwner, reassign_history};
-pub use query::find::Finder;
+pub use query::find::{Bookmark, Finder};
 pub use query::live::FeedNews;
 pub use query::movement::Movement;
 pub use query::page::{Feed, FeedEntry, FeedEvent, FeedQuery, Sent};
@@ -112,4 +112,7 @@ pub enum Unavailable {
     /// The operating system refused a read. Retryable.
     #[error("{0}")]
     Unreadable(String),
+    /// A [bounded](Finder::bounded) search has more to read. No other call fails so.
+    #[error("the search is not finished")]
+    Unfinished,
 }

@@ -1,5 +1,7 @@
 //! Finding the first attempt of a request, for a retry or a question about its status.
 
+use std::mem;
+
 use hashbrown::{HashMap, HashSet};
 use kestrel_types::{
     AccountId, ClientId, Height, MemberId, OfferEnd, Original, PaymentId, Place, Seq,
@@ -30,6 +32,15 @@ pub(super) type OfferEnds = HashMap<(MemberId, MemberId, PaymentId), (OfferEnd, 
 pub(super) type Originals =
     HashMap<(MemberId, MemberId, PaymentId, AccountId, AccountId), Original>;
 
+/// Where a search for a payment id has stopped. The default is the start of a search.
+#[derive(Debug, Default)]
+pub struct Bookmark {
+    /// The blocks below this height have been searched.
+    pub(super) next: Height,
+    /// The highest of those that was missing.
+    pub(super) missing: Option<Height>,
+}
+
 /// Looks up one number after another. It keeps what it last read, so the numbers of one batch cost
 /// little more than the first of them. It also keeps files open, so it should not live long.
 pub struct Finder<'a, D: Disk> {
@@ -47,12 +58,34 @@ pub struct Finder<'a, D: Disk> {
     pub(super) lookups: usize,
     /// The size of the blocks that it has gone through whole.
     pub(super) scanned_bytes: usize,
+    /// The [cost](Self::cost) after which a search for a payment id stops.
+    pub(super) search_bytes_max: usize,
+    /// Where the next such search begins.
+    pub(super) start: Bookmark,
+    /// Where the last one stopped, if it is unfinished.
+    pub(super) stop: Bookmark,
 }
 
 impl<D: Disk> Finder<'_, D> {
     /// The work that it has done, in bytes read. Each read counts for a page of the disk at least.
     pub fn cost(&self) -> usize {
         self.visit.cost() + self.lookups * LOOKUP_BYTES + self.scanned_bytes
+    }
+
+    /// Runs `look_up`, which may search for one payment id. Any number of blocks can mention an id, so that search
+    /// fails as [`Unavailable::Unfinished`] once it has cost `bytes_max`. The same lookup with the same `bookmark`
+    /// then goes on from there, in any finder.
+    pub fn bounded<T>(
+        &mut self,
+        bytes_max: usize,
+        bookmark: &mut Bookmark,
+        look_up: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        (self.search_bytes_max, self.start) = (bytes_max, mem::take(bookmark));
+        let result = look_up(self);
+        (self.search_bytes_max, self.start) = (usize::MAX, Bookmark::default());
+        *bookmark = mem::take(&mut self.stop);
+        result
     }
 
     /// The request that used up this number. `None` means that the whole history is here and holds
@@ -103,6 +136,9 @@ impl<D: Disk> HistoryReader<D> {
             originals: Originals::new(),
             lookups: 0,
             scanned_bytes: 0,
+            search_bytes_max: usize::MAX,
+            start: Bookmark::default(),
+            stop: Bookmark::default(),
         }
     }
 

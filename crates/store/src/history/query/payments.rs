@@ -1,7 +1,7 @@
 //! Finding payments by id or by reference: for a gateway, which must know that an id is new, and for
 //! the parties.
 
-use std::ops::RangeInclusive;
+use std::{mem, ops::RangeInclusive};
 
 use kestrel_types::{EventKind, Height, MemberId, OfferEnd, PaymentId, Place};
 use memchr::memmem;
@@ -10,7 +10,7 @@ use rangemap::RangeInclusiveSet;
 use super::{
     cache::Decoded,
     feed::PageBuilder,
-    find::{AttemptsById, Finder, OfferEnds, UsedIds},
+    find::{AttemptsById, Bookmark, Finder, OfferEnds, UsedIds},
     page::{Feed, FeedQuery},
 };
 use crate::{
@@ -143,10 +143,11 @@ impl<D: Disk> Finder<'_, D> {
         );
         drop(filter);
 
-        let mut verdict = Ok(());
+        let Bookmark { next: start, mut missing } = mem::take(&mut self.start);
+        let cost_max = self.cost().saturating_add(self.search_bytes_max);
         for heights in suspects {
             let (mut from, through) =
-                (Height(*heights.start()), Height(*heights.end().min(retained.end())));
+                (Height(*heights.start()).max(start), Height(*heights.end().min(retained.end())));
             loop {
                 let next = self.visit.next_block_with(&postings_of(key), from, through);
                 from = match next.and_then(|it| it.map(|it| self.visit.decoded(it)).transpose()) {
@@ -155,20 +156,25 @@ impl<D: Disk> Finder<'_, D> {
                         if is_wanted(&decoded) {
                             return Ok(());
                         }
-                        decoded.block.executed.header.height.next()
+                        let next = decoded.block.executed.header.height.next();
+                        if self.cost() >= cost_max {
+                            self.stop = Bookmark { next, missing };
+                            return Err(Unavailable::Unfinished);
+                        }
+                        next
                     }
                     Ok(None) => break,
                     Err(Unavailable::Expired { oldest }) => oldest.max(from.next()),
                     Err(Unavailable::Missing(height)) => {
                         let next = shared.catalog.read().held_above(height);
-                        verdict = Err(Unavailable::Missing(next.previous()));
+                        missing = Some(next.previous());
                         next
                     }
                     Err(unreadable) => return Err(unreadable),
                 };
             }
         }
-        verdict
+        missing.map_or(Ok(()), |height| Err(Unavailable::Missing(height)))
     }
 }
 

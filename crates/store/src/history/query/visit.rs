@@ -45,6 +45,23 @@ pub(in crate::history) struct Visit<'a, D: Disk> {
     postings: BTreeMap<Serial, Cursor<Posting>>,
     /// Likewise in each table of payment ids.
     ids: BTreeMap<Serial, Cursor<Posting>>,
+    /// What it last found in one, so that a walk through a segment reads the postings once.
+    id_blocks: Option<IdBlocks>,
+}
+
+/// The blocks of one segment, from a height on, that have one of these postings.
+struct IdBlocks {
+    postings: RangeInclusive<Posting>,
+    from: Height,
+    /// Rising.
+    heights: Vec<Height>,
+}
+
+impl IdBlocks {
+    fn first_between(&self, from: Height, through: Height) -> Option<Height> {
+        let first = self.heights.get(self.heights.partition_point(|it| *it < from));
+        first.copied().filter(|it| self.from <= from && *it <= through)
+    }
 }
 
 struct Files<'a, D: Disk> {
@@ -84,6 +101,7 @@ impl<'a, D: Disk> Visit<'a, D> {
             runs: BTreeMap::new(),
             postings: BTreeMap::new(),
             ids: BTreeMap::new(),
+            id_blocks: None,
         }
     }
 
@@ -185,6 +203,10 @@ impl<'a, D: Disk> Visit<'a, D> {
         mut from: Height,
         through: Height,
     ) -> Result<Option<Height>, Unavailable> {
+        let kept = self.id_blocks.as_ref().filter(|it| it.postings == *postings);
+        if let Some(height) = kept.and_then(|it| it.first_between(from, through)) {
+            return Ok(Some(height));
+        }
         while from <= through {
             if let Some(further) = self.spanning(from).iter().find_map(|skip| {
                 let found = self.id_postings(skip.serial, skip.tables.ids, postings);
@@ -214,7 +236,11 @@ impl<'a, D: Disk> Visit<'a, D> {
                 }
             };
             let heights = found.iter().map(|one| Height(first.0 + u64::from(one.position())));
-            if let Some(height) = heights.filter(|it| (from..=through).contains(it)).min() {
+            let mut heights = Vec::from_iter(heights.filter(|it| *it >= from));
+            heights.sort_unstable();
+            self.files.cost += size_of_val(&found[..]);
+            let blocks = IdBlocks { postings: postings.clone(), from, heights };
+            if let Some(height) = self.id_blocks.insert(blocks).first_between(from, through) {
                 return Ok(Some(height));
             }
             from = last.next();
