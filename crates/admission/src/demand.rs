@@ -1,7 +1,7 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{Admin, Batch, Height, MemberId, Operation, ReadToken};
+use kestrel_types::{Admin, Batch, Height, Identity, KeyId, MemberId, Operation, ReadToken};
 
 const BATCH_BYTES: usize = 32;
 const SIGNATURE_BYTES: usize = 72;
@@ -63,7 +63,25 @@ impl Cost {
     }
 }
 
-/// Something that a member may have only so many of at once.
+/// Who has a set of quotas, and a budget for memory and connections.
+///
+/// A member's keys share theirs, since it can add keys at will. Each of the operator's keys has its own, since
+/// nobody else could revoke one that had shut the others out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Holder {
+    /// All keys of a member.
+    Member(MemberId),
+    /// One key of the operator's.
+    OperatorKey(KeyId),
+}
+
+impl From<Identity> for Holder {
+    fn from(Identity { member, key }: Identity) -> Self {
+        if member == MemberId::OPERATOR { Self::OperatorKey(key) } else { Self::Member(member) }
+    }
+}
+
+/// Something that a [`Holder`] may have only so many of at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quota {
     /// An open `Submit` stream or feed.

@@ -15,7 +15,7 @@ mod signature;
 mod single_turn;
 
 pub use control::AdmissionControl;
-pub use demand::{Cost, Offer, Quota};
+pub use demand::{Cost, Holder, Offer, Quota};
 pub use refusal::{Refusal, in_another_timeline, retryable, turned_away};
 pub use session::{Session, Taken, retry_some};
 pub use signature::SignatureCheck;

@@ -146,9 +146,16 @@ impl Gateway {
         self.dispatcher.admission.lock()
     }
 
-    /// Takes one of a member's quota.
-    pub(crate) fn open(&self, member: MemberId, quota: Quota) -> Result<Permit, Problem> {
-        self.dispatcher.admission.open(member, quota).map_err(|it| self.refuse(member, it).into())
+    /// Takes one of the quota that this key draws on.
+    pub(crate) fn open(
+        &self,
+        key: kestrel_types::Identity,
+        quota: Quota,
+    ) -> Result<Permit, Problem> {
+        self.dispatcher
+            .admission
+            .open(key.into(), quota)
+            .map_err(|it| self.refuse(key.member, it).into())
     }
 
     /// Records a refusal for the operator to see.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kestrel_admission::{AdmissionControl, Cost, Quota, Refusal};
+use kestrel_admission::{AdmissionControl, Cost, Holder, Quota, Refusal};
 use kestrel_ledger::FinalState;
 use kestrel_node::{ArchiveWork, ExecutionWork, Work};
 use kestrel_replica::{ArchiveJob, ExecutionJob};
@@ -13,8 +13,8 @@ use parking_lot::{Mutex, MutexGuard};
 #[derive(Clone)]
 pub(crate) struct SharedAdmission(Arc<Mutex<AdmissionControl>>);
 
-/// One of a member's quota, until this is dropped.
-pub(crate) struct Permit(SharedAdmission, MemberId, Quota);
+/// One of a quota, until this is dropped.
+pub(crate) struct Permit(SharedAdmission, Holder, Quota);
 
 impl Drop for Permit {
     fn drop(&mut self) {
@@ -34,9 +34,9 @@ impl SharedAdmission {
         self.0.lock()
     }
 
-    pub(crate) fn open(&self, member: MemberId, quota: Quota) -> Result<Permit, Refusal> {
-        self.lock().open(member, quota)?;
-        Ok(Permit(self.clone(), member, quota))
+    pub(crate) fn open(&self, holder: Holder, quota: Quota) -> Result<Permit, Refusal> {
+        self.lock().open(holder, quota)?;
+        Ok(Permit(self.clone(), holder, quota))
     }
 
     pub(crate) fn charge(&self, now: Duration, blocks: &[FinalBlock]) {

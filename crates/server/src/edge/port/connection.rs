@@ -205,7 +205,7 @@ impl Connection {
         };
         match checked {
             Ok(revocation) => {
-                self.meter.assign_to(member);
+                self.meter.assign_to(key.identity);
                 self.service.usage().charge(self.meter.party(), Resource::Connections, 1);
                 self.close_after(key.identity, revocation.clone());
                 let (party, revocation) = (self.meter.party(), Some(revocation));

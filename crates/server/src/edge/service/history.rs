@@ -67,7 +67,7 @@ impl Service {
         height: Height,
         read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
     ) -> Result<T, Problem> {
-        let _quota = self.gateway.open(key.identity.member, Quota::History)?;
+        let _quota = self.gateway.open(key.identity, Quota::History)?;
         self.reach(height).await?;
         self.read_history(key.identity.member, read).await
     }

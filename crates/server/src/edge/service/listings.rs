@@ -152,7 +152,7 @@ impl Service {
         };
         self.screen(key).await?;
         // A scan keeps up to a page while it waits for its next look.
-        let _quota = self.gateway.open(key.identity.member, Quota::History)?;
+        let _quota = self.gateway.open(key.identity, Quota::History)?;
         let (mut scan, mut height) = self.view(key, token, begin).await?;
         loop {
             if let Some(offers) = scan.result() {

@@ -102,7 +102,7 @@ impl Service {
     pub(crate) async fn reserve_batch(&self, key: &MemberKey) -> Result<Permit, Problem> {
         self.screen(key).await?;
         self.gateway.must_vote()?;
-        self.gateway.open(key.identity.member, Quota::Batch)
+        self.gateway.open(key.identity, Quota::Batch)
     }
 
     pub(crate) fn budgets(&self) -> &Arc<Budgets> {

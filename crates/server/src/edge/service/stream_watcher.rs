@@ -97,7 +97,7 @@ pub(super) struct Pass {
 impl Service {
     pub(super) async fn issue_pass(&self, key: &MemberKey) -> Result<Pass, Problem> {
         let revoked = self.screen(key).await?;
-        let quota = self.gateway.open(key.identity.member, Quota::Stream)?;
+        let quota = self.gateway.open(key.identity, Quota::Stream)?;
         self.authenticate(key).await?;
         Ok(Pass { revoked, _quota: quota })
     }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use kestrel_api::{Problem, ProblemCode};
-use kestrel_types::MemberId;
+use kestrel_types::Identity;
 use parking_lot::Mutex;
 
 use super::{
@@ -71,10 +71,10 @@ impl Meter {
         })
     }
 
-    /// Makes `member` the payer, unless another came first. Strangers can then no longer evict it.
-    pub(crate) fn assign_to(&self, member: MemberId) {
+    /// Makes the holder of `key` the payer, unless another came first. Strangers can then no longer evict it.
+    pub(crate) fn assign_to(&self, key: Identity) {
         self.member.get_or_init(|| {
-            let budget = self.budgets.of(member);
+            let budget = self.budgets.of_key(key);
             // What a lingerer has cost is not known.
             let left = Duration::from_nanos(self.newcomer_ns_left.load(Relaxed));
             if !left.is_zero() {
@@ -232,18 +232,24 @@ impl Drop for Lease {
 mod tests {
     use std::{net::Ipv4Addr, ptr};
 
+    use kestrel_types::{KeyId, MemberId};
+
     use super::*;
-    use crate::net::budget::{Capacity, MEMBER_BYTES, STRANGERS_BYTES};
+    use crate::net::budget::{Capacity, MEMBER_BYTES, OPERATOR_BYTES, STRANGERS_BYTES};
 
     fn budgets() -> Arc<Budgets> {
         let capacity = Capacity { members_connections: 5, settling_threads: 1 };
         Budgets::new(capacity, Slots::new(4, 4), Arc::new(CpuBudget::new(1.0, Duration::ZERO)))
     }
 
+    fn key(member: u64, key: u32) -> Identity {
+        Identity { member: MemberId(member), key: KeyId(key) }
+    }
+
     fn connect(budgets: &Arc<Budgets>, member: Option<u64>) -> Arc<Meter> {
         let handle = ConnectionHandle::new(Ipv4Addr::LOCALHOST.into());
         let meter = Meter::open(budgets, Usage::default(), handle);
-        member.inspect(|member| meter.assign_to(MemberId(*member)));
+        member.inspect(|member| meter.assign_to(key(*member, 1)));
         meter
     }
 
@@ -265,6 +271,19 @@ mod tests {
             drop(large);
             assert!(small.try_grow_to(limits.refuse_above));
         }
+    }
+
+    #[test]
+    fn one_key_of_the_operators_takes_neither_the_memory_nor_the_connections_of_another() {
+        let budgets = budgets();
+        let meters = [1, 3, 3, 3, 3, 3].map(|id| {
+            let meter = connect(&budgets, None);
+            meter.assign_to(key(0, id));
+            meter
+        });
+        let _held = meters[5].lease(OPERATOR_BYTES.refuse_above);
+        assert!(meters[0].has_room(1) && !meters[4].has_room(1));
+        assert!(!meters[0].handle.is_evicted() && meters[1].handle.is_evicted());
     }
 
     #[test]
@@ -291,7 +310,7 @@ mod tests {
         let budgets = budgets();
         let meter = connect(&budgets, None);
         let lease = meter.lease(STRANGERS_BYTES.refuse_above);
-        meter.assign_to(MemberId(1));
+        meter.assign_to(key(1, 1));
         assert!(!budgets.strangers.has_room(1) && meter.has_room(MEMBER_BYTES.refuse_above));
         drop(lease);
         assert!(budgets.strangers.has_room(STRANGERS_BYTES.refuse_above));

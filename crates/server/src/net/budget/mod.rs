@@ -2,7 +2,7 @@
 //!
 //! Every connection to the client port has one *payer*. Until it shows a good key that is the
 //! *strangers*, who share one small budget. From then on it is the key's member. So whatever a
-//! caller does, it can use up only its own budget, whatever its address.
+//! caller does, it can use up only its own budget, whatever its address. Each of the operator's keys is a payer of its own.
 //!
 //! | Resource | Charged by | Over the budget |
 //! |---|---|---|
@@ -30,7 +30,8 @@ use std::{
     time::Duration,
 };
 
-use kestrel_types::MemberId;
+use kestrel_admission::Holder;
+use kestrel_types::{Identity, MemberId};
 use parking_lot::Mutex;
 
 pub use self::backstop::ReleaseMemory;
@@ -89,7 +90,7 @@ pub(crate) struct Budgets {
     newcomers: Arc<CpuBudget>,
     lingerers: CpuBudget,
     /// Only those that have shown a good key, so it is no larger than the ledger's own table.
-    members: Mutex<HashMap<MemberId, Arc<MemberBudget>, foldhash::fast::RandomState>>,
+    members: Mutex<HashMap<Holder, Arc<MemberBudget>, foldhash::fast::RandomState>>,
     /// Both include evicted connections that have yet to close.
     members_bytes: AtomicUsize,
     members_connections: AtomicUsize,
@@ -141,8 +142,17 @@ impl Budgets {
         })
     }
 
-    /// The budget of a member that has shown a good key.
+    /// The budget of a member that has shown a good key. All its keys wait in line for these turns.
     pub(crate) fn of(&self, id: MemberId) -> Arc<MemberBudget> {
+        self.held_by(Holder::Member(id), id)
+    }
+
+    /// The budget that pays for the connections of a good key.
+    fn of_key(&self, key: Identity) -> Arc<MemberBudget> {
+        self.held_by(key.into(), key.member)
+    }
+
+    fn held_by(&self, holder: Holder, id: MemberId) -> Arc<MemberBudget> {
         let settling_threads = self.capacity.settling_threads;
         let (cores, bytes, scans) = match id {
             MemberId::OPERATOR => (OPERATOR_CORES, OPERATOR_BYTES, 32),
@@ -159,7 +169,7 @@ impl Budgets {
             polls: Budget::of_items(1),
             memory: Memory::new(bytes, Slots::new(MEMBER_CONNECTIONS_MAX, 0)),
         };
-        self.members.lock().entry(id).or_insert_with(|| Arc::new(fresh())).clone()
+        self.members.lock().entry(holder).or_insert_with(|| Arc::new(fresh())).clone()
     }
 
     /// Has `evict` close a connection of the member that holds the most of something, if the
