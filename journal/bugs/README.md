@@ -273,6 +273,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [U5: a replica started with a `tls.key` that had no sealed line](security/U5-unsealed-tls-key.md) | fixed |
 | [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
+| [A member wrote 140 times its limit on history](security/long-commands-pass-the-limit-on-history.md) | fixed |
+| [One member's feeds took gigabytes](security/long-commands-pass-the-memory-budget.md) | fixed |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
 

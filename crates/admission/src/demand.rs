@@ -1,13 +1,16 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{Admin, Batch, Height, Identity, KeyId, MemberId, Operation, ReadToken};
+use kestrel_types::{Admin, Batch, Height, Identity, KeyId, MemberId, Operation, ReadToken, codec};
 
 const BATCH_BYTES: usize = 32;
 const SIGNATURE_BYTES: usize = 72;
 const REQUEST_BYTES: usize = 32;
+/// The reason of a rejection.
+const REASON_BYTES: usize = 8;
 /// Besides the reference.
 const TRANSFER_BYTES: usize = 48;
+/// The least that a command counts for. A longer one counts for its length.
 const COMMAND_BYTES: usize = 96;
 /// A payment id, its creation time, and the index of the id and the reference.
 const PAYMENT_ID_BYTES: usize = 64;
@@ -34,6 +37,7 @@ impl Cost {
         let mut accounts = 0;
         let mut bytes = BATCH_BYTES + count as usize * REQUEST_BYTES;
         bytes += batch.annex.signature.as_ref().map_or(0, |_| SIGNATURE_BYTES);
+        bytes += batch.annex.approval.as_ref().map_or(0, codec::encoded_len);
         for request in &batch.requests {
             let transfers = request.operation.transfers();
             let references = transfers.iter().filter_map(|transfer| transfer.reference.as_deref());
@@ -45,9 +49,9 @@ impl Cost {
                 accounts += u64::from(matches!(**admin, Admin::OpenAccount { .. }));
             }
             bytes += match request.operation.inner() {
-                Operation::Admin(_) | Operation::Withdraw(_) | Operation::Return(_) => {
-                    COMMAND_BYTES
-                }
+                Operation::Admin(admin) => COMMAND_BYTES.max(codec::encoded_len(admin)),
+                Operation::Withdraw(_) | Operation::Return(_) => COMMAND_BYTES,
+                Operation::Reject { .. } => REASON_BYTES,
                 Operation::Offer { transfer, .. } => {
                     OFFER_END_BYTES + transfer.reference.as_deref().map_or(0, str::len)
                 }

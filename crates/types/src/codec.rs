@@ -22,6 +22,12 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(bytes)).expect("writing to memory cannot fail");
 }
 
+/// The length of the encoding of `value`.
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting cannot fail")
+}
+
 /// Postcard writes a few bytes at a time, and its own flavours would call `memcpy` for each number.
 struct Append<'a>(&'a mut Vec<u8>);
 

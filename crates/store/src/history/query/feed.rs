@@ -1,7 +1,7 @@
 //! A member's feed: what it sent, what it was paid and its events, in the order of the log. A reader's whole
 //! state is a [`Place`], so it can go on at any replica, and a slow one holds nothing here.
 
-use kestrel_types::{Header, Height, MemberId, Place};
+use kestrel_types::{Header, Height, MemberId, Operation, Place, codec};
 
 use super::{
     by_member::FeedBlock,
@@ -12,6 +12,17 @@ use crate::{
     Disk,
     history::{HistoryReader, Unavailable, index::mentions::Key},
 };
+
+/// A long command counts as one transfer for each so many of its bytes.
+const TRANSFER_BYTES: usize = 128;
+
+/// How many transfers of a page an operation takes the room of.
+fn weight(operation: &Operation) -> usize {
+    match operation.inner() {
+        Operation::Admin(admin) => (codec::encoded_len(admin) / TRANSFER_BYTES).max(1),
+        _ => operation.cost() as usize,
+    }
+}
 
 /// A page that is being filled.
 pub(super) struct PageBuilder {
@@ -65,7 +76,7 @@ impl PageBuilder {
     }
 
     fn add_entry(&mut self, entry: FeedEntry) {
-        let sent = entry.sent.as_ref().map(|sent| sent.request.operation.cost() as usize);
+        let sent = entry.sent.as_ref().map(|sent| weight(&sent.request.operation));
         self.transfers += sent.unwrap_or(entry.received.len());
         self.page.entries.push(entry);
     }

@@ -53,7 +53,7 @@ pub struct FeedQuery {
     /// The first place to include.
     pub from: Place,
     /// The page ends with the place that brings it to this many transfers. An event counts as one,
-    /// and so does an entry that shows none.
+    /// and so does an entry that shows none, unless it is a long command.
     pub limit: usize,
     /// Whether to leave out the entries.
     pub only_events: bool,
