@@ -234,6 +234,10 @@ fn describe(member: &Member) -> String {
         format!("member {} {:?}", member.id, member.name),
         format!("keys in force {:?}, revoked {:?}", ids(&member.keys), ids(&member.revoked_keys)),
     ];
+    let (archivers, revoked) = (ids(&member.archiver_keys), ids(&member.revoked_archiver_keys));
+    if !archivers.is_empty() || !revoked.is_empty() {
+        lines.push(format!("archiver keys in force {archivers:?}, revoked {revoked:?}"));
+    }
     let in_force = member.key_details.iter().filter(|it| {
         !member.revoked_keys.contains(&it.key) && !member.revoked_archiver_keys.contains(&it.key)
     });
