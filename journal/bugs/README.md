@@ -275,6 +275,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
 | [A member wrote 140 times its limit on history](security/long-commands-pass-the-limit-on-history.md) | fixed |
 | [One member's feeds took gigabytes](security/long-commands-pass-the-memory-budget.md) | fixed |
+| [A member passed its limit on ranges](security/member-passes-its-limit-on-ranges.md) | fixed |
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |

@@ -6,7 +6,9 @@
 //! A range can be forgotten only if its numbers stay barred. So the operator frees ranges by
 //! *retiring* clients, which bars all their numbers, used or not, with one row for a whole span.
 
-use kestrel_types::{ClientId, Effect, MemberId, Refusal, Request, Seq};
+use std::collections::BTreeSet;
+
+use kestrel_types::{Batch, ClientId, Effect, MemberId, Operation, Refusal, RulesVersion, Seq};
 
 use super::{Rules, Verdict, require, require_room};
 use crate::{
@@ -21,23 +23,23 @@ impl Rules<'_> {
         self.state.ranges.slots().highest.get(&client).map(|(_, slot)| *slot)
     }
 
-    /// Uses up a number, or says why not. `later` is the rest of its batch. `highest` is, and stays, the client's
+    /// Uses up the number of the request `at` this position, or says why not. `highest` is, and stays, the client's
     /// [`highest_range`](Self::highest_range).
     #[inline(always)]
     pub(crate) fn use_number(
         &mut self,
-        client: ClientId,
-        Seq(seq): Seq,
-        later: &[Request],
+        batch: &Batch,
+        at: usize,
         highest: &mut Option<Slot>,
     ) -> Result<(), Effect> {
+        let (client, Seq(seq)) = (batch.client, batch.requests[at].seq);
         if let Some(slot) = *highest
             && self.state.ranges[slot].last.checked_add(1) == Some(seq)
         {
             self.state.ranges.edit(slot).last = seq;
             return Ok(());
         }
-        self.use_number_out_of_order(client, seq, later)?;
+        self.use_number_out_of_order(batch, at)?;
         *highest = self.highest_range(client);
         Ok(())
     }
@@ -91,13 +93,13 @@ impl Rules<'_> {
         Ok(())
     }
 
-    /// Whether the `later` requests of a batch count on from `seq` up to a used number. Then the range
-    /// that `seq` starts is gone again before the batch ends.
-    fn joins_a_range(&self, client: ClientId, seq: u64, later: &[Request]) -> bool {
-        let mut later = later.iter().map(|request| request.seq.0);
-        for next in (seq..=u64::MAX).skip(1) {
-            if self.is_used(client, Seq(next)) {
-                return true;
+    /// Whether the requests of a batch count on from the one `at` this position up to a used number. Then the
+    /// range that it starts is gone again before the batch ends.
+    fn joins_a_range(&self, batch: &Batch, at: usize) -> bool {
+        let mut later = batch.requests[at + 1..].iter().map(|request| request.seq.0);
+        for (last, next) in (at..).zip((batch.requests[at].seq.0..=u64::MAX).skip(1)) {
+            if self.is_used(batch.client, Seq(next)) {
+                return self.version < RulesVersion::V3 || self.will_use_numbers(batch, at, last);
             } else if later.next() != Some(next) {
                 break;
             }
@@ -105,13 +107,24 @@ impl Rules<'_> {
         false
     }
 
+    /// Whether the requests after the position `first`, through `last`, will use their numbers, which are unused.
+    ///
+    /// A command may bar what follows it, and what precedes a return may have it held back.
+    fn will_use_numbers(&self, batch: &Batch, first: usize, last: usize) -> bool {
+        let mut ids = BTreeSet::from_iter(batch.requests[first].operation.payment_id());
+        (first + 1..=last).all(|at| {
+            let (previous, request) = (&batch.requests[at - 1], &batch.requests[at]);
+            let is_new = |id| ids.insert(id) && self.check_id(batch, at, None).is_ok();
+            !matches!(previous.operation.without_id(), Operation::Admin(_))
+                && request.number().is_some()
+                && request.operation.as_return().is_none()
+                && request.operation.payment_id().is_none_or(is_new)
+        })
+    }
+
     #[inline(never)]
-    fn use_number_out_of_order(
-        &mut self,
-        client: ClientId,
-        seq: u64,
-        later: &[Request],
-    ) -> Result<(), Effect> {
+    fn use_number_out_of_order(&mut self, batch: &Batch, at: usize) -> Result<(), Effect> {
+        let (client, Seq(seq)) = (batch.client, batch.requests[at].seq);
         let ranges = &mut self.state.ranges;
         let starts = &ranges.slots().by_first;
         let before = ranges.slots().at_or_below(client, seq);
@@ -134,7 +147,7 @@ impl Rules<'_> {
                 let has_room = require_room(ranges).is_ok();
                 let member = self.state.member_row(client.member);
                 let is_at_limit = member.ranges >= member.limits.ranges_max;
-                if !has_room || is_at_limit && !self.joins_a_range(client, seq, later) {
+                if !has_room || is_at_limit && !self.joins_a_range(batch, at) {
                     return Err(Effect::OverBound);
                 }
                 self.state.edit_member(client.member).ranges += 1;

@@ -17,15 +17,13 @@ use crate::{
 };
 
 impl Rules<'_> {
-    /// Uses up the id of the request `at` this position, and its number if it has one, or says why not.
-    /// `barred` is what stops a request that is no repeat. `highest` is as for
-    /// [`use_number`](Self::use_number).
-    pub(crate) fn use_id(
-        &mut self,
+    /// Says why the request `at` this position cannot use its id now, if it cannot.
+    #[inline]
+    pub(super) fn check_id(
+        &self,
         batch: &Batch,
         at: usize,
         barred: Option<Effect>,
-        highest: &mut Option<Slot>,
     ) -> Result<(), Effect> {
         let request @ Request { operation, .. } = &batch.requests[at];
         let payment = operation.identified().expect("the request has an id");
@@ -44,11 +42,28 @@ impl Rules<'_> {
         } else if batch.annex.absent_through < self.globals.payment_ids.forgotten_through {
             return Err(Effect::OverBound);
         }
+        Ok(())
+    }
+
+    /// Uses up the id of the request `at` this position, and its number if it has one, or says why not.
+    /// `barred` is what stops a request that is no repeat. `highest` is as for
+    /// [`use_number`](Self::use_number).
+    pub(crate) fn use_id(
+        &mut self,
+        batch: &Batch,
+        at: usize,
+        barred: Option<Effect>,
+        highest: &mut Option<Slot>,
+    ) -> Result<(), Effect> {
+        self.check_id(batch, at, barred)?;
+        let request @ Request { operation, .. } = &batch.requests[at];
+        let payment = operation.identified().expect("the request has an id");
+        let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
         if let Some(sent) = operation.as_return() {
             self.original = self.weigh_evidence(sent, batch.annex.evidence(at))?;
         }
         if let Some(seq) = request.number() {
-            self.use_number(batch.client, seq, &batch.requests[at + 1..], highest)?;
+            self.use_number(batch, at, highest)?;
             let ranges = &mut self.state.ranges;
             let range =
                 ranges.edit(ranges.slots().at_or_below(batch.client, seq.0).expect("it is used"));
