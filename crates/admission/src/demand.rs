@@ -1,7 +1,9 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{Admin, Batch, Height, Identity, KeyId, MemberId, Operation, ReadToken, codec};
+use kestrel_types::{
+    Admin, Batch, Expiry, Height, Identity, KeyId, MemberId, Operation, ReadToken, codec,
+};
 
 const BATCH_BYTES: usize = 32;
 const SIGNATURE_BYTES: usize = 72;
@@ -110,12 +112,24 @@ impl Quota {
 pub struct Offer {
     pub(crate) cost: Cost,
     pub(crate) requests: usize,
-    pub(crate) is_signed: bool,
+    /// When its signature expires, if it has one.
+    pub(crate) expires: Option<Expiry>,
+    /// The operator's key that sent it, if it is all that an archiver or an approver may send.
+    pub(crate) minor_key: Option<KeyId>,
     /// A query serves a read, so a suspended member may send one.
     pub(crate) is_query: bool,
     /// It came outside a stream, and so cannot wait for room.
     pub(crate) is_single: bool,
     pub(crate) submission: Submission,
+}
+
+/// Whether it is an archiver's batch, or one in which a key of the operator's only gives itself up.
+fn is_minor(batch: &Batch) -> bool {
+    let sender @ Identity { member, key } = batch.sender();
+    let resigns = |operation: &Operation| matches!(operation.inner(), Operation::Admin(it) if **it == Admin::RevokeKey { member, key });
+    let only_resigns =
+        || !batch.requests.is_empty() && batch.requests.iter().all(|it| resigns(&it.operation));
+    member == MemberId::OPERATOR && (sender.is_archiver() || only_resigns())
 }
 
 impl Offer {
@@ -126,7 +140,8 @@ impl Offer {
             cost: Cost::of(batch),
             requests: batch.requests.len(),
             is_query: batch.annex.query.is_some(),
-            is_signed: batch.annex.signature.is_some(),
+            expires: batch.annex.signature.as_ref().map(|it| it.expires),
+            minor_key: is_minor(batch).then_some(batch.key),
             is_single: true,
             submission,
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_api::{Problem, ProblemCode};
 use kestrel_replica::Retry;
-use kestrel_types::Role;
+use kestrel_types::{Answer, Denial, Role};
 
 use crate::Quota;
 
@@ -39,15 +39,28 @@ pub enum Refusal {
     BadRegistration,
     /// A key of this role may not send the batch.
     Role(Role),
+    /// Execution would deny the batch.
+    Denied(Denial),
+    /// An archiver's or an approver's key has written all that it may, for this long.
+    KeyHistory(Duration),
 }
 
 impl Refusal {
+    /// What the sender of a batch of so many requests is told. A denial reads the same whoever made it.
+    pub fn reply(self, requests: usize) -> Result<Vec<Answer>, Problem> {
+        match self {
+            Self::Denied(denial) => Ok(vec![Answer::Denied(denial); requests]),
+            _ => Err(self.into()),
+        }
+    }
+
     /// Its name in the operator's metrics.
     pub fn reason(self) -> &'static str {
         match self {
             Self::Suspended => "suspended",
             Self::Rate(..) => "over_rate",
-            Self::History(..) => "over_history",
+            Self::History(..) | Self::KeyHistory(_) => "over_history",
+            Self::Denied(denial) => denial.code(),
             Self::Load(_) => "overloaded",
             Self::DisksFull => "disks_full",
             Self::MemoryFull(_) => "memory_full",
@@ -93,6 +106,14 @@ impl From<Refusal> for Problem {
             Refusal::Role(role) => {
                 let detail = format!("a key with the role `{role}` may not send that");
                 return Self::new(ProblemCode::Forbidden, detail);
+            }
+            Refusal::Denied(denial) => {
+                return Self::new(ProblemCode::Forbidden, denial.to_string());
+            }
+            Refusal::KeyHistory(wait) => {
+                let detail = "this key has added all that an archiver or an approver may to the history: \
+                              wait, and send the same again";
+                (detail.into(), wait)
             }
             Refusal::DisksFull => {
                 let detail = "the replicas' disks are nearly full, until the operator makes room. An earlier \

@@ -65,6 +65,7 @@ impl SharedAdmission {
 
     fn copy_limits(&self, state: &FinalState<'_>, members: impl IntoIterator<Item = MemberId>) {
         self.lock().set_accounts(state.account_count() as u64);
+        self.lock().set_policy(state.globals().policy);
         let limits = members.into_iter().filter_map(|id| Some((id, state.limits(id)?)));
         limits.for_each(|(id, limits)| self.lock().set_limits(id, limits));
     }
@@ -91,13 +92,17 @@ fn open_accounts(blocks: &[FinalBlock]) -> bool {
     batches.any(|batch| batch.client.member == MemberId::OPERATOR && Cost::of(batch).accounts > 0)
 }
 
-/// The members whose limits these blocks may have set, or whose keys they may have revoked.
+/// The members whose limits these blocks may have set, or whose keys they may have revoked. The policy counts
+/// as a limit of the operator's.
 fn changed_by(blocks: &[FinalBlock]) -> Vec<MemberId> {
     let batches = blocks.iter().flat_map(|block| &block.executed.body.batches);
     let entitled =
         batches.filter(|it| it.client.member == MemberId::OPERATOR || it.annex.signature.is_some());
     let named = entitled.flat_map(|batch| &batch.requests).filter_map(|request| {
-        let Operation::Admin(admin) = &request.operation else { return None };
+        let Operation::Admin(admin) = request.operation.inner() else { return None };
+        if matches!(**admin, Admin::SetPolicy { .. }) {
+            return Some(MemberId::OPERATOR);
+        }
         let (Admin::AddMember { member, .. }
         | Admin::SetLimits { member, .. }
         | Admin::RevokeKey { member, .. }) = **admin

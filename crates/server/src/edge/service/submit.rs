@@ -143,6 +143,11 @@ impl Service {
             self.keys_in_use.signature_check(key.identity).ok_or_else(bad_key)?.check(&batch);
         checked.map_err(|refusal| self.gateway.refuse(key.identity.member, refusal))?;
         self.authenticate(key).await?;
+        let expires = batch.annex.signature.as_ref().map(|it| it.expires);
+        let denial = self.gateway.admission().denial(self.gateway.monotonic(), expires);
+        if let Some(refusal) = denial.map(Refusal::Denied) {
+            return self.gateway.refuse(key.identity.member, refusal).reply(batch.requests.len());
+        }
         self.check_floors(key, &batch).await?;
         // The replica may have been closed while the key was checked.
         self.gateway.lockout().admit(key.identity)?;
