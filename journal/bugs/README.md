@@ -274,6 +274,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
+| [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
 | [A member wrote 140 times its limit on history](security/long-commands-pass-the-limit-on-history.md) | fixed |
 | [One member's feeds took gigabytes](security/long-commands-pass-the-memory-budget.md) | fixed |
 | [A member passed its limit on ranges](security/member-passes-its-limit-on-ranges.md) | fixed |

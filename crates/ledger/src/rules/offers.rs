@@ -22,8 +22,6 @@ use crate::{
 
 /// Open offers take about 150 bytes each, so this many take 1.3 GB.
 const CROWDED_OFFERS: usize = 1 << 23;
-/// What each member may still have open beyond that, so that nobody can shut the others out.
-const CROWDED_OFFERS_EACH: u32 = 1024;
 
 impl Rules<'_> {
     /// The payee sees the offer, so it may show the payer whether that account can be paid.
@@ -39,7 +37,10 @@ impl Rules<'_> {
         let id = id.ok_or(Refusal::InvalidOffer)?;
         require((1..=OFFER_LIFETIME_MS_MAX).contains(&lifetime_ms), Refusal::InvalidLifetime)?;
         let Payment { from, to, amount } = self.check(sender, transfer, guess)?;
-        let limit = offers_allowed(self.state.members[member].offers_max, offers.rows().len());
+        let limit =
+            offers_allowed(self.state.members[member].offers_max, offers.rows().len(), || {
+                self.crowded_share()
+            });
         require(offers.slots().count(member) < limit, Refusal::TooManyOffers)?;
         require_room(offers)?;
         let to = to.ok_or(Refusal::UnknownPayee)?;
@@ -168,9 +169,9 @@ impl Rules<'_> {
 
 /// How many open offers a member with this limit may have, while all members together have `total`.
 #[inline]
-fn offers_allowed(limit: Option<u32>, total: usize) -> u32 {
+fn offers_allowed(limit: Option<u32>, total: usize, share: impl FnOnce() -> u32) -> u32 {
     let limit = limit.unwrap_or(OFFERS_MAX_DEFAULT);
-    if total < CROWDED_OFFERS { limit } else { limit.min(CROWDED_OFFERS_EACH) }
+    if total < CROWDED_OFFERS { limit } else { limit.min(share()) }
 }
 
 #[cfg(test)]
@@ -179,8 +180,8 @@ mod tests {
 
     #[test]
     fn a_crowded_ledger_leaves_each_member_some_offers_but_raises_no_limit() {
-        assert_eq!(offers_allowed(None, CROWDED_OFFERS - 1), OFFERS_MAX_DEFAULT);
-        assert_eq!(offers_allowed(Some(u32::MAX), CROWDED_OFFERS), CROWDED_OFFERS_EACH);
-        assert_eq!(offers_allowed(Some(0), CROWDED_OFFERS), 0);
+        assert_eq!(offers_allowed(None, CROWDED_OFFERS - 1, || 1024), OFFERS_MAX_DEFAULT);
+        assert_eq!(offers_allowed(Some(u32::MAX), CROWDED_OFFERS, || 1024), 1024);
+        assert_eq!(offers_allowed(Some(0), CROWDED_OFFERS, || 1024), 0);
     }
 }

@@ -15,8 +15,6 @@ use crate::return_table::{ReturnRow, ReturnedPayment};
 const RETURNS_EACH: usize = 1 << 22;
 /// A row takes about 170 bytes with its index, so this many take 2.9 GB.
 const CROWDED_RETURNS: usize = 1 << 24;
-/// What each member may still have beyond that, so that nobody can shut the others out.
-const CROWDED_RETURNS_EACH: usize = 1024;
 
 impl Rules<'_> {
     fn stage_of_payment(&self, sent: &Return) -> PaymentStage {
@@ -73,7 +71,7 @@ impl Rules<'_> {
         let checked = self.check(sender, transfer, guess)?;
         if slot.is_none() {
             let is_crowded = returns.rows().len() >= CROWDED_RETURNS;
-            let limit = if is_crowded { CROWDED_RETURNS_EACH } else { RETURNS_EACH };
+            let limit = if is_crowded { self.crowded_share() as usize } else { RETURNS_EACH };
             require(returns.slots().count(sender) < limit, Refusal::TooManyReturns)?;
             require_room(returns)?;
         }
