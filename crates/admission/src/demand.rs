@@ -1,13 +1,18 @@
 //! What a member asks to be let in: a batch with its cost, or a place in a quota.
 
 use kestrel_replica::{CallId, Interest, Submission};
-use kestrel_types::{Admin, Batch, Height, MemberId, Operation, ReadToken};
+use kestrel_types::{
+    Admin, Batch, Expiry, Height, Identity, KeyId, MemberId, Operation, ReadToken, codec,
+};
 
 const BATCH_BYTES: usize = 32;
 const SIGNATURE_BYTES: usize = 72;
 const REQUEST_BYTES: usize = 32;
+/// The reason of a rejection.
+const REASON_BYTES: usize = 8;
 /// Besides the reference.
 const TRANSFER_BYTES: usize = 48;
+/// The least that a command counts for. A longer one counts for its length.
 const COMMAND_BYTES: usize = 96;
 /// A payment id, its creation time, and the index of the id and the reference.
 const PAYMENT_ID_BYTES: usize = 64;
@@ -34,6 +39,7 @@ impl Cost {
         let mut accounts = 0;
         let mut bytes = BATCH_BYTES + count as usize * REQUEST_BYTES;
         bytes += batch.annex.signature.as_ref().map_or(0, |_| SIGNATURE_BYTES);
+        bytes += batch.annex.approval.as_ref().map_or(0, codec::encoded_len);
         for request in &batch.requests {
             let transfers = request.operation.transfers();
             let references = transfers.iter().filter_map(|transfer| transfer.reference.as_deref());
@@ -45,9 +51,9 @@ impl Cost {
                 accounts += u64::from(matches!(**admin, Admin::OpenAccount { .. }));
             }
             bytes += match request.operation.inner() {
-                Operation::Admin(_) | Operation::Withdraw(_) | Operation::Return(_) => {
-                    COMMAND_BYTES
-                }
+                Operation::Admin(admin) => COMMAND_BYTES.max(codec::encoded_len(admin)),
+                Operation::Withdraw(_) | Operation::Return(_) => COMMAND_BYTES,
+                Operation::Reject { .. } => REASON_BYTES,
                 Operation::Offer { transfer, .. } => {
                     OFFER_END_BYTES + transfer.reference.as_deref().map_or(0, str::len)
                 }
@@ -63,7 +69,25 @@ impl Cost {
     }
 }
 
-/// Something that a member may have only so many of at once.
+/// Who has a set of quotas, and a budget for memory and connections.
+///
+/// A member's keys share theirs, since it can add keys at will. Each of the operator's keys has its own, since
+/// nobody else could revoke one that had shut the others out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Holder {
+    /// All keys of a member.
+    Member(MemberId),
+    /// One key of the operator's.
+    OperatorKey(KeyId),
+}
+
+impl From<Identity> for Holder {
+    fn from(Identity { member, key }: Identity) -> Self {
+        if member == MemberId::OPERATOR { Self::OperatorKey(key) } else { Self::Member(member) }
+    }
+}
+
+/// Something that a [`Holder`] may have only so many of at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quota {
     /// An open `Submit` stream or feed.
@@ -88,12 +112,24 @@ impl Quota {
 pub struct Offer {
     pub(crate) cost: Cost,
     pub(crate) requests: usize,
-    pub(crate) is_signed: bool,
+    /// When its signature expires, if it has one.
+    pub(crate) expires: Option<Expiry>,
+    /// The operator's key that sent it, if it is all that an archiver or an approver may send.
+    pub(crate) minor_key: Option<KeyId>,
     /// A query serves a read, so a suspended member may send one.
     pub(crate) is_query: bool,
     /// It came outside a stream, and so cannot wait for room.
     pub(crate) is_single: bool,
     pub(crate) submission: Submission,
+}
+
+/// Whether it is an archiver's batch, or one in which a key of the operator's only gives itself up.
+fn is_minor(batch: &Batch) -> bool {
+    let sender @ Identity { member, key } = batch.sender();
+    let resigns = |operation: &Operation| matches!(operation.inner(), Operation::Admin(it) if **it == Admin::RevokeKey { member, key });
+    let only_resigns =
+        || !batch.requests.is_empty() && batch.requests.iter().all(|it| resigns(&it.operation));
+    member == MemberId::OPERATOR && (sender.is_archiver() || only_resigns())
 }
 
 impl Offer {
@@ -104,7 +140,8 @@ impl Offer {
             cost: Cost::of(batch),
             requests: batch.requests.len(),
             is_query: batch.annex.query.is_some(),
-            is_signed: batch.annex.signature.is_some(),
+            expires: batch.annex.signature.as_ref().map(|it| it.expires),
+            minor_key: is_minor(batch).then_some(batch.key),
             is_single: true,
             submission,
         }
