@@ -110,6 +110,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
+| [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
+| [A released voter's certificate could not be renewed](command-line/released-voter-has-no-certificate.md) | fixed |
+| [A released voter could not be promoted again](command-line/released-voter-is-not-promoted.md) | fixed |
+| [A removed observer's key was admitted again](command-line/removed-key-is-admitted-again.md) | fixed |
+| [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 
 ## Consensus
@@ -213,6 +218,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
@@ -303,8 +309,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
+| [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
+| [A released voter failed an empty feed as out of touch](server/released-voter-fails-a-feed.md) | fixed |
 
 ## Storage
 

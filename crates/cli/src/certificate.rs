@@ -11,12 +11,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_client::Profile;
+use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_server::{Authority, Credentials, is_certified_by, sync_parent, write_secret};
-use kestrel_types::{MemberId, ReplicaId};
+use kestrel_types::{MemberId, ReplicaId, ReplicaMap, VerifyingKey};
 use serde_json::json;
 
 use crate::{
+    dropped::DroppedKeys,
     layout::{Layout, create_private_dir},
     output::show,
 };
@@ -114,9 +115,20 @@ fn newest_authority(layout: &Layout, profile: &Profile) -> Result<Authority> {
     Ok(authority)
 }
 
+/// The voters, the observers, and the released voters that have not been dropped.
+fn replicas(layout: &Layout, profile: &Profile) -> Result<ReplicaMap<ReplicaProfile>> {
+    let (mut all, dropped) = (profile.all_replicas(), DroppedKeys::load(layout)?);
+    for (id, released) in profile.released().iter() {
+        if all.get(id).is_none() && !dropped.contains(&released.public_key) {
+            all.insert(id, released.clone());
+        }
+    }
+    Ok(all)
+}
+
 /// A replica does not start with a certificate from an authority that it has stopped trusting.
 fn ensure_renewed(layout: &Layout, profile: &Profile) -> Result<()> {
-    for id in profile.all_replicas().ids().iter() {
+    for id in replicas(layout, profile)?.ids().iter() {
         let certificate = fs::read_to_string(layout.replica(id).join("tls.pem"));
         ensure!(
             certificate.is_ok_and(|it| is_certified_by(&profile.ca_certificate, &it)),
@@ -160,21 +172,21 @@ pub(crate) fn renew(
     hosts: &[String],
     days: u32,
 ) -> Result<Vec<PathBuf>> {
-    let replicas = profile.all_replicas();
-    let address =
-        &replicas.get(id).with_context(|| format!("the cluster has no replica {id}"))?.address;
+    let replicas = replicas(layout, profile)?;
+    let ReplicaProfile { address, public_key } =
+        replicas.get(id).with_context(|| format!("the cluster has no replica {id}"))?;
     let host = address.rsplit_once(':').map_or(&address[..], |(host, _)| host);
     let hosts = [hosts, &[host.trim_matches(['[', ']']).into()]].concat();
     let home = layout.replica(id);
     create_private_dir(&home)?;
-    certify(&newest_authority(layout, profile)?, profile, id, &hosts, days, &home)?;
+    certify(&newest_authority(layout, profile)?, public_key, id, &hosts, days, &home)?;
     Ok(vec![home.join("tls.pem"), home.join("tls.key")])
 }
 
 /// Writes the profile, and its authorities for each replica.
 fn publish(layout: &Layout, profile: &Profile) -> Result<Vec<PathBuf>> {
     let mut written = Vec::new();
-    for home in profile.all_replicas().ids().iter().map(|id| layout.replica(id)) {
+    for home in replicas(layout, profile)?.ids().iter().map(|id| layout.replica(id)) {
         create_private_dir(&home)?;
         replace(&home.join("ca.pem"), &profile.ca_certificate)?;
         written.push(home.join("ca.pem"));
@@ -198,7 +210,7 @@ pub(crate) fn save_authority(authority: &Authority, dir: &Path) -> Result<String
 /// profile gives; the hosts are for others, such as `curl`.
 pub(crate) fn certify(
     authority: &Authority,
-    profile: &Profile,
+    public_key: &VerifyingKey,
     id: ReplicaId,
     hosts: &[String],
     valid_days: u32,
@@ -207,7 +219,6 @@ pub(crate) fn certify(
     let mut names =
         BTreeSet::from([Profile::server_name(id), "localhost".into(), "127.0.0.1".into()]);
     names.extend(hosts.iter().cloned());
-    let public_key = &profile.all_replicas()[id].public_key;
     let credentials = authority.issue_sealed(id, public_key, Vec::from_iter(names), valid_days)?;
     write_secret(&dir.join("tls.key"), &credentials.key)?;
     replace(&dir.join("tls.pem"), &credentials.certificate)

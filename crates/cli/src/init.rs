@@ -266,7 +266,14 @@ pub(crate) fn found(
             share_genesis(&first.join(GENESIS_FILE), &home)?;
         }
         let hosts = [sites[id.index()].host.clone()];
-        certify(&authority, &profile, id, &hosts, CERTIFICATE_DAYS, &home)?;
+        certify(
+            &authority,
+            &profile.replicas[id.index()].public_key,
+            id,
+            &hosts,
+            CERTIFICATE_DAYS,
+            &home,
+        )?;
         fs::write(home.join("ca.pem"), &profile.ca_certificate)?;
         if let Some(key) = keys.secret.get(id.index()) {
             write_secret(&home.join("signing.key"), &(hex::encode(key.as_bytes()) + "\n"))?;

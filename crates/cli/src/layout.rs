@@ -7,6 +7,7 @@
 //! approvers/           approver-<n>.key, to hand over, unless the approvers made their own
 //! authority/           ca.pem and ca.key, which certify replicas and members: keep them off the replicas
 //! authority/issued/    the last certificate of each member, with no secret
+//! authority/dropped-replicas  the public keys of the replicas that were shut out
 //! replica-<i>/         all that one replica needs: copy it to that replica's machine
 //! ```
 

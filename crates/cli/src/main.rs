@@ -6,6 +6,7 @@ mod backup;
 mod bootstrap;
 mod certificate;
 mod dev;
+mod dropped;
 mod first_keys;
 mod init;
 mod key;

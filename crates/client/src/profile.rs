@@ -124,7 +124,24 @@ impl Profile {
     /// an observer goes before the roster's.
     pub fn voters(&self) -> ReplicaMap<ReplicaProfile> {
         let keys = self.keys();
-        let voter = |id: ReplicaId| {
+        self.locate(&keys, keys.roster().voters().iter())
+    }
+
+    /// The former voters that the newest handover keeps as observers. They may have been dropped since.
+    pub fn released(&self) -> ReplicaMap<ReplicaProfile> {
+        let keys = self.keys();
+        let has_voted =
+            |id: &ReplicaId| keys.roster().key(*id).is_some_and(|key| keys.has_voted(*id, key));
+        self.locate(&keys, keys.roster().observers().iter().filter(has_voted))
+    }
+
+    /// The keys and addresses of these replicas of the newest handover.
+    fn locate(
+        &self,
+        keys: &ClusterKeys,
+        ids: impl Iterator<Item = ReplicaId>,
+    ) -> ReplicaMap<ReplicaProfile> {
+        let replica = |id: ReplicaId| {
             let (public_key, entry) = (*keys.roster().key(id)?, &keys.roster().replicas[id]);
             let own = self.observers.get(id).filter(|it| it.public_key == public_key);
             let listed = Some(&entry.client_address).filter(|it| !it.is_empty());
@@ -132,7 +149,7 @@ impl Profile {
             let address = own.map(|it| &it.address).or(listed).or(founding)?.clone();
             Some((id, ReplicaProfile { address, public_key }))
         };
-        keys.roster().voters().iter().filter_map(voter).collect()
+        ids.filter_map(replica).collect()
     }
 
     /// The [voters](Self::voters) and the observers.

@@ -17,6 +17,7 @@ use kestrel_types::{
 use super::roster_order::{KEY_FILE, list_in};
 use crate::{
     certificate::{self, CERTIFICATE_DAYS},
+    dropped::DroppedKeys,
     init::{self, Site},
     key::read_replica_key,
     layout::{Layout, create_private_dir},
@@ -63,10 +64,17 @@ impl Newcomer {
         let source = self.source_settings(id, profile, roster)?;
         let home = layout.replica(id);
         create_private_dir(&home)?;
-        let key = match &self.replica_key {
-            Some(given) => unused_key(given, id, profile, roster)?,
-            None => keep_key(&home.join(KEY_FILE))?.verifying_key(),
+        let key = match (&self.replica_key, roster.key(id)) {
+            (Some(given), _) => unused_key(given, id, profile, roster)?,
+            // This is a repeat, and the secret may have been moved to its machine.
+            (None, Some(admitted)) => *admitted,
+            (None, None) => keep_key(&home.join(KEY_FILE))?.verifying_key(),
         };
+        ensure!(
+            roster.key(id) == Some(&key) || !DroppedKeys::load(layout)?.contains(&key),
+            "{} is the key of a replica that was removed: make a new one",
+            hex::encode(key)
+        );
         let (peer_address, client_address) = site.addresses();
         let role = ReplicaRole::Observer;
         roster
@@ -127,19 +135,28 @@ impl Newcomer {
         let last_vote = |id: &ReplicaId| {
             keys.handovers().iter().rposition(|it| it.roster.voters().contains(*id))
         };
-        free.min_by_key(last_vote).context("no id is free for another observer: remove one first")
+        free.min_by_key(last_vote).with_context(|| {
+            let above = self.source.map(|id| format!(" above that of --source {id}"));
+            format!(
+                "no id{} is free for another observer: remove one first",
+                above.unwrap_or_default()
+            )
+        })
     }
 
     /// The lines of `[observer]` that name the source.
     fn source_settings(&self, id: ReplicaId, profile: &Profile, roster: &Roster) -> Result<String> {
         let Some(source) = self.source else { return Ok(String::new()) };
-        if profile.voters().get(source).is_some() {
+        // The settings list the founders. Any other source needs its key and address, even if it votes.
+        if source.index() < profile.replicas.len() && profile.voters().get(source).is_some() {
             return Ok(format!("source = {source}\n"));
         }
         let entry =
             roster.replicas.get(source).filter(|it| source < id && !it.peer_address.is_empty());
         let entry = entry.with_context(|| {
-            format!("--source {source} is neither a voter nor an observer with an id below {id}")
+            format!(
+                "--source {source} is neither a voter of the first epoch nor a replica with an id below {id}"
+            )
         })?;
         let (key, address) =
             (hex::encode(entry.key.to_bytes()), toml::Value::from(&*entry.peer_address));

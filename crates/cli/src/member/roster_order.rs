@@ -17,7 +17,7 @@ use super::{
     roster::Holders,
     session::{Connection, Session},
 };
-use crate::{certificate, layout::Layout};
+use crate::{certificate, dropped::DroppedKeys, layout::Layout};
 
 pub(super) const KEY_FILE: &str = "signing.key";
 
@@ -39,6 +39,21 @@ pub(super) struct Current {
     pub(super) profile: Profile,
     /// Ready to be sent as its own successor. In the first epoch it lists no voters.
     pub(super) roster: Roster,
+}
+
+impl Current {
+    /// Notes the keys of these replicas, if this is where replicas are admitted.
+    fn remember(&self, dropped: &[ReplicaId]) -> Result<()> {
+        if dropped.is_empty() || !self.layout.authority().is_dir() {
+            return Ok(());
+        }
+        let (mut known, released) = (DroppedKeys::load(&self.layout)?, self.profile.released());
+        // After an order, only the profile still has the key.
+        let in_profile =
+            |id| Some(&self.profile.observers.get(id).or(released.get(id))?.public_key);
+        let mut keys = dropped.iter().filter_map(|id| self.roster.key(*id).or(in_profile(*id)));
+        keys.try_for_each(|key| known.add(key))
+    }
 }
 
 /// What a command wants.
@@ -98,6 +113,7 @@ impl RosterOptions {
 
     async fn update_files(&self, current: &Current, dropped: &[ReplicaId]) -> Result<()> {
         let (mut profile, roster) = fetch(&current.session).await?;
+        current.remember(dropped)?;
         // The next replica to get one of these ids must not get its key.
         for id in dropped {
             match fs::remove_file(current.layout.replica(*id).join(KEY_FILE)) {

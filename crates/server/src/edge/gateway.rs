@@ -218,6 +218,11 @@ impl Gateway {
         self.dispatcher.status.subscribe()
     }
 
+    /// Whether it serves, or would if it were not a released voter.
+    pub(crate) fn is_in_touch(&self) -> bool {
+        self.dispatcher.is_in_touch.load(Ordering::Relaxed)
+    }
+
     /// Any look at the state from now on includes all that was acknowledged before this moment.
     pub(crate) fn current_at(&self) -> Option<Instant> {
         self.instant(self.dispatcher.status.borrow().current_at?)

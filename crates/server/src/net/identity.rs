@@ -49,8 +49,8 @@ pub(crate) struct Identity {
 impl Identity {
     pub(crate) fn new(id: ReplicaId, secrets: Secrets, keys: ClusterKeys) -> Self {
         let cluster = keys.cluster;
-        let membership = Arc::new(Membership::new(Arc::new(keys), Arc::default()));
-        let membership = watch::Sender::new(membership);
+        let membership = Membership::new(Arc::new(keys), Arc::default()).seen_by(id, &secrets);
+        let membership = watch::Sender::new(Arc::new(membership));
         Self { id, cluster, secrets, membership, timeline: Mutex::default() }
     }
 
@@ -109,8 +109,9 @@ impl Identity {
     }
 
     fn change(&self, next: impl FnOnce(&Membership) -> Option<Membership>) {
-        self.membership
-            .send_if_modified(|known| next(known).map(|it| *known = it.into()).is_some());
+        self.membership.send_if_modified(|known| {
+            next(known).map(|it| *known = it.seen_by(self.id, &self.secrets).into()).is_some()
+        });
     }
 
     /// The key that the newest roster lists for this replica.

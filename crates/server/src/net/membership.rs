@@ -6,6 +6,8 @@ use kestrel_types::{
     ClusterKeys, Epoch, ReplicaId, ReplicaRole, ReplicaSet, Roster, Verifier, VerifyingKey,
 };
 
+use super::identity::Secrets;
+
 pub(crate) struct Membership {
     pub(crate) keys: Arc<ClusterKeys>,
     /// The roster of the final state.
@@ -27,6 +29,14 @@ impl Membership {
             |id: &ReplicaId| roster.key(*id).is_some_and(|key| keys.has_voted(*id, key));
         let released = roster.observers().iter().filter(has_voted).collect();
         Self { keys, ledger, roster, released }
+    }
+
+    /// A newcomer may have the id of a released voter whose removal it has yet to execute.
+    pub(super) fn seen_by(mut self, own: ReplicaId, secrets: &Secrets) -> Self {
+        if secrets.find(self.roster.key(own)).is_none() {
+            self.released.set(own, false);
+        }
+        self
     }
 
     pub(crate) fn epoch(&self) -> Epoch {

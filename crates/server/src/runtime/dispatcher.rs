@@ -4,7 +4,7 @@ use std::{
     iter,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::{Duration, Instant, SystemTime},
 };
@@ -76,6 +76,8 @@ pub(crate) struct Dispatcher {
     pub(crate) archived: watch::Sender<Height>,
     /// The height of the last [`access_change`]. It is set before any worker or client learns of that.
     pub(crate) access_changed_at: AtomicU64,
+    /// Whether it keeps up with a majority. A released voter may, although its status says that it does not serve.
+    pub(crate) is_in_touch: AtomicBool,
     pub(crate) tokens: RecentTokens,
     /// `None` if the replica has been part of the cluster before this process started.
     pub(crate) bootstrap: Option<Bootstrap>,
@@ -112,6 +114,7 @@ impl Dispatcher {
             metrics: Metrics::new(),
             archived: watch::Sender::new(status.archived),
             access_changed_at: AtomicU64::new(0),
+            is_in_touch: AtomicBool::new(false),
             tokens: RecentTokens::default(),
             status: watch::Sender::new(status),
             bootstrap,
@@ -226,6 +229,7 @@ impl Dispatcher {
 
     /// Watchers, of whom there is one for each stream, wake only for what they must act on.
     pub(crate) fn publish(&self, mut status: Status) {
+        self.is_in_touch.store(status.serving, Ordering::Relaxed);
         // A client that takes it for a voter must go elsewhere, whether it follows handovers or not.
         status.serving &= !self.peers.identity.is_released();
         let gist = |status: &Status| {

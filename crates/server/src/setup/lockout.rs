@@ -103,8 +103,23 @@ impl MemberLockout {
         if !is_better || self.has_obeyed.load(Ordering::Relaxed) {
             return Ok(());
         }
-        self.only_key.send_replace(only_key);
         tracing::info!("closed to members, because most replicas are");
+        self.adopt(only_key)
+    }
+
+    /// For a released voter, which gets no more orders. It opens if most voters serve their members.
+    pub(crate) fn follow_as_released(&self, are_most_open: bool) -> io::Result<()> {
+        let _no_order_meanwhile = self.challenge.lock();
+        self.has_obeyed.store(false, Ordering::Relaxed);
+        if !are_most_open || !self.is_closed() {
+            return Ok(());
+        }
+        tracing::info!("open to members, because most voters are");
+        self.adopt(None)
+    }
+
+    fn adopt(&self, only_key: Option<KeyId>) -> io::Result<()> {
+        self.only_key.send_replace(only_key);
         mark_closed(&self.home, only_key).map_err(|error| {
             let path = self.home.join(CLOSED_FILE);
             io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()))

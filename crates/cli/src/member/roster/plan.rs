@@ -62,7 +62,10 @@ impl Plan<'_> {
                     .or(heard.filter(|(_, at): &(_, Instant)| at.elapsed() < SILENCE_MIN));
                 obstacles.extend(heard.iter().map(|(why, _)| why.clone()));
                 if obstacles.is_empty() && !self.promoted().is_empty() {
-                    let asked = next.voters().iter().filter(|id| ready.get(*id).is_some());
+                    // A released voter sends clients elsewhere. It has kept a voter's addresses and links.
+                    let asked = next.voters().iter().filter(|id| {
+                        ready.get(*id).is_some() && !is_released(profile, before, *id)
+                    });
                     let answers = join_all(asked.map(|id| self.out_of_reach(id))).await;
                     obstacles.extend(answers.into_iter().flatten());
                 }

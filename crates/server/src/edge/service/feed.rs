@@ -119,7 +119,7 @@ impl Feed {
             let detail = "the cluster has been recovered: resume from the last cursor";
             return Err(retryable(ProblemCode::Stalled, detail));
         }
-        if is_empty(&page) && !self.service.stream_watcher.is_serving() {
+        if is_empty(&page) && !self.service.gateway.is_in_touch() {
             let detail = "this replica is out of touch with a majority: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
         }

@@ -14,7 +14,7 @@ pub(super) struct ObserverSettings {
     public_key: PublicKey,
     /// The replica to take new blocks from while that serves.
     pub(super) source: Option<ReplicaId>,
-    /// Needed if that is another observer, as is its address.
+    /// Needed unless that is a founding voter, as is its address.
     source_public_key: Option<PublicKey>,
     pub(super) source_address: Option<String>,
 }
