@@ -6,7 +6,8 @@ use kestrel_replica::Retry;
 use kestrel_store::history::{StatementEntry, StatementQuery, Unavailable};
 use kestrel_types::{
     AccountId, Answer, ClientId, Effect, Executed, Header, Height, LedgerEvent, MemberId,
-    MemberKey, Operation, Outcome, Place, Request, Seq, TEXT_BYTES_MAX, Timestamp, Transfer,
+    MemberKey, Operation, Outcome, Place, Request, RulesVersion, Seq, TEXT_BYTES_MAX, Timestamp,
+    Transfer, codec,
 };
 
 use super::{
@@ -23,7 +24,9 @@ const LOG_BYTES_MAX: usize = 2 << 20;
 
 pub(super) fn unavailable(why: Unavailable) -> Problem {
     match why {
-        Unavailable::Missing(_) => retryable(ProblemCode::HistoryMissing, why.to_string()),
+        Unavailable::Missing(_) | Unavailable::Unfinished => {
+            retryable(ProblemCode::HistoryMissing, why.to_string())
+        }
         Unavailable::Expired { .. } => Problem::new(ProblemCode::TooOld, why.to_string()),
         Unavailable::Unreadable(error) => {
             tracing::error!(%error, "cannot read the history");
@@ -65,7 +68,7 @@ impl Service {
         height: Height,
         read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
     ) -> Result<T, Problem> {
-        let _quota = self.gateway.open(key.identity.member, Quota::History)?;
+        let _quota = self.gateway.open(key.identity, Quota::History)?;
         self.reach(height).await?;
         self.read_history(key.identity.member, read).await
     }
@@ -314,6 +317,14 @@ fn statement_entry(account: AccountId, entry: StatementEntry) -> pb::StatementEn
     }
 }
 
+/// The time from which a block's holds count. Under the first rules, the block gave that after its own time.
+fn holds_from(Executed { header, block, .. }: &Executed) -> Timestamp {
+    match codec::decode_prefix::<(Timestamp, Timestamp)>(&block.bytes) {
+        Ok(((_, stated), _)) if header.rules == RulesVersion::V1 => header.time.max(stated),
+        _ => header.time,
+    }
+}
+
 /// Reads past the history's cache, which a sweep of the log would empty for the feeds.
 fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogResponse, Unavailable> {
     history.require_retained(Height(from))?;
@@ -330,7 +341,7 @@ fn log_page(history: &History, from: u64, to: Height) -> Result<pb::ReadLogRespo
             page.blocks.push(pb::LogBlock {
                 height: header.height.0,
                 time_us: header.time.0,
-                holds_from_us: header.time.0,
+                holds_from_us: holds_from(&block.executed).0,
                 batches: body
                     .batches
                     .iter()
