@@ -101,6 +101,7 @@ impl Floor {
         let packs = self.expired(session, retention, freed, (executed, report.archived_time_us))?;
         let Some(last) = packs.last() else { return Ok(false) };
 
+        session.rewrite_lost_records()?;
         archive.records()?.iter().try_for_each(|name| archive.copies.secure(name))?;
         let reach = archive.reach(base.height)?;
         ensure!(

@@ -176,6 +176,7 @@ impl Session<'_> {
         if let Some(fork) = alarms.iter().find(|it| it.kind == AlarmKind::Fork) {
             return Err(fork.clone().into());
         }
+        self.rewrite_lost_records()?;
         let executor = Executor::resume(&self)?;
         // From here on, a location that fails holds up only the floor.
         self.archive.may_skip = true;
@@ -234,6 +235,11 @@ impl Session<'_> {
             }
             self.pause(RETRY_PAUSE)?;
         }
+    }
+
+    /// Replaces, from the cluster, the records of the timeline and the voters that every copy has lost.
+    fn rewrite_lost_records(&self) -> Result<()> {
+        self.archive.rewrite_lost_records(&*self.source.keys_for(Some(&self.head.certificate))?)
     }
 
     /// Freezes the floor, and records why.

@@ -63,7 +63,8 @@ fn watch(session: &Session<'_>) -> Result<()> {
     let archive = &session.archive;
     loop {
         session.pause(session.options().flush_interval)?;
-        if let Err(error) = archive.repair_records().and_then(|()| archive.copies.repair_recent()) {
+        let records = session.rewrite_lost_records().and_then(|()| archive.repair_records());
+        if let Err(error) = records.and_then(|()| archive.copies.repair_recent()) {
             session.progress().note_incomplete(Some(&error));
         }
     }

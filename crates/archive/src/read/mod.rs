@@ -18,7 +18,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_format1::AnyLedger;
 use kestrel_store::backup::Manifest;
-use kestrel_types::{ClusterKeys, Finality, Header, Height};
+use kestrel_types::{ClusterKeys, Finality, Header, Height, Verifier};
 use parking_lot::Mutex;
 
 pub use self::statement::ArchivedStatement;
@@ -84,6 +84,7 @@ impl Contents for Archive {
 impl Reader {
     /// Finds where the archive begins and ends.
     pub fn open(archive: Archive, keys: ClusterKeys) -> Result<Self> {
+        let archive = archive.in_timeline_of_blocks(&keys)?;
         let snapshots = archive.snapshots()?;
         let empty = "the archive holds no snapshot with its blocks yet: let `kestrel archive` run";
         let (first, newest) = archive.first()?.zip(snapshots.last()).context(empty)?;
@@ -103,6 +104,12 @@ impl Reader {
         let end = finality_of(&archive.blocks_at(last)?)?;
         // Only now, since the archiver writes a handover before the blocks that need it.
         let keys = archive.extend(keys)?;
+        ensure!(
+            end.certificate.claim.epoch <= keys.epoch(),
+            "the archive has lost its record of the voters that followed epoch {}: name its other copies \
+             too, or use a profile from after that change",
+            keys.epoch().0
+        );
         end.verify(&keys).context("the archive's last header is not certified")?;
         Ok(Self { archive, keys, snapshots, first, end })
     }

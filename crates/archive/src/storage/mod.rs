@@ -22,14 +22,15 @@ mod alarms;
 mod copies;
 mod location;
 mod packs;
+mod records;
 mod scrub;
 mod snapshots;
 mod start;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use kestrel_types::{ClusterId, ClusterKeys, Handover, Timeline};
+use anyhow::{Result, ensure};
+use kestrel_types::{ClusterId, Timeline};
 
 pub use self::{
     alarms::{Alarm, AlarmKind},
@@ -44,8 +45,6 @@ pub(crate) use self::{
 };
 
 const CLUSTER: &str = "cluster";
-const HANDOVERS: &str = "handovers";
-const TIMELINES: &str = "timelines";
 
 /// The archive and the cluster do not belong together, so trying again would not help.
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +57,8 @@ pub struct Archive {
     pub(crate) copies: Arc<Copies>,
     pub(crate) cluster: ClusterId,
     pub(crate) timeline: Timeline,
+    /// Whether the reader has named that timeline. Otherwise it is the newest that is recorded.
+    is_timeline_named: bool,
     /// Whether listings go on without a location that fails. A reader must not, since the archive could
     /// then seem shorter than it is.
     pub(crate) may_skip: bool,
@@ -81,7 +82,13 @@ impl Archive {
     }
 
     fn on(copies: Arc<Copies>, cluster: ClusterId) -> Result<Self> {
-        let mut archive = Self { copies, cluster, timeline: Timeline::default(), may_skip: false };
+        let mut archive = Self {
+            copies,
+            cluster,
+            timeline: Timeline::default(),
+            is_timeline_named: false,
+            may_skip: false,
+        };
         for name in archive.list(CLUSTER)?.objects.keys() {
             let (found, own) = (&name[CLUSTER.len() + 1..], cluster.0.to_string());
             ensure!(
@@ -98,70 +105,6 @@ impl Archive {
 
     fn list(&self, directory: &str) -> Result<Listing> {
         self.copies.list(directory, self.may_skip)
-    }
-
-    /// Every timeline that the archive has followed, in that order.
-    pub fn timelines(&self) -> Result<Vec<Timeline>> {
-        let names = self.list(TIMELINES)?.objects.into_keys();
-        [Ok(Timeline::default())].into_iter().chain(names.map(|it| self.copies.get(&it))).collect()
-    }
-
-    /// The same timelines, each by the number of recoveries before it. The archiver may have missed some.
-    pub fn timelines_by_recoveries(&self) -> Result<BTreeMap<usize, Timeline>> {
-        let mut numbered = BTreeMap::new();
-        for timeline in self.timelines()? {
-            let next = numbered.last_key_value().map_or(0, |(last, _)| last + 1);
-            numbered.insert(timeline.branch_points.len().max(next), timeline);
-        }
-        Ok(numbered)
-    }
-
-    /// The same archive, as an earlier timeline left it. That includes what a recovery gave up.
-    #[must_use]
-    pub fn in_timeline(self, timeline: Timeline) -> Self {
-        Self { timeline, ..self }
-    }
-
-    /// Goes on in the timeline that a recovery has begun.
-    pub(crate) fn enter(&mut self, timeline: Timeline) -> Result<()> {
-        let earlier = self.timelines()?;
-        ensure!(
-            !earlier.contains(&timeline),
-            "the replica that answered is in a timeline that a recovery has ended: stop it"
-        );
-        self.copies.put(&format!("{TIMELINES}/{:06}", earlier.len()), &timeline)?;
-        self.timeline = timeline;
-        Ok(())
-    }
-
-    /// Keeps the proof of a change of the voters. It must come before any block that the new ones signed.
-    pub(crate) fn write_handover(&self, handover: &Handover) -> Result<()> {
-        self.copies.put(&format!("{HANDOVERS}/{:06}", handover.header.epoch.0), handover).map(drop)
-    }
-
-    /// The profile's keys, with those of the later epochs of the archive's timeline.
-    pub(crate) fn extend(&self, mut keys: ClusterKeys) -> Result<ClusterKeys> {
-        let timeline = keys.timeline.take();
-        for name in self.list(HANDOVERS)?.objects.into_keys() {
-            let handover: Handover = self.copies.get(&name)?;
-            if self.timeline.admits_final(&handover.finality()) {
-                keys.extend(handover)
-                    .with_context(|| format!("{name} does not follow from the profile"))?;
-            }
-        }
-        keys.timeline = timeline;
-        Ok(keys)
-    }
-
-    /// The names of the small objects that say how to read the others.
-    pub(crate) fn records(&self) -> Result<Vec<String>> {
-        let mut names = Vec::new();
-        for directory in
-            [CLUSTER, start::START, HANDOVERS, TIMELINES, alarms::ALARMS, alarms::RESOLVED]
-        {
-            names.extend(self.list(directory)?.objects.into_keys());
-        }
-        Ok(names)
     }
 }
 

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use anyhow::{Result, ensure};
-use kestrel_types::Height;
+use kestrel_types::{ClusterKeys, Height};
 
 use super::{Alarm, AlarmKind, Archive, Lost, Snapshot};
 
@@ -60,13 +60,16 @@ type OnLoss<'a> = &'a mut dyn FnMut(RangeInclusive<Height>, Option<&str>) -> Res
 
 impl Archive {
     /// Reads every copy of every object at full speed, and replaces those that are damaged or missing.
-    pub fn scrub(&self) -> Result<Scrubbed> {
+    /// The profile's keys replace lost records.
+    pub fn scrub(&self, keys: &ClusterKeys) -> Result<Scrubbed> {
+        let archive = self.clone().in_timeline_of_blocks(keys)?;
+        archive.rewrite_lost_records(keys)?;
         let mut problems = Vec::new();
         let mut on_loss = |heights, _: Option<&str>| {
             problems.push(Loss::Blocks(heights).alarm().summary);
             Ok(())
         };
-        let ended = self.scrub_from(Height(0), None, Depth::Contents, &|_| Ok(()), &mut on_loss);
+        let ended = archive.scrub_from(Height(0), None, Depth::Contents, &|_| Ok(()), &mut on_loss);
         problems.extend(ended.err().map(|it| format!("the scrub was cut short: {it:#}")));
         let unrepaired = self.copies.unrepaired().into_iter();
         problems.extend(unrepaired.map(|(name, why)| format!("a copy lacks {name}: {why}")));
@@ -78,9 +81,12 @@ impl Archive {
         Ok(Scrubbed { repaired: self.copies.repaired(), problems })
     }
 
-    /// Repairs the few small objects that every location has had from the start.
+    /// Repairs the few small objects that every location has had from the start. A lost one counts as unrepaired.
     pub(crate) fn repair_records(&self) -> Result<()> {
-        self.records()?.iter().try_for_each(|name| self.copies.repair(name).map(drop))
+        self.records()?.iter().try_for_each(|name| match self.copies.repair(name) {
+            Err(error) if !error.is::<Lost>() => Err(error),
+            _ => Ok(()),
+        })
     }
 
     /// Scrubs from this height on. An archiver says how far it has `archived`, and the packs that it is still

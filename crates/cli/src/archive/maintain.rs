@@ -48,7 +48,7 @@ pub(super) fn status(args: &Copies, json: bool) -> Result<ExitCode> {
 
 pub(super) fn scrub(args: &Copies, json: bool) -> Result<ExitCode> {
     let (archive, keys) = args.open()?;
-    let Scrubbed { repaired, mut problems } = archive.scrub()?;
+    let Scrubbed { repaired, mut problems } = archive.scrub(&keys)?;
     // Copies that agree may all lack what a reader needs.
     if problems.is_empty() {
         problems.extend(Reader::open(archive, keys).err().map(|it| format!("{it:#}")));
