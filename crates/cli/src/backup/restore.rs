@@ -15,7 +15,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_archive::Backup;
 use kestrel_ledger::Ledger;
 use kestrel_server::{
@@ -31,7 +31,7 @@ use kestrel_types::{
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::{name_missing, warn_if_given_up};
+use super::{name_missing, old_disks, warn_if_given_up};
 use crate::{
     archive::TimelineChoice,
     init::{ReplicaKeys, Sites, ensure_empty, found, signing_keys},
@@ -51,6 +51,10 @@ pub(crate) struct Args {
     /// are checked against the old cluster's --profile.
     #[arg(required = true)]
     backups: Vec<PathBuf>,
+    /// Accept that the archive ends at this block, and that whatever the ledger settled after it is lost.
+    /// This is needed unless the old replicas' disks lie beside the profile and hold no more.
+    #[arg(long, value_name = "HEIGHT")]
+    ends_at: Option<Height>,
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
@@ -176,6 +180,7 @@ fn now() -> Timestamp {
 /// What is to be restored, and whether a recovery has given up its end.
 fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
     if let Some(archive) = args.timeline.read_if_archive(&args.backups, &keys)? {
+        require_end(args, &keys, &archive.end.header)?;
         return Ok(Source {
             backup: archive.for_restore(args.from_height)?,
             is_given_up: archive.is_given_up(),
@@ -183,9 +188,28 @@ fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
         });
     }
     ensure!(args.from_height.is_none(), "--from-height is for an archive, and this is a backup");
+    ensure!(args.ends_at.is_none(), "--ends-at is for an archive, and this is a backup");
     let backup = Backup::open(&args.backups, keys)?;
     let is_given_up = backup.is_given_up();
     Ok(Source { backup, is_given_up, may_lower_floor: true })
+}
+
+/// Fails unless the operator or the old disks confirm the archive's end. A copy may lack the last objects.
+fn require_end(args: &Args, keys: &ClusterKeys, end: &Header) -> Result<()> {
+    let (height, time) = (end.height, crate::member::time(end.time));
+    let shown = match args.ends_at {
+        Some(named) if named == height => Ok(()),
+        Some(named) => Err(anyhow!("--ends-at names block {named}")),
+        None => old_disks::require_end(&args.cluster.layout(), keys.roster().voters(), end),
+    };
+    shown.map_err(|why| {
+        anyhow!(
+            "the archive ends at block {height} of {time}, but {why:#}. Nothing was restored. Compare that \
+             height with the last that the archiver and the replicas reported. If the archive is short, name \
+             its other copies too, or go on from the disks with `kestrel recover`. To give up all that came \
+             after it, add --ends-at {height}"
+        )
+    })
 }
 
 /// What a restore reads.

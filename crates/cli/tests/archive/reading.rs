@@ -165,3 +165,18 @@ async fn a_wrong_time_in_a_packs_name_does_not_shorten_a_statement() -> Result<(
     run(&cluster, &format!("archive statement 20 {period}")).await?.assert_says(1, "do not agree");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_needs_a_second_source_for_the_archives_end() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    pay(&cluster, 1..=1).await?;
+    kestrel(&cluster, &once("--to a")).await?;
+    let end = kestrel(&cluster, "archive status --from a").await?["height"].clone();
+    pay(&cluster, 2..=2).await?;
+    kestrel(&cluster, &once("--to b")).await?;
+    run(&cluster, "restore a --dir new").await?.assert_says(1, "holds later requests");
+    run(&cluster, "restore a --dir new --ends-at 9999").await?.assert_says(1, "names block 9999");
+    std::fs::remove_file(cluster.dir().join("replica-0/replica.toml"))?;
+    run(&cluster, "restore b --dir new").await?.assert_says(1, "too few of the old");
+    kestrel(&cluster, &format!("restore a --dir new --ends-at {end}")).await.map(drop)
+}
