@@ -71,6 +71,10 @@ pub(crate) struct Args {
     /// Accept that answers above this height may be void. It must be the one that the command has shown.
     #[arg(long, value_name = "HEIGHT")]
     continue_from: Option<Height>,
+    /// Give up whatever this observer or released voter holds above that height. It is needed for each one
+    /// that holds more, or does not answer.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    without_observer: Vec<u8>,
     /// A key that you have revoked, as MEMBER:KEY or as its file. The command lists its uncertified
     /// requests, which the recovery would execute. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
@@ -129,6 +133,11 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         && let Plan::Branch { best, .. } = replicas.plan(&disks)?
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
+        let elsewhere = replicas.ask_observers().await.advice(&disks, &args.without_observer);
+        ensure!(
+            elsewhere.is_empty(),
+            "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
+        );
         let uncertified =
             replicas.uncertified(&disks, disk_of(&disks, best), &args.revoked).await?;
         ensure_choice(disk_of(&disks, best), &uncertified, &args, "nothing was changed")?;
@@ -141,7 +150,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let (plan, mut elsewhere) = (replicas.plan(&disks), String::new());
     if args.continue_from.is_none() && !matches!(plan, Ok(Plan::Nothing)) {
         let observed = replicas.ask_observers().await;
-        (summary["observers"], elsewhere) = (observed.json(), observed.advice(&disks));
+        (summary["observers"], elsewhere) =
+            (observed.json(), observed.advice(&disks, &args.without_observer));
     }
     let mut text = match plan.map_err(|error| anyhow!("{error}{elsewhere}"))? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
@@ -475,7 +485,17 @@ mod tests {
         let best = Disk { log_end, timeline, ..Disk::default() };
         for keep in [false, true] {
             let (dir, continue_from, revoked, cut, key, timeout, warrant) = Default::default();
-            let args = Args { dir, continue_from, revoked, cut, keep, key, timeout, warrant };
+            let args = Args {
+                dir,
+                continue_from,
+                without_observer: Vec::new(),
+                revoked,
+                cut,
+                keep,
+                key,
+                timeout,
+                warrant,
+            };
             assert_eq!(ensure_choice(&best, &Uncertified::default(), &args, "").is_err(), keep);
         }
     }

@@ -43,22 +43,23 @@ impl Observed {
         self.0.iter().map(|(id, height)| json!({ "replica": id, "final_height": height })).collect()
     }
 
-    /// A paragraph for each that holds more than these disks, or may.
-    pub(super) fn advice(&self, disks: &[Disk]) -> String {
+    /// A paragraph for each that holds more than these disks, or may, unless the operator has given it up.
+    pub(super) fn advice(&self, disks: &[Disk], given_up: &[u8]) -> String {
         let kept = super::kept_for_sure(disks);
         let paragraph = |(id, height): (_, &Option<Height>)| match height {
             None => format!(
-                "\n\nObserver {id} does not answer, and may hold more than these disks. Start it if you can."
+                "\n\nObserver {id} does not answer, and may hold more than these disks. Start it if you \
+                 can. Otherwise add --without-observer {id}."
             ),
             Some(height) if *height > kept => format!(
                 "\n\nReplica {id}, which does not vote, is final up to height {height}: that is MORE \
                  THAN THESE DISKS are sure of. To keep those blocks, stop it and one voter whose disk is \
                  lost, empty that voter's data directory, and run `kestrel salvage --config replica.toml \
                  --from DIR` there, with a copy of replica {id}'s data directory. Then start both, and \
-                 run this again."
+                 run this again. To give them up instead, add --without-observer {id}."
             ),
             Some(_) => String::new(),
         };
-        self.0.iter().map(paragraph).collect()
+        self.0.iter().filter(|(id, _)| !given_up.contains(&id.0)).map(paragraph).collect()
     }
 }

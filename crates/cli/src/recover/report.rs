@@ -49,7 +49,8 @@ pub(super) fn proposal(
         Some(_) if args.keep => " --keep",
         Some(_) => " --cut",
     };
-    let (best, options) = (best.replica, String::from_iter(revoked) + choice);
+    let without = args.without_observer.iter().map(|id| format!(" --without-observer {id}"));
+    let (best, options) = (best.replica, String::from_iter(without.chain(revoked)) + choice);
     format!(
         "All up to height {height} is final, and would be kept. So would the rest of the best log, \
          that of replica {best}, which ends at height {end}. {loss}{dispute}{cut}\n\n\
