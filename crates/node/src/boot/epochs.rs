@@ -3,20 +3,23 @@
 use std::sync::Arc;
 
 use kestrel_store::{Disk, Log, LogContents};
-use kestrel_types::{Handover, Record, Transition, Verifier};
+use kestrel_types::{Handover, Record, Timeline, Transition, Verifier};
 
 use crate::ExecutionWorker;
 
-/// Those of the log, continued by those of the settings, as far as the log's timeline admits them. The
+/// Those of the log, continued by those of the settings, as far as this timeline admits them. The
 /// verifier is made to know exactly these.
-pub(super) fn known(log: &LogContents, verifier: &mut Arc<dyn Verifier>) -> Vec<Transition> {
+pub(super) fn known(
+    log: &LogContents,
+    timeline: &Timeline,
+    verifier: &mut Arc<dyn Verifier>,
+) -> Vec<Transition> {
     let (logged, given) = (&log.transitions, verifier.handovers());
     let agree =
         logged.iter().zip(given).all(|(ours, theirs)| ours.handover.header == theirs.header);
     let later = given.iter().skip(logged.len()).filter(|_| agree).cloned().map(Transition::from);
     let all = logged.iter().cloned().chain(later);
-    let known =
-        Vec::from_iter(all.take_while(|it| log.timeline.admits_final(&it.handover.finality())));
+    let known = Vec::from_iter(all.take_while(|it| timeline.admits_final(&it.handover.finality())));
     teach(verifier, &known);
     known
 }

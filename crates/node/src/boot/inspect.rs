@@ -47,7 +47,6 @@ pub(super) fn inspect<D: Disk>(
     let newest = store.kept().next_back().map(|file| file.summary().anchor.header());
     let life = life(config, options, newest);
     let mut scanned = Log::scan(disk, &life)?;
-    let transitions = super::epochs::known(scanned.contents(), &mut config.verifier);
     let owner = life.owner;
     let newest = newest.or(founding.as_ref());
     let (cluster, own_height) = (options.cluster, newest.map(|it| it.height));
@@ -60,7 +59,9 @@ pub(super) fn inspect<D: Disk>(
     };
     let check = |log: &LogContents, timeline: &Timeline| {
         require_one_timeline(log, timeline, &store)?;
-        let verifier = &*config.verifier;
+        let mut verifier = config.verifier.clone();
+        super::epochs::known(log, timeline, &mut verifier);
+        let verifier = &*verifier;
         Lineage { cluster, timeline, verifier, own_height, replaces_through }.check(disk)
     };
     // Beside a sound log, a snapshot of another timeline has been put back.
@@ -80,6 +81,8 @@ pub(super) fn inspect<D: Disk>(
         }
         result => result?,
     }
+    let log = scanned.contents();
+    let transitions = super::epochs::known(log, &log.timeline, &mut config.verifier);
     let history_owner = history_owner(config, options);
     Ok(Inspected {
         store,
