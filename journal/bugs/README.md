@@ -211,6 +211,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
+| [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |

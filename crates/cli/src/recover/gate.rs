@@ -68,9 +68,14 @@ impl Replicas {
     }
 
     async fn set_closed(&self, layout: &Layout, only_key: Option<KeyId>) -> Result<()> {
+        // The copies here are what a replacement machine is given. They close first, and open only once a
+        // replica has accepted the order.
+        let mark_copies =
+            || self.keys.ids().iter().try_for_each(|id| mark_closed(&layout.replica(id), only_key));
+        if only_key.is_some() {
+            mark_copies()?;
+        }
         let order = async |id: ReplicaId| {
-            // The copies here are what a replacement machine is given.
-            mark_closed(&layout.replica(id), only_key)?;
             let question = SetClosedRequest { warrant: self.warrant.clone(), ..Default::default() };
             let challenge = self.call_gate(id, question).await?;
             let order = lockout_order(self.profile.cluster, challenge, only_key);
@@ -86,6 +91,9 @@ impl Replicas {
             .await
         };
         let answers = join_all(self.keys.ids().iter().map(order)).await;
+        if only_key.is_none() && answers.iter().any(Result::is_ok) {
+            mark_copies()?;
+        }
         let failures = self.keys.ids().iter().zip(&answers).filter_map(|(id, answer)| {
             let address = &self.profile.voters()[id].address;
             answer.as_ref().err().map(|error| format!("\n  replica {id} at {address}: {error:#}"))
