@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 use super::{
     CALL_TIMEOUT, Replicas,
     mandate::{operator_key, subject},
+    report::NEW_PROFILE,
 };
 use crate::{layout::Layout, output::show, warrant::WarrantOptions};
 
@@ -50,12 +51,16 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     opened
         .context("these replicas may still be closed, and the others are open. Run this again")?;
     // The members do not wait for this: to them a straggler is like a replica that is down.
-    let unreachable = replicas.wait_for_stragglers(deadline).await.context(
+    let (unreachable, timeline) = replicas.wait_for_stragglers(deadline).await.context(
         "every replica is open to members, but not every one serves yet. Stop no replica that does, \
          and run this again",
     )?;
     let mut summary = json!({ "open": true });
     let mut text = "Every replica is open to members.".to_owned();
+    // The `recover` that began this timeline may have been interrupted.
+    if replicas.note_timeline(&layout, &timeline)? {
+        text += NEW_PROFILE;
+    }
     unreachable.report(&mut summary, &mut text);
     show(json, &summary, text)
 }

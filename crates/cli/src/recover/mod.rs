@@ -14,6 +14,7 @@ mod report;
 mod uncertified;
 
 use std::{
+    cell::RefCell,
     fs, mem,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -201,12 +202,15 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         }
     };
     if args.continue_from.is_some() {
-        let unreachable = replicas.wait_for_stragglers(deadline).await.with_context(|| {
+        let (unreachable, timeline) = replicas.wait_for_stragglers(deadline).await.with_context(|| {
             format!(
                 "{text}\n\nBut not every replica serves yet. Stop no replica that does, and run this \
                  command again"
             )
         })?;
+        if replicas.note_timeline(&layout, &timeline)? && !text.contains(NEW_PROFILE) {
+            text += NEW_PROFILE;
+        }
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -322,9 +326,16 @@ impl Replicas {
         join_all(ids.map(|id| self.call(id, &nothing))).await
     }
 
-    async fn wait_for_stragglers(&self, deadline: Instant) -> Result<Unreachable> {
+    /// Returns the replicas that were not waited for, and the timeline in which the others serve.
+    async fn wait_for_stragglers(&self, deadline: Instant) -> Result<(Unreachable, Timeline)> {
+        let newest = RefCell::new(self.profile.timeline.clone().unwrap_or_default());
         let probe = async || {
             let answers = self.ask_all().await;
+            for disk in answers.iter().flatten().filter(|it| it.is_serving) {
+                if disk.timeline.first_term > newest.borrow().first_term {
+                    newest.replace(disk.timeline.clone());
+                }
+            }
             // The others may hear a replica that this command cannot reach.
             let is_heard =
                 |id| answers.iter().flatten().any(|it| it.recovering_peers.contains(&id));
@@ -335,7 +346,8 @@ impl Replicas {
             };
             self.keys.ids().iter().zip(&answers).map(progress).collect()
         };
-        wait_for_stragglers(deadline, self.keys.ids(), probe).await
+        let unreachable = wait_for_stragglers(deadline, self.keys.ids(), probe).await?;
+        Ok((unreachable, newest.into_inner()))
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {
