@@ -74,7 +74,7 @@ fn open(names: &[String], cluster: ClusterId) -> Result<Archive> {
     Archive::open(names.iter().map(|it| Location::open(it)).collect::<Result<_>>()?, cluster)
 }
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub(crate) struct TimelineChoice {
     /// Read an archive as it stood after this many recoveries, with what later ones gave up.
     #[arg(long, value_name = "N")]

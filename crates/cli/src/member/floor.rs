@@ -1,6 +1,6 @@
 //! `kestrel floor`: the first retained height, and raising it without an archive.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
@@ -9,7 +9,7 @@ use kestrel_types::{Height, MemberId, Outcome, Refusal};
 use serde_json::json;
 
 use super::session::{Connection, Session};
-use crate::output::digits;
+use crate::{backup::holding::require_held, output::digits};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -23,16 +23,20 @@ pub(crate) struct Args {
 enum Command {
     /// Show the first retained height, and the size of the history.
     Show,
-    /// Have every replica delete the blocks below a height, whether or not an archive holds them.
+    /// Have every replica delete the blocks below a height.
     ///
     /// `kestrel archive` does this by itself, and only for blocks that it has stored.
     Raise {
         /// The first block to keep.
         #[arg(long, value_name = "HEIGHT")]
         to: Height,
-        /// Confirm that the blocks below it are kept elsewhere, or may be lost for good.
-        #[arg(long)]
-        yes: bool,
+        /// A backup and any increments to it, or else the copies of an archive. They are verified, and must hold
+        /// every block that is to be deleted.
+        #[arg(long, value_name = "LOCATION", num_args = 1..)]
+        kept_in: Vec<PathBuf>,
+        /// Delete the blocks without that proof, and accept that they may be lost for good.
+        #[arg(long, conflicts_with = "kept_in")]
+        give_up: bool,
     },
 }
 
@@ -43,15 +47,16 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         session.wait("the floor", session.client.retention()).await?;
     let newest = newest.height;
     match args.command {
-        Command::Raise { to, yes } if to > floor => {
+        Command::Raise { to, kept_in, give_up } if to > floor => {
             ensure!(to <= newest, "there is no block {to} yet: the newest is {newest}");
             let last = to.previous();
             ensure!(
-                yes,
+                give_up || !kept_in.is_empty(),
                 "this would delete the blocks {floor} to {last} from every replica, with their receipts and \
-                 statements. Only an archive or a backup could bring them back. Add --yes to go on"
+                 statements. Name a backup or an archive that holds them with --kept-in, or add --give-up to \
+                 lose them for good"
             );
-            raise(&session, to).await?;
+            raise(&session, &args.connection, floor, to, kept_in).await?;
             session.show(
                 &json!({ "floor": digits(to) }),
                 format!("the replicas now retain the blocks from {to} on"),
@@ -71,11 +76,25 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     }
 }
 
-async fn raise(session: &Session, to: Height) -> Result<()> {
+async fn raise(
+    session: &Session,
+    connection: &Connection,
+    floor: Height,
+    to: Height,
+    kept_in: Vec<PathBuf>,
+) -> Result<()> {
     let (header, _) = match session.wait("that header", session.client.header(Some(to))).await {
         Err(Error::TooOld) => return Ok(()),
         found => found.with_context(|| format!("cannot read block {to}, which must be kept"))?,
     };
+    if !kept_in.is_empty() {
+        let (keys, heights) =
+            (connection.cluster.load()?.keys(), floor.max(Height(1))..=to.previous());
+        let held = tokio::task::spawn_blocking(move || {
+            require_held(&kept_in, keys, heights, header.parent)
+        });
+        held.await?.context("nothing was deleted")?;
+    }
     match session.wait("the answer", session.client.set_floor(to, header.parent)).await? {
         Outcome::Settled | Outcome::Refused(Refusal::FloorNotHigher) => Ok(()),
         Outcome::Refused(refusal) => bail!("{}", refusal.explanation()),

@@ -130,7 +130,7 @@ async fn the_floor_still_rises_after_the_operator_has_retired_its_old_clients() 
     kestrel(&cluster, "member retire-clients 0 --first 1000 --last 999999999999").await?;
     let early = pay(&cluster, 1..=2).await?[1].height;
     kestrel(&cluster, &once("--to a")).await?;
-    kestrel(&cluster, &format!("floor raise --to {early} --yes")).await?;
+    kestrel(&cluster, &format!("floor raise --to {early} --give-up")).await?;
     assert_eq!(floor(&cluster).await?, early);
     let late = pay(&cluster, 3..=3).await?[0];
     Embedded::start(&cluster, KEEP_NOTHING)?.until(|it| it.floor > late.height).await?;
@@ -145,7 +145,7 @@ async fn a_restored_cluster_holds_the_history_that_restore_names_although_the_fl
     kestrel(&old, "backup --out whole").await?;
     kestrel(&old, &once("--to a")).await?;
     let raised = places[49].height;
-    kestrel(&old, &format!("floor raise --to {raised} --yes")).await?;
+    kestrel(&old, &format!("floor raise --to {raised} --give-up")).await?;
     until_too_old(&old, places[0]).await?;
     kestrel(&old, "backup --after whole --out increment").await?;
     kestrel(&old, &once("--to a")).await?;
@@ -179,4 +179,21 @@ async fn a_paused_archiver_goes_on_after_another_has_raised_the_floor_past_it() 
     until_too_old(&cluster, last).await?;
     kill_process(pid, Signal::CONT)?;
     archived(&cluster, pay(&cluster, 81..=81).await?[0].height).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_is_raised_by_hand_only_over_blocks_that_are_kept_or_given_up() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    let early = pay(&cluster, 1..=3).await?;
+    kestrel(&cluster, "backup --out backup").await?;
+    kestrel(&cluster, &once("--to a")).await?;
+    let late = pay(&cluster, 4..=6).await?[2].height;
+    for (source, kept) in [("backup", early[1].height), ("a", early[2].height)] {
+        let raise = |to| format!("floor raise --to {to} --kept-in {source}");
+        run(&cluster, &raise(late)).await?.assert_says(1, "lacks block");
+        assert!(floor(&cluster).await? < kept);
+        kestrel(&cluster, &raise(kept)).await?;
+        assert_eq!(floor(&cluster).await?, kept);
+    }
+    Ok(())
 }

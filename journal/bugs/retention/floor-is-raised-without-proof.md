@@ -1,0 +1,23 @@
+# `floor raise` deleted history without proof that it was kept
+
+**Status:** fixed.
+
+## How it showed
+
+It was a known issue, and a review of those found that it could be fixed.
+
+## Cause
+
+One flag, `--yes`, stood both for "these blocks are kept elsewhere" and for "these blocks may be lost". An operator who meant the first, and whose backup was too short, got the second.
+
+## Fix
+
+`--kept-in` verifies backups or an archive, finds each block there, and compares the last with the cluster's. `--give-up` remains for a full disk, and for blocks that are lost already.
+
+## Test
+
+`the_floor_is_raised_by_hand_only_over_blocks_that_are_kept_or_given_up` in `crates/cli/tests/archive/floor.rs`.
+
+## Cost
+
+Scripts that use `--yes` must choose. The proof takes as long as `audit --from-snapshot`. It cannot show that the backup's storage will last.
