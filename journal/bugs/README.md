@@ -267,6 +267,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | fixed |
+| [`status` called blocks lost that an observer held](retention/status-overlooks-an-observers-blocks.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
 
 ## Security

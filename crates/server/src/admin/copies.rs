@@ -57,6 +57,15 @@ impl Copies<'_> {
         report.history_gaps.iter().any(|gap| sources().any(|peer| holds(peer, *gap.end())))
     }
 
+    /// An observer that holds any block which this replica lacks. No voter copies from an observer.
+    pub(super) fn observer_holding(&self, report: &Report) -> Option<ReplicaId> {
+        let fills = |other: &Report| report.history_gaps.iter().any(|gap| holds_any(other, gap));
+        self.1
+            .iter()
+            .find(|it| !it.is_released && it.report.as_ref().is_some_and(fills))
+            .map(|it| it.id)
+    }
+
     /// Those that durably hold all that they can get. Blocks that are unreadable or not yet synced count as
     /// missing, and are in no gap.
     fn complete(&self) -> impl Iterator<Item = &Report> {
@@ -93,10 +102,10 @@ impl Copies<'_> {
             && gaps.all(|gap| released.is_some_and(|it| surely_lacks(it, gap)))
     }
 
-    /// The blocks that every voter, present or released, says it lacks. While one is silent or catching up, none counts as lost.
+    /// The blocks that every replica, voter or not, says it lacks. While one is silent or catching up, none counts as lost.
     pub(super) fn lost(&self) -> Vec<RangeInclusive<Height>> {
         let mut lost = vec![Height(1)..=Height(u64::MAX)];
-        for report in self.0.values().chain(self.released()) {
+        for report in self.0.values().chain(self.1.iter().map(|it| &it.report)) {
             let Some(report) = report.as_ref().filter(|it| is_current(it)) else {
                 return Vec::new();
             };

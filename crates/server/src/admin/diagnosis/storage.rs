@@ -51,6 +51,11 @@ pub(super) fn describe_gaps(copies: &Copies<'_>, report: &Report) -> String {
             "is still copying {missing} blocks of history: {}. Until it has them, count it as failed.",
             report.copy_outlook()
         )
+    } else if let Some(id) = copies.observer_holding(report) {
+        format!(
+            "lacks {missing} blocks of history, and only observer {id} can supply any. Make it a voter with \
+             `kestrel roster change --promote {id}`, and the others copy them."
+        )
     } else {
         format!("lacks {missing} blocks of history, and no replica in reach can supply them.")
     }
