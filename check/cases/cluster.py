@@ -210,7 +210,7 @@ class Cluster:
     def raise_floor(self, height=None):
         """Has every replica give up the blocks below this height, or else all but the newest."""
         height = height or json.loads(self.cli("floor", "show", "--json")[1])["newest"]
-        code, said = self.cli("floor", "raise", "--to", height, "--give-up")
+        code, said = self.cli("floor", "raise", "--to", height, "--yes")
         assert code == 0, said
 
     def balance(self, i):

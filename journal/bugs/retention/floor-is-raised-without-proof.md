@@ -1,6 +1,6 @@
 # `floor raise` deleted history without proof that it was kept
 
-**Status:** fixed.
+**Status:** partly fixed. A script that still gives `--yes` gets no check.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ One flag, `--yes`, stood both for "these blocks are kept elsewhere" and for "the
 
 ## Fix
 
-`--kept-in` verifies backups or an archive, finds each block there, and compares the last with the cluster's. `--give-up` remains for a full disk, and for blocks that are lost already.
+`--kept-in` verifies backups or an archive, finds each block there, and compares the last with the cluster's. The runbook uses that. `--yes` now only gives the blocks up, for a full disk or for blocks that are lost already. Renaming it would have broken scripts, and checked nothing more.
 
 ## Test
 
@@ -20,4 +20,4 @@ One flag, `--yes`, stood both for "these blocks are kept elsewhere" and for "the
 
 ## Cost
 
-Scripts that use `--yes` must choose. The proof takes as long as `audit --from-snapshot`. It cannot show that the backup's storage will last.
+The proof takes as long as `audit --from-snapshot`. It cannot show that the backup's storage will last.

@@ -1,6 +1,6 @@
 # A short archive was restored without a word
 
-**Status:** fixed.
+**Status:** partly fixed. With neither an old disk beside the profile nor `--ends-at`, a short archive is still restored.
 
 ## How it showed
 
@@ -12,14 +12,14 @@ An archive has no manifest, so its end is wherever the packs stop. Nothing was c
 
 ## Fix
 
-`restore` needs a second source for the end. That is the operator's `--ends-at`, or the histories of a majority of the old voters. Later blocks count only if they hold a request that is not the archiver's, since an idle ledger and a rise of the floor add blocks too.
+`restore` compares the end with the operator's `--ends-at`, or else with the histories beside the old profile. Later blocks count only if they hold a request that is not the archiver's, since an idle ledger and a rise of the floor add blocks too.
 
-A record of the end inside the archive would not help, because an unfinished copy can lack that as well.
+A record of the end inside the archive would not help, because an unfinished copy can lack that as well. A first version demanded `--ends-at` unless a majority of the old disks agreed. It was dropped, since it refused the documented restore of a whole archive.
 
 ## Test
 
-`check/cases/restore_of_a_short_archive_says_nothing.py`, and `a_restore_needs_a_second_source_for_the_archives_end` in `crates/cli/tests/archive/reading.rs`.
+`check/cases/restore_of_a_short_archive_says_nothing.py`, and `a_restore_compares_the_archives_end_with_what_else_is_known` in `crates/cli/tests/archive/reading.rs`.
 
 ## Cost
 
-A restore from an archive usually takes one more option. An operator who copies the height from the error, without comparing it, is not protected. The old disks' logs are not read, and a backup, whose manifest names its end, is not compared with them.
+Restoring an earlier state on purpose, beside newer disks, takes `--ends-at`. The old disks' logs are not read, and a backup, whose manifest names its end, is not compared with them.

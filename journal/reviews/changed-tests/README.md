@@ -18,7 +18,6 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
 - [Tests that changed with epochs](epochs.md). The log's pinned digest changed, and two simulator or ledger fixtures learnt of epochs. No older fault test's limits or seeds changed.
 - [The rival executors' test of openings](executors-openings.md). `experiments/executors/tests/against_model.rs` sorted the ledger's openings and not the model's, so it failed. It now sorts neither.
-- [Tests changed for the options of `floor raise`](floor-raise-takes-proof.md).
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).

@@ -51,8 +51,8 @@ pub(crate) struct Args {
     /// are checked against the old cluster's --profile.
     #[arg(required = true)]
     backups: Vec<PathBuf>,
-    /// Accept that the archive ends at this block, and that whatever the ledger settled after it is lost.
-    /// This is needed unless the old replicas' disks lie beside the profile and hold no more.
+    /// Refuse an archive that does not end at this block, and give up whatever the ledger settled after it.
+    /// Without this, an archive is refused only if an old disk beside the profile holds more.
     #[arg(long, value_name = "HEIGHT")]
     ends_at: Option<Height>,
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
@@ -180,7 +180,7 @@ fn now() -> Timestamp {
 /// What is to be restored, and whether a recovery has given up its end.
 fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
     if let Some(archive) = args.timeline.read_if_archive(&args.backups, &keys)? {
-        require_end(args, &keys, &archive.end.header)?;
+        require_end(args, &archive.end.header)?;
         return Ok(Source {
             backup: archive.for_restore(args.from_height)?,
             is_given_up: archive.is_given_up(),
@@ -194,13 +194,13 @@ fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
     Ok(Source { backup, is_given_up, may_lower_floor: true })
 }
 
-/// Fails unless the operator or the old disks confirm the archive's end. A copy may lack the last objects.
-fn require_end(args: &Args, keys: &ClusterKeys, end: &Header) -> Result<()> {
+/// Fails if the operator's height, or else an old disk, contradicts the archive's end. A copy may lack the last objects.
+fn require_end(args: &Args, end: &Header) -> Result<()> {
     let (height, time) = (end.height, crate::member::time(end.time));
     let shown = match args.ends_at {
         Some(named) if named == height => Ok(()),
         Some(named) => Err(anyhow!("--ends-at names block {named}")),
-        None => old_disks::require_end(&args.cluster.layout(), keys.roster().voters(), end),
+        None => old_disks::require_no_more(&args.cluster.layout(), end),
     };
     shown.map_err(|why| {
         anyhow!(

@@ -36,7 +36,7 @@ enum Command {
         kept_in: Vec<PathBuf>,
         /// Delete the blocks without that proof, and accept that they may be lost for good.
         #[arg(long, conflicts_with = "kept_in")]
-        give_up: bool,
+        yes: bool,
     },
 }
 
@@ -47,14 +47,14 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         session.wait("the floor", session.client.retention()).await?;
     let newest = newest.height;
     match args.command {
-        Command::Raise { to, kept_in, give_up } if to > floor => {
+        Command::Raise { to, kept_in, yes } if to > floor => {
             ensure!(to <= newest, "there is no block {to} yet: the newest is {newest}");
             let last = to.previous();
             ensure!(
-                give_up || !kept_in.is_empty(),
+                yes || !kept_in.is_empty(),
                 "this would delete the blocks {floor} to {last} from every replica, with their receipts and \
-                 statements. Name a backup or an archive that holds them with --kept-in, or add --give-up to \
-                 lose them for good"
+                 statements. Name a backup or an archive that holds them with --kept-in. Add --yes instead \
+                 only to give them up unchecked"
             );
             raise(&session, &args.connection, floor, to, kept_in).await?;
             session.show(

@@ -130,7 +130,7 @@ async fn the_floor_still_rises_after_the_operator_has_retired_its_old_clients() 
     kestrel(&cluster, "member retire-clients 0 --first 1000 --last 999999999999").await?;
     let early = pay(&cluster, 1..=2).await?[1].height;
     kestrel(&cluster, &once("--to a")).await?;
-    kestrel(&cluster, &format!("floor raise --to {early} --give-up")).await?;
+    kestrel(&cluster, &format!("floor raise --to {early} --yes")).await?;
     assert_eq!(floor(&cluster).await?, early);
     let late = pay(&cluster, 3..=3).await?[0];
     Embedded::start(&cluster, KEEP_NOTHING)?.until(|it| it.floor > late.height).await?;
@@ -145,7 +145,7 @@ async fn a_restored_cluster_holds_the_history_that_restore_names_although_the_fl
     kestrel(&old, "backup --out whole").await?;
     kestrel(&old, &once("--to a")).await?;
     let raised = places[49].height;
-    kestrel(&old, &format!("floor raise --to {raised} --give-up")).await?;
+    kestrel(&old, &format!("floor raise --to {raised} --yes")).await?;
     until_too_old(&old, places[0]).await?;
     kestrel(&old, "backup --after whole --out increment").await?;
     kestrel(&old, &once("--to a")).await?;

@@ -167,7 +167,7 @@ async fn a_wrong_time_in_a_packs_name_does_not_shorten_a_statement() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_needs_a_second_source_for_the_archives_end() -> Result<()> {
+async fn a_restore_compares_the_archives_end_with_what_else_is_known() -> Result<()> {
     let cluster = Cluster::launch(spec(1)).await?;
     pay(&cluster, 1..=1).await?;
     kestrel(&cluster, &once("--to a")).await?;
@@ -176,7 +176,6 @@ async fn a_restore_needs_a_second_source_for_the_archives_end() -> Result<()> {
     kestrel(&cluster, &once("--to b")).await?;
     run(&cluster, "restore a --dir new").await?.assert_says(1, "holds later requests");
     run(&cluster, "restore a --dir new --ends-at 9999").await?.assert_says(1, "names block 9999");
-    std::fs::remove_file(cluster.dir().join("replica-0/replica.toml"))?;
-    run(&cluster, "restore b --dir new").await?.assert_says(1, "too few of the old");
+    kestrel(&cluster, "restore b --dir whole").await?;
     kestrel(&cluster, &format!("restore a --dir new --ends-at {end}")).await.map(drop)
 }

@@ -228,7 +228,7 @@ async fn the_operator_names_a_floor_by_hand_only_with_a_confirmation() -> Result
     let floor =
         |words| kestrel_json(&cluster.dir(), &format!("floor {words} --profile cluster.toml"));
     for (words, error) in
-        [("raise --to 3", "add --give-up"), ("raise --to 999999 --give-up", "no block 999999")]
+        [("raise --to 3", "Add --yes"), ("raise --to 999999 --yes", "no block 999999")]
     {
         assert!(floor(words).unwrap_err().to_string().contains(error));
     }
@@ -239,7 +239,7 @@ async fn the_operator_names_a_floor_by_hand_only_with_a_confirmation() -> Result
         .await;
     assert!(matches!(streamed, Err(Error::Invalid(_))), "{streamed:?}");
     for (words, expected) in
-        [("show", 1), ("raise --to 3 --give-up", 3), ("raise --to 2 --give-up", 3), ("show", 3)]
+        [("show", 1), ("raise --to 3 --yes", 3), ("raise --to 2 --yes", 3), ("show", 3)]
     {
         assert_eq!(floor(words)?["floor"], expected.to_string(), "{words}");
     }
@@ -268,7 +268,7 @@ async fn blocks_that_every_replica_lacks_are_called_lost_until_the_floor_passes_
         said.split('`').find(|it| it.starts_with("kestrel floor")).expect("it names a way out");
     kestrel_json(
         &cluster.dir(),
-        &format!("{} --give-up --profile cluster.toml", &advice["kestrel ".len()..]),
+        &format!("{} --yes --profile cluster.toml", &advice["kestrel ".len()..]),
     )?;
     assert_eq!(status_says(&cluster, "is healthy").await, Some(0));
     Ok(())

@@ -153,7 +153,7 @@ impl Site {
         let height = settled.expect("it has settled").decision.place.height;
         kestrel_json(
             &self.cluster.dir(),
-            &format!("floor raise --to {height} --give-up --profile cluster.toml"),
+            &format!("floor raise --to {height} --yes --profile cluster.toml"),
         )
         .map(drop)
     }
