@@ -24,7 +24,9 @@ const LOG_BYTES_MAX: usize = 2 << 20;
 
 pub(super) fn unavailable(why: Unavailable) -> Problem {
     match why {
-        Unavailable::Missing(_) => retryable(ProblemCode::HistoryMissing, why.to_string()),
+        Unavailable::Missing(_) | Unavailable::Unfinished => {
+            retryable(ProblemCode::HistoryMissing, why.to_string())
+        }
         Unavailable::Expired { .. } => Problem::new(ProblemCode::TooOld, why.to_string()),
         Unavailable::Unreadable(error) => {
             tracing::error!(%error, "cannot read the history");
@@ -66,7 +68,7 @@ impl Service {
         height: Height,
         read: impl FnOnce(&History) -> Result<T, Unavailable> + Send + 'static,
     ) -> Result<T, Problem> {
-        let _quota = self.gateway.open(key.identity.member, Quota::History)?;
+        let _quota = self.gateway.open(key.identity, Quota::History)?;
         self.reach(height).await?;
         self.read_history(key.identity.member, read).await
     }
