@@ -1,8 +1,10 @@
-# Two cases now follow the way out that the fix offers
+# Tests changed now that observers count as holders of blocks
 
-Each keeps all its demands, and has one more. A second reading is still to come.
+Each keeps all its demands. A second reading is still to come.
 
-| Case | What it also demands |
+| Test | What is new |
 |---|---|
 | `recover_gives_up_what_an_observer_holds.py` | The [refusal](../../bugs/recovery/recover-gives-up-an-observers-blocks.md) names `--without-observer`, and the recovery succeeds with that. |
 | `status_calls_blocks_lost_that_an_observer_holds.py` | The [advice](../../bugs/retention/status-overlooks-an-observers-blocks.md) names the observer, and the cluster is healthy once that is promoted. |
+| `after_a_recovery_an_observer_follows_unless_it_holds_what_was_given_up` | The recovery must first be refused. The test then gives up the observer that is ahead by name. |
+| `an_observers_disk_is_enough_to_recover_from` | It leaves its observer stopped, so it now names that with `--without-observer`. |

@@ -47,7 +47,12 @@ pub(super) fn recover(cluster: &Cluster, options: &str) -> Result<(bool, String)
 
 /// Runs the command, salvages the disks that it names, runs the command that it prints, and opens.
 pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
-    let (mut is_done, mut said) = recover(cluster, "")?;
+    recover_as_advised_with(cluster, "").await
+}
+
+/// Likewise, with these options.
+pub(super) async fn recover_as_advised_with(cluster: &Cluster, options: &str) -> Result<()> {
+    let (mut is_done, mut said) = recover(cluster, options)?;
     if let Some((named, _)) = said.split_once("hold blocks that no replica can reach") {
         for id in cluster.ids().filter(|id| named.contains(&id.to_string())) {
             cluster.kill(id);
@@ -55,7 +60,7 @@ pub(super) async fn recover_as_advised(cluster: &Cluster) -> Result<()> {
             ensure!(text(&salvage).contains("Saved a snapshot"), "{}", text(&salvage));
         }
         restart(cluster).await?;
-        (is_done, said) = recover(cluster, "")?;
+        (is_done, said) = recover(cluster, options)?;
         if said.contains("nothing to recover") {
             return Ok(());
         }

@@ -204,7 +204,10 @@ async fn after_a_recovery_an_observer_follows_unless_it_holds_what_was_given_up(
 
     lost_majority::lose_disks(&cluster, &[1, 2].map(ReplicaId)).await?;
     cluster.resume(behind);
-    lost_majority::recover_as_advised(&cluster).await?;
+    let option = format!(" --without-observer {ahead}");
+    let refusal = lost_majority::recover_as_advised(&cluster).await.unwrap_err().to_string();
+    assert!(refusal.contains("nothing was changed") && refusal.contains(&option), "{refusal}");
+    lost_majority::recover_as_advised_with(&cluster, &option).await?;
     assert_eq!(received(&cluster, behind).await?, 1);
     assert!(!cluster.exited(ahead).await?.success());
     assert!(cluster.log(ahead).contains("a recovery has given up"), "{}", cluster.log(ahead));

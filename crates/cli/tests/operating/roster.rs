@@ -389,7 +389,8 @@ async fn an_observers_disk_is_enough_to_recover_from() -> Result<()> {
     assert!(salvaged.status.success(), "{}", text(&salvaged));
     lost_majority::restart(&cluster).await?;
     assert!(lost_majority::recover(&cluster, "")?.1.contains("8  lost"), "the copy earns no trust");
-    lost_majority::recover_as_advised(&cluster).await?;
+    lost_majority::recover_as_advised_with(&cluster, &format!(" --without-observer {observer}"))
+        .await?;
     paid += pay_a_while(&cluster).await?;
     assert_nothing_lost(&cluster, paid).await
 }
