@@ -20,6 +20,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
+| [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
+| [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | partly fixed |
@@ -228,7 +230,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
+| [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
+| [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
+| [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
@@ -268,10 +274,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W13: `retention_mib = N` kept as little as N - 32](retention/W13-retention-kept-less.md) | fixed |
 | [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | fixed |
 | [An archive that lost the record of its start forgot its history](retention/archive-forgets-its-start.md) | fixed |
+| [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
+| [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
+| [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
@@ -279,6 +288,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`archive scrub` succeeded although a write had failed](retention/scrub-hides-a-failed-write.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
+| [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
+| [`status` called blocks lost that an observer held](retention/status-overlooks-an-observers-blocks.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
 
 ## Security

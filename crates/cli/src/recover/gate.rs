@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 use super::{
     CALL_TIMEOUT, Replicas,
     mandate::{operator_key, subject},
+    report::NEW_PROFILE,
 };
 use crate::{layout::Layout, output::show, warrant::WarrantOptions};
 
@@ -50,12 +51,16 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     opened
         .context("these replicas may still be closed, and the others are open. Run this again")?;
     // The members do not wait for this: to them a straggler is like a replica that is down.
-    let unreachable = replicas.wait_for_stragglers(deadline).await.context(
+    let (unreachable, timeline) = replicas.wait_for_stragglers(deadline).await.context(
         "every replica is open to members, but not every one serves yet. Stop no replica that does, \
          and run this again",
     )?;
     let mut summary = json!({ "open": true });
     let mut text = "Every replica is open to members.".to_owned();
+    // The `recover` that began this timeline may have been interrupted.
+    if replicas.note_timeline(&layout, &timeline)? {
+        text += NEW_PROFILE;
+    }
     unreachable.report(&mut summary, &mut text);
     show(json, &summary, text)
 }
@@ -68,9 +73,14 @@ impl Replicas {
     }
 
     async fn set_closed(&self, layout: &Layout, only_key: Option<KeyId>) -> Result<()> {
+        // The copies here are what a replacement machine is given. They close first, and open only once a
+        // replica has accepted the order.
+        let mark_copies =
+            || self.keys.ids().iter().try_for_each(|id| mark_closed(&layout.replica(id), only_key));
+        if only_key.is_some() {
+            mark_copies()?;
+        }
         let order = async |id: ReplicaId| {
-            // The copies here are what a replacement machine is given.
-            mark_closed(&layout.replica(id), only_key)?;
             let question = SetClosedRequest { warrant: self.warrant.clone(), ..Default::default() };
             let challenge = self.call_gate(id, question).await?;
             let order = lockout_order(self.profile.cluster, challenge, only_key);
@@ -86,6 +96,9 @@ impl Replicas {
             .await
         };
         let answers = join_all(self.keys.ids().iter().map(order)).await;
+        if only_key.is_none() && answers.iter().any(Result::is_ok) {
+            mark_copies()?;
+        }
         let failures = self.keys.ids().iter().zip(&answers).filter_map(|(id, answer)| {
             let address = &self.profile.voters()[id].address;
             answer.as_ref().err().map(|error| format!("\n  replica {id} at {address}: {error:#}"))

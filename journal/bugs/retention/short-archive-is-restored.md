@@ -1,0 +1,25 @@
+# A short archive was restored without a word
+
+**Status:** partly fixed. With neither an old disk beside the profile nor `--ends-at`, a short archive is still restored.
+
+## How it showed
+
+An independent test of the known bugs and leads restored a copy that lacked its last pack. The command succeeded, although a disk beside the profile held the missing payment.
+
+## Cause
+
+An archive has no manifest, so its end is wherever the packs stop. Nothing was compared with that.
+
+## Fix
+
+`restore` compares the end with the operator's `--ends-at`, or else with the histories beside the old profile. Later blocks count only if they hold a request that is not the archiver's, since an idle ledger and a rise of the floor add blocks too.
+
+A record of the end inside the archive would not help, because an unfinished copy can lack that as well. A first version demanded `--ends-at` unless a majority of the old disks agreed. It was dropped, since it refused the documented restore of a whole archive.
+
+## Test
+
+`check/cases/restore_of_a_short_archive_says_nothing.py`, and `a_restore_compares_the_archives_end_with_what_else_is_known` in `crates/cli/tests/archive/reading.rs`.
+
+## Cost
+
+Restoring an earlier state on purpose, beside newer disks, takes `--ends-at`. The old disks' logs are not read, and a backup, whose manifest names its end, is not compared with them.
