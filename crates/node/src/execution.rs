@@ -9,7 +9,7 @@ use std::{
 use kestrel_ledger::{FinalState, Genesis, Ledger, QueuedBlock};
 use kestrel_replica::{ArchiveJob, Event, ExecutionJob};
 use kestrel_store::snapshot::SealProof;
-use kestrel_types::{Executed, FinalBlock, Finality, Header, Height, RulesSet, TimeState};
+use kestrel_types::{Executed, FinalBlock, Finality, Globals, Header, Height, RulesSet, TimeState};
 
 use crate::{
     ArchiveWork, ExecutionWork, Fatal, Options, Schedule, SnapshotWork, Staged, Work, Worker,
@@ -38,6 +38,8 @@ pub struct ExecutionWorker {
     checkpoint_requests: u64,
     /// The floor that the archive worker was last told of.
     floor: Height,
+    /// Whether it was told that the ledger has forgotten payment ids.
+    has_forgotten_ids: bool,
     slowdown: Duration,
     outlet: Option<Outlet>,
     queue: VecDeque<Queued>,
@@ -68,6 +70,7 @@ impl ExecutionWorker {
             staged: None,
             is_checkpoint_sealed: false,
             floor: Height(0),
+            has_forgotten_ids: false,
             schedule: options.schedule,
             slowdown: options.slowdown,
             queue: VecDeque::new(),
@@ -179,11 +182,11 @@ impl ExecutionWorker {
                     let height = self.ledger.final_header().height;
                     out(Work::Archive(ArchiveWork::SyncThen(height, job)));
                 }
-                self.report_floor(out);
+                self.report_retention(out);
             }
             ExecutionWork::Job(ExecutionJob::Install { wanted }) => {
                 self.install(wanted)?;
-                self.report_floor(out);
+                self.report_retention(out);
             }
             ExecutionWork::Job(ExecutionJob::ProveGlobals(height)) => {
                 if let Some(proof) = self.ledger.globals_proof(height) {
@@ -196,8 +199,11 @@ impl ExecutionWorker {
         Ok(())
     }
 
-    fn report_floor(&mut self, out: &mut dyn FnMut(Work)) {
-        let floor = self.final_state().globals().floor;
+    fn report_retention(&mut self, out: &mut dyn FnMut(Work)) {
+        let Globals { floor, payment_ids, .. } = self.final_state().globals();
+        if payment_ids.has_forgotten() && !std::mem::replace(&mut self.has_forgotten_ids, true) {
+            out(Work::Archive(ArchiveWork::IdsForgotten));
+        }
         if floor > std::mem::replace(&mut self.floor, floor) {
             out(Work::Archive(ArchiveWork::Job(ArchiveJob::RaiseFloor(floor))));
         }

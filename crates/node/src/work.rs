@@ -100,6 +100,8 @@ pub enum ArchiveWork {
     SnapshotSaved(Height),
     /// The oldest snapshot that is on loan. Its borrower will need the blocks above it next.
     SnapshotLent(Option<Height>),
+    /// The ledger's final state no longer holds every payment id.
+    IdsForgotten,
 }
 
 /// A job for the [`SnapshotWorker`].

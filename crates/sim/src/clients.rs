@@ -331,6 +331,7 @@ impl World {
                 } else {
                     self.chain.payment_ids.check_answers(
                         oldest,
+                        self.chain.has_forgotten_ids(),
                         batch,
                         answers,
                         &mut self.marks,

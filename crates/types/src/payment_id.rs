@@ -142,6 +142,36 @@ pub struct IdWindow {
     pub newest_slot: u32,
 }
 
+impl IdWindow {
+    /// Whether the table lacks any id that was ever recorded.
+    pub fn has_forgotten(&self) -> bool {
+        self.forgotten_through > Height(0)
+    }
+}
+
+impl crate::Batch {
+    /// The positions of the requests that only a payment id keeps from being paid twice.
+    ///
+    /// Those have no number, or one that differs between attempts: an order gets a new number each time it is
+    /// proposed, and a funding that is named by its reference each time it is run.
+    pub fn guarded_by_id_alone(&self) -> impl Iterator<Item = u16> {
+        let is_named_funding = |operation: &Operation| match operation.inner() {
+            Operation::Withdraw(withdrawal) => !withdrawal.reference.is_empty(),
+            Operation::Admin(admin) => {
+                matches!(&**admin, crate::Admin::IssueWithReference { reference, .. } if !reference.is_empty())
+            }
+            _ => false,
+        };
+        (0..).zip(&self.requests).filter_map(move |(at, request)| {
+            request.operation.payment_id()?;
+            let has_lasting_number = request.number().is_some()
+                && self.annex.approval.is_none()
+                && !is_named_funding(&request.operation);
+            (!has_lasting_number).then_some(at)
+        })
+    }
+}
+
 impl Operation {
     /// This operation under `id`, undated.
     #[must_use]

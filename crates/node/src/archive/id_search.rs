@@ -3,13 +3,16 @@
 //! Filters in memory rule out nearly every new id at once, on the caller's thread. A batch with any
 //! other id goes to the [`Resolver`](super::Resolver), which may wait for the disk. So does one with a
 //! return, whose payment must be read.
+//!
+//! An id is new only if this search and the ledger's table together cover every height above its `since`, or every
+//! height if it has none. Any other is marked as a repeat, so it gets its first outcome or is too old.
 
 use kestrel_replica::{Event, Reply, Retry, Submission};
 use kestrel_store::{
     Disk, HistoryReader,
     history::{Finder, Unavailable},
 };
-use kestrel_types::{Batch, Evidence, PaymentId, codec};
+use kestrel_types::{Batch, Evidence, Height, PaymentId, codec};
 
 use super::ResolveWork;
 use crate::Work;
@@ -100,16 +103,26 @@ impl IdSearch {
 
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
     pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
-        let Self { submission, mut batch, doubtful, found, has_failed, .. } = self;
+        let Self { submission, mut batch, doubtful, mut found, has_failed, .. } = self;
         if has_failed || !doubtful.is_empty() {
             let why =
                 if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };
             return Work::Reply(Reply::Retry(submission.call(), why));
         }
         // The floor is read last, since it may have risen during the search.
-        let is_too_old = submission.since.is_some_and(|since| since < history.oldest().previous());
-        batch.annex.repeats =
-            if is_too_old { ids_of(&batch).map(|(at, _)| at).collect() } else { found.into() };
+        if submission.since.unwrap_or_default() < history.ids_gone_through() {
+            if submission.since.is_some() {
+                found = ids_of(&batch).map(|(at, _)| at).collect();
+            } else if history.has_ledger_forgotten_ids() {
+                found.extend(batch.guarded_by_id_alone());
+                found.sort_unstable();
+                found.dedup();
+            } else if batch.guarded_by_id_alone().next().is_some() {
+                // The table must cover every height. Execution holds the batch back if it no longer does.
+                batch.annex.absent_through = Height(0);
+            }
+        }
+        batch.annex.repeats = found.into();
         Work::Replica(Event::Submit(submission.annexed(&batch)))
     }
 }

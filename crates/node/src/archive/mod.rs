@@ -169,6 +169,7 @@ impl<D: Disk> Worker for ArchiveWorker<D> {
                 ArchiveWork::Job(job) => self.handle(job, now, out)?,
                 ArchiveWork::SyncThen(height, job) => self.waiting.push((height, job)),
                 ArchiveWork::SnapshotSaved(height) => self.snapshot = self.snapshot.max(height),
+                ArchiveWork::IdsForgotten => self.history.note_forgotten_ids(),
                 ArchiveWork::SnapshotLent(height) => self.lent = height,
             }
         }

@@ -10,7 +10,7 @@
 //! whose caller has gone, or a client that failed over and came back would wait behind its own copies.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -251,12 +251,24 @@ impl Pending {
         let (at, client) = (self.answers.len(), self.batch.client);
         let answer = match (effect, request.operation.as_return()) {
             (Effect::HeldBack(stage), Some(sent)) => {
-                finder.find_original(client.member, sent).map(|found| {
-                    let evidence = found.map_or(Evidence::Absent(stage), Evidence::Found);
-                    let before = self.batch.annex.originals.insert(at as u16, evidence);
-                    self.has_new_evidence |= before != Some(evidence);
-                    Answer::OverBound
-                })
+                let (at, annex) = (at as u16, &mut self.batch.annex);
+                match finder.find_original(client.member, sent) {
+                    Ok(found) => {
+                        let evidence = found.map_or(Evidence::Absent(stage), Evidence::Found);
+                        self.has_new_evidence |=
+                            annex.originals.insert(at, evidence) != Some(evidence);
+                        Ok(Answer::OverBound)
+                    }
+                    // As a repeat it is too old, and no longer holds back the rest of its batch.
+                    Err(Unavailable::Expired { .. }) => {
+                        let repeats =
+                            BTreeSet::from_iter(annex.repeats.iter().copied().chain([at]));
+                        annex.repeats = repeats.into_iter().collect();
+                        self.has_new_evidence = true;
+                        Ok(Answer::OverBound)
+                    }
+                    Err(why) => Err(why),
+                }
             }
             _ => look_up(finder, client, request, (effect, self.next_place())),
         };

@@ -33,7 +33,7 @@ use std::cell::Cell;
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Room, StoredEpochs};
 use kestrel_store::{Disk, LogContents};
-use kestrel_types::{BlockId, Height, Term};
+use kestrel_types::{BlockId, Globals, Height, Term};
 
 pub(crate) use self::inspect::{require_own, require_own_genesis};
 use self::{
@@ -117,8 +117,11 @@ pub fn boot<D: Disk>(
     };
     let mut replica = Replica::new(config, recovered, clock);
 
-    let floor = execution.final_state().globals().floor;
+    let Globals { floor, payment_ids, .. } = execution.final_state().globals();
     history.raise_floor(floor);
+    if payment_ids.has_forgotten() {
+        history.note_forgotten_ids();
+    }
     let mut space = Space::new(disk, options.space, reader.clone());
     let room = space.review(clock.monotonic, store.newest_bytes())?;
     replica.handle(clock, Event::Floor(floor));

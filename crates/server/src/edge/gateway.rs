@@ -35,6 +35,9 @@ use crate::{
     setup::{bootstrap, lockout::MemberLockout},
 };
 
+/// When a member that cannot pay for a linearizable read should come again.
+const BARRIER_RETRY_AFTER: Duration = Duration::from_millis(100);
+
 /// Submits, reads and watches, on behalf of clients. Cheap to clone.
 ///
 /// It checks only a member's limits: callers authenticate the member and bound the batch first.
@@ -106,24 +109,43 @@ impl Gateway {
     ) {
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
-        if let Err(why) = self.check_since(submission.since) {
-            return self.dispatcher.route(Work::Reply(Reply::Retry(submission.call(), why)));
-        }
+        let Some(since) = submission.since.filter(|since| *since > self.final_height()) else {
+            return self.search(submission);
+        };
+        let gateway = self.clone();
+        tokio::spawn(async move {
+            match gateway.reach_since(member, since).await {
+                Ok(()) => gateway.search(submission),
+                Err(why) => {
+                    gateway.dispatcher.route(Work::Reply(Reply::Retry(submission.call(), why)))
+                }
+            }
+        });
+    }
+
+    fn search(&self, submission: Submission) {
         match kestrel_node::submit(&self.history, submission) {
             Work::Replica(event) => self.dispatcher.tell_replica(event),
             other => self.dispatcher.route(other),
         }
     }
 
-    /// Refuses a `since` that cannot be a height, such as a time. It would rule out the whole history.
-    pub(crate) fn check_since(&self, since: Option<Height>) -> Result<(), Retry> {
-        /// Minutes of a busy ledger. No replica that serves is so far behind.
-        const LAG_BLOCKS_MAX: u64 = 100_000;
-        let is_unreached = since.is_some_and(|since| {
-            let status = self.dispatcher.status.borrow();
-            status.serving && since.above(status.final_header.height) > LAG_BLOCKS_MAX
-        });
-        if is_unreached { Err(Retry::SinceUnreached) } else { Ok(()) }
+    /// No token that this replica has given is higher.
+    fn final_height(&self) -> Height {
+        self.tokens().newest().height().max(self.history.newest())
+    }
+
+    /// Waits until `since` is final here, or refuses it. A payment that was recorded at or below its own `since`
+    /// would be hidden from the search for its repeat.
+    async fn reach_since(&self, member: MemberId, since: Height) -> Result<(), Retry> {
+        let freshness = if self.current_status().ordered >= since {
+            Freshness::AtLeast(since)
+        } else if self.admission().admit_barrier(self.monotonic(), member) {
+            Freshness::Linearizable
+        } else {
+            return Err(Retry::Overloaded(BARRIER_RETRY_AFTER));
+        };
+        if self.read(freshness).await? < since { Err(Retry::SinceUnreached) } else { Ok(()) }
     }
 
     /// Fails at an observer, which orders nothing.

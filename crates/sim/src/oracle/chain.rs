@@ -158,6 +158,10 @@ impl Chain {
         self.reference.final_state().globals().floor.max(Height(1))
     }
 
+    pub(crate) fn has_forgotten_ids(&self) -> bool {
+        self.reference.final_state().globals().payment_ids.has_forgotten()
+    }
+
     /// Depends on every final block.
     pub(crate) fn fingerprint(&self) -> u64 {
         u64::from_le_bytes(*self.tip().hash.0.first_chunk().expect("a digest has 32 bytes"))

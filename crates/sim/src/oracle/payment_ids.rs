@@ -16,7 +16,7 @@ pub(crate) fn is_sent_with_since(id: PaymentId) -> bool {
     id.0[0] % 2 == 1 && id.0[8..] == [0; 8]
 }
 
-/// Each use of each id in the final log. Only retention allows more than one.
+/// Each use of each id in the final log. Only retention allows more than one, and only under a new number.
 #[derive(Default)]
 pub(crate) struct PaymentIds(BTreeMap<(MemberId, PaymentId), Vec<Use>>);
 
@@ -26,12 +26,16 @@ impl PaymentIds {
     /// Takes in the next final block. `floor` is the first height that was retained by then.
     pub(crate) fn record(&mut self, executed: &Executed, floor: Height) -> Checked {
         let mut effects = (0..).zip(&executed.effects);
-        for Batch { client, requests, annex, .. } in &executed.body.batches {
+        for batch @ Batch { client, requests, annex, .. } in &executed.body.batches {
             for ((at, request), (index, effect)) in (0..).zip(requests).zip(effects.by_ref()) {
                 let Some(id) = request.operation.payment_id() else { continue };
                 let uses = self.0.entry((client.member, id)).or_default();
                 let last = uses.last().map(|(.., place)| place.height);
-                let binding = last.filter(|height| *height >= floor || is_sent_with_since(id));
+                let binding = last.filter(|height| {
+                    *height >= floor
+                        || is_sent_with_since(id)
+                        || batch.guarded_by_id_alone().any(|it| it == at)
+                });
                 // In a short run the ledger's table would hide a search that had missed the id.
                 let is_missed = binding.is_some_and(|it| it <= annex.absent_through)
                     && !annex.repeats.contains(&at);
@@ -57,6 +61,7 @@ impl PaymentIds {
     pub(crate) fn check_answers(
         &self,
         oldest: Height,
+        has_ledger_forgotten: bool,
         batch: &Batch,
         answers: &[Answer],
         marks: &mut Marks,
@@ -75,7 +80,10 @@ impl PaymentIds {
                 }
                 Answer::TooOld => {
                     marks.hit(Mark::PaymentIdTooOld);
-                    is_sent_with_since(sent.id) && oldest > Height(1)
+                    let needs_history = is_sent_with_since(sent.id)
+                        || has_ledger_forgotten
+                        || sent.operation.as_return().is_some();
+                    needs_history && oldest > Height(1)
                         || uses.iter().any(|(.., place)| place.height < oldest)
                 }
                 Answer::Mistimed => sent.created_s != 0,

@@ -85,6 +85,10 @@ pub(super) struct Catalog {
     pub(super) snapshot: Height,
     /// This height and all below it are deleted. It trails the floor, and never falls.
     pub(super) deleted_through: Height,
+    /// No block up to this height has a payment id, since its rules had none.
+    pub(super) without_ids_through: Height,
+    /// Whether the ledger's table is known to have forgotten a payment id. It may lag.
+    pub(super) has_ledger_forgotten_ids: bool,
     /// The highest header that the history was shown since it was opened, with or without a block.
     pub(super) tip: Option<Header>,
     /// Whether blocks have been put into a gap since the last sync.
@@ -103,9 +107,16 @@ impl Catalog {
         self.floor.max(self.deleted_through.next())
     }
 
-    /// The heights that readers are shown.
-    pub(super) fn retained(&self) -> RangeInclusive<u64> {
-        self.oldest().0..=self.newest().0
+    /// The retained heights that can have a payment id.
+    pub(super) fn retained_with_ids(&self) -> RangeInclusive<u64> {
+        self.oldest().max(self.without_ids_through.next()).0..=self.newest().0
+    }
+
+    /// The last height that is past retention and can have a payment id, or zero.
+    pub(super) fn ids_gone_through(&self) -> Height {
+        Some(self.oldest().previous())
+            .filter(|it| *it > self.without_ids_through)
+            .unwrap_or_default()
     }
 
     /// The first height that is retained, or that a snapshot needs.

@@ -30,6 +30,17 @@ impl<D: Disk> History<D> {
         self.shared.id_filter.write().trim(oldest);
     }
 
+    /// Takes note that the ledger's final state no longer holds every payment id.
+    pub fn note_forgotten_ids(&mut self) {
+        self.shared.catalog.write().has_ledger_forgotten_ids = true;
+    }
+
+    /// Takes note that no block up to this height has a payment id, so that no search needs one of them.
+    pub fn note_no_ids_through(&mut self, height: Height) {
+        let mut catalog = self.shared.catalog.write();
+        catalog.without_ids_through = catalog.without_ids_through.max(height);
+    }
+
     /// Deletes the oldest segment if it lies wholly below the floor, and says whether anything changed.
     /// Blocks above `snapshot` stay regardless, since whoever starts from it needs them next.
     pub fn trim(&mut self, snapshot: Height) -> io::Result<bool> {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use kestrel_api::{Invalid, Problem, ProblemCode, pb};
+use kestrel_replica::Retry;
 use kestrel_store::history::{Feed, FeedEvent, PaymentName, PaymentQuery};
-use kestrel_types::{Height, MemberId, MemberKey, Place, ReadToken, TEXT_BYTES_MAX};
+use kestrel_types::{MemberId, MemberKey, Place, ReadToken, TEXT_BYTES_MAX};
 
 use super::{Service, access::View, cursor::place_of, feed, turned_away};
 
@@ -18,7 +19,7 @@ impl Service {
     ) -> Result<pb::FindPaymentsResponse, Problem> {
         let pb::FindPaymentsRequest { payment_id, reference, payer, since, cursor, token } =
             request;
-        let height = self.view(key, token, |view: View<'_>| Ok(view.height())).await?;
+        let mut height = self.view(key, token, |view: View<'_>| Ok(view.height())).await?;
         let id = payment_id.as_deref().map(kestrel_api::payment_id).transpose()?;
         if id.is_some() != reference.is_empty() || reference.len() > TEXT_BYTES_MAX {
             return Err(Invalid(
@@ -29,31 +30,52 @@ impl Service {
         let timeline = self.check_cursor(key, cursor).await?;
         let start_of = |height| Place { height, index: 0 };
         let since = since.map(|it| ReadToken(it).height());
-        self.gateway.check_since(since).map_err(turned_away)?;
-        let named_start =
-            cursor.map(place_of).max(since.map(|it| start_of(Height(it.0.saturating_add(1)))));
-        let from = named_start.unwrap_or_else(|| start_of(self.gateway.history().oldest()));
+        if let Some(since) = since.filter(|since| *since > height) {
+            height = self.view(key, None, |view: View<'_>| Ok(view.height())).await?;
+            if since > height {
+                return Err(turned_away(Retry::SinceUnreached));
+            }
+        }
+        let wanted = start_of(since.unwrap_or_default().next());
+        // Only a first page may pass over what is past retention, since only it says so.
+        let first_retained = || wanted.max(start_of(self.gateway.history().oldest()));
+        let mut from = cursor.map_or_else(first_retained, |it| place_of(it).max(wanted));
 
         let (reader, payer) = (key.identity.member, payer.map(MemberId));
         // Where one read of the history stops depends on others' payments, so the reader is never told.
-        let mut page = Feed { entries: Vec::new(), events: Vec::new(), next: from, more: true };
+        let empty_page = |next| Feed { entries: Vec::new(), events: Vec::new(), next, more: true };
+        let mut page = empty_page(from);
         while !cut_if_full(&mut page) && page.more {
-            let (reference, from) = (reference.clone(), page.next);
+            let (reference, next) = (reference.clone(), page.next);
             let part = self.look_up(key, height, move |history| {
                 let name = id.map_or(PaymentName::Reference(&reference), PaymentName::Id);
-                history.find_payments(PaymentQuery { reader, name, payer, from })
+                history.find_payments(PaymentQuery { reader, name, payer, from: next })
             });
-            let part = part.await?;
+            let part = match part.await {
+                // The floor has risen meanwhile.
+                Err(problem)
+                    if problem.code == ProblemCode::TooOld
+                        && cursor.is_none()
+                        && first_retained() > from =>
+                {
+                    from = first_retained();
+                    page = empty_page(from);
+                    continue;
+                }
+                part => part?,
+            };
             page.entries.extend(part.entries);
             page.events.extend(part.events);
             (page.next, page.more) = (part.next, part.more);
         }
 
-        let is_truncated = named_start.is_none() && from.height > Height(1);
+        let is_truncated = cursor.is_none()
+            && from > wanted
+            && wanted.height <= self.gateway.history().ids_gone_through();
         if is_truncated && !page.more && page.entries.is_empty() && page.events.is_empty() {
             let detail = format!(
                 "there is no such payment from height {} on, and the history before that is past retention, so \
-                 it may have been made. If it cannot be that old, give `since`",
+                 it may have been made. If it cannot be that old, give a `since` that says so",
                 from.height
             );
             return Err(Problem::new(ProblemCode::TooOld, detail));

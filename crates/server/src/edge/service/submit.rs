@@ -87,7 +87,9 @@ impl Service {
             )),
             Answer::TooOld => Err(Problem::new(
                 ProblemCode::TooOld,
-                "the history that would hold this request is past retention: it may have settled",
+                "the history that would hold this request is past retention: it may have settled. \
+                 A new payment id needs `since`: a height or read token from before its first \
+                 attempt, above which the history is retained",
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,

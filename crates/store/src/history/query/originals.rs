@@ -9,7 +9,7 @@ use super::{
 use crate::{Disk, history::Unavailable};
 
 impl<D: Disk> Finder<'_, D> {
-    /// The payment to `payee` that `sent` would return. `None` means that no retained block has it.
+    /// The payment to `payee` that `sent` would return. `None` means that no block has it.
     pub fn find_original(
         &mut self,
         payee: MemberId,
@@ -26,7 +26,7 @@ impl<D: Disk> Finder<'_, D> {
             })?;
             self.originals = originals;
         }
-        Ok(self.originals.get(&name).copied())
+        self.unless_expired(self.originals.get(&name).copied())
     }
 }
 

@@ -110,11 +110,16 @@ impl<D: Disk> Finder<'_, D> {
             })?;
             self.offer_ends = ends;
         }
-        let oldest = self.visit.shared.catalog.read().oldest();
-        match self.offer_ends.get(&name) {
-            None if oldest > Height(1) => Err(Unavailable::Expired { oldest }),
-            found => Ok(found.copied()),
+        self.unless_expired(self.offer_ends.get(&name).copied())
+    }
+
+    /// What a search has found. If that is nothing, it fails unless every block that can have an id is retained.
+    pub(super) fn unless_expired<T>(&self, found: Option<T>) -> Result<Option<T>, Unavailable> {
+        let catalog = self.visit.shared.catalog.read();
+        if found.is_none() && catalog.ids_gone_through() > Height(0) {
+            return Err(Unavailable::Expired { oldest: catalog.oldest() });
         }
+        Ok(found)
     }
 
     /// Reads the retained blocks that may mention the payment, in order, until one `is_wanted`. Only a
@@ -136,7 +141,7 @@ impl<D: Disk> Finder<'_, D> {
         mut is_wanted: impl FnMut(&Decoded) -> bool,
     ) -> Result<(), Unavailable> {
         let (shared, key) = (self.visit.shared, keys_of(&[(payer, PaymentName::Id(id))])[0]);
-        let retained = shared.catalog.read().retained();
+        let retained = shared.catalog.read().retained_with_ids();
         let filter = shared.id_filter.read();
         let suspects = RangeInclusiveSet::from_iter(
             filter.matches(key).chain(filter.uncovered(&above(since, &retained))),
@@ -206,7 +211,7 @@ impl<D: Disk> HistoryReader<D> {
         since: Height,
     ) -> Screening {
         let keys = keys_of(&Vec::from_iter(ids.map(|id| (payer, PaymentName::Id(id)))));
-        let retained = self.shared.catalog.read().retained();
+        let retained = self.shared.catalog.read().retained_with_ids();
         let filter = self.shared.id_filter.read();
         let is_covered = filter.uncovered(&above(since, &retained)).is_empty();
         Screening {
@@ -215,9 +220,19 @@ impl<D: Disk> HistoryReader<D> {
         }
     }
 
+    /// The last height that is past retention and can have a payment id, or zero.
+    pub fn ids_gone_through(&self) -> Height {
+        self.shared.catalog.read().ids_gone_through()
+    }
+
+    /// Whether the ledger's table is known to have forgotten a payment id. It may lag.
+    pub fn has_ledger_forgotten_ids(&self) -> bool {
+        self.shared.catalog.read().has_ledger_forgotten_ids
+    }
+
     /// Whether the filters have yet to be given some blocks that their budget has room for.
     pub fn is_loading_ids(&self) -> bool {
-        let retained = self.shared.catalog.read().retained();
+        let retained = self.shared.catalog.read().retained_with_ids();
         let filter = self.shared.id_filter.read();
         !filter.uncovered(&above(filter.dropped_through(), &retained)).is_empty()
     }
