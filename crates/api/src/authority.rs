@@ -19,6 +19,16 @@ pub fn annex(
     })
 }
 
+/// Refuses an order that could not be withdrawn by retiring its client.
+pub fn numbered_if_order(batch: Batch) -> Result<Batch, Invalid> {
+    if batch.is_unnumbered_order() {
+        return Err(Invalid(
+            "each request of an order needs a number, and beside a payment id a `seq` of zero is none",
+        ));
+    }
+    Ok(batch)
+}
+
 fn signature(bytes: &[u8]) -> Result<Signature, Invalid> {
     Signature::from_slice(bytes).map_err(|_| Invalid("a signature has 64 bytes"))
 }

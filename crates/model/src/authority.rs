@@ -3,7 +3,7 @@
 use kestrel_types::{
     Admin, Batch, Credential, Denial, Expiry, Identity, KeyId, MemberId, Operation, Order, Policy,
     Refusal::{self, *},
-    Role,
+    Role, RulesVersion,
 };
 
 use crate::{Model, rules::refuse_if};
@@ -51,7 +51,10 @@ impl Model {
             let key = credential.public_key.expect("an approver has one");
             approval.signatures.iter().any(|it| it.0 == *id && key.has_signed(&message, &it.1))
         });
-        let is_order = batch.client.member.0 == 0 && !self.is_past(approval.expires);
+        let is_numbered = batch.requests.iter().all(|it| it.number().is_some());
+        let is_order = batch.client.member.0 == 0
+            && !self.is_past(approval.expires)
+            && (is_numbered || self.header.rules == RulesVersion::V2);
         Some(signed.count()).filter(|it| is_order && *it == approval.signatures.len() && *it <= 16)
     }
 

@@ -33,7 +33,7 @@ pub use execution::{ExecutionWorker, Outlet};
 pub use fatal::Fatal;
 use kestrel_replica::Replica;
 use kestrel_store::{Disk, HistoryOptions, HistoryReader, LogOptions};
-use kestrel_types::ClusterId;
+use kestrel_types::{ClusterId, Height};
 pub use log::LogWorker;
 pub use salvage::{open_history, salvage};
 pub use snapshots::{
@@ -85,6 +85,8 @@ pub struct Node<D: Disk> {
 pub struct Options {
     /// A disk that belongs to another cluster is refused.
     pub cluster: ClusterId,
+    /// The height at which the ledger was migrated from rules that had no payment ids, or zero.
+    pub migrated_at: Height,
     /// Names this build of the program. That may be slow, and only a divergence calls for it.
     pub build: Option<fn() -> String>,
     /// Names this boot of the machine. A boot marker from another counts for nothing.

@@ -150,6 +150,11 @@ impl IdWindow {
 }
 
 impl crate::Batch {
+    /// Whether it is an order with a request that has no number. Retiring its client would not withdraw that.
+    pub fn is_unnumbered_order(&self) -> bool {
+        self.annex.approval.is_some() && self.requests.iter().any(|it| it.number().is_none())
+    }
+
     /// The positions of the requests that only a payment id keeps from being paid twice.
     ///
     /// Those have no number, or one that differs between attempts: an order gets a new number each time it is

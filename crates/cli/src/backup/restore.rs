@@ -54,6 +54,10 @@ pub(crate) struct Args {
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
+    /// Restore although the backup lacks history that the cluster retained, as one taken with --recent
+    /// does. Members may then have to send `since` with every payment id.
+    #[arg(long)]
+    shorten_history: bool,
     #[command(flatten)]
     timeline: TimelineChoice,
     /// Where to write the new cluster. It must be empty or absent.
@@ -90,8 +94,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (cluster, keys) = (draw_cluster_id(&old_tags, rand::random), signing_keys(&sites));
     let history_dir = |id| restored_history_dir(&layout.replica(ReplicaId(id as u8)), cluster);
     let first = RealDisk::new(history_dir(0))?;
+    let may_raise_floor = args.shorten_history || args.from_height.is_some();
     let (mut ledger, [operator, archiver]) =
-        refound(&backup, may_lower_floor, &first, cluster, &keys)
+        refound(&backup, may_lower_floor, may_raise_floor, &first, cluster, &keys)
             .and_then(|made| ensure_approved(&made.0, warrant, (old.cluster, power)).map(|()| made))
             .inspect_err(|_| {
                 // Nothing unproven is left where it could be mistaken for a replica's disk.
@@ -229,6 +234,7 @@ fn draw_cluster_id(old_tags: &[u64], mut random: impl FnMut() -> [u8; 32]) -> Cl
 fn refound(
     backup: &Backup,
     may_lower_floor: bool,
+    may_raise_floor: bool,
     disk: &RealDisk,
     cluster: ClusterId,
     keys: &[SigningKey],
@@ -253,7 +259,16 @@ fn refound(
     let mut ledger = ledger.refound(cluster);
     history.append(&FinalBlock::founding(*ledger.final_header()))?;
     let floor = floor_of(&ledger);
-    let first = first.filter(|it| it.height > floor || may_lower_floor && it.height < floor);
+    // A backup that begins with a hole has its first block above its first height.
+    let is_shorter = backup.manifest.first > floor;
+    ensure!(
+        may_raise_floor || !is_shorter,
+        "this lacks the blocks {floor} to {}, which the cluster retained. The new cluster would call them too \
+         old, and may then refuse every payment id that is sent without `since`. Name the earlier backups \
+         too, or add --shorten-history",
+        backup.manifest.first.previous()
+    );
+    let first = first.filter(|it| is_shorter || may_lower_floor && it.height < floor);
     let (block, operator) = replace_operator_keys(&mut ledger, first)?;
     history.append(&block)?;
     history.sync()?;

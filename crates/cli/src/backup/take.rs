@@ -28,8 +28,8 @@ pub(crate) struct Args {
     /// Where to write the backup. It must be empty or absent.
     #[arg(long)]
     out: PathBuf,
-    /// Leave out the history before the newest snapshot. That is enough to restore every balance
-    /// and to stop any request from being applied twice.
+    /// Leave out the history before the newest snapshot. That is enough to restore every balance,
+    /// and nothing is applied twice. But members may then have to send `since` with payment ids.
     #[arg(long)]
     recent: bool,
     /// Take an increment to this backup: leave out the history that it and those before it hold.
@@ -190,7 +190,12 @@ async fn copy_blocks(
         let start = blocks.first().map_or(through.next(), |block| block.header.height);
         ensure!(start >= next, "a replica sent block {start} in place of {next}");
         if start > next {
-            if let Some(replicas) = replicas.filter(|_| may_skip && next > copied.first) {
+            if may_skip && next == copied.first {
+                // Of the blocks that are lacking at the start, those from the floor on are a hole.
+                next = client.retention().await?.floor.clamp(next, start);
+                copied.first = next;
+            }
+            if let Some(replicas) = replicas.filter(|_| may_skip && next < start) {
                 add_certificates(client, replicas, &mut unproven).await;
                 writer.append(&unproven)?;
                 let unproven_from =

@@ -3,7 +3,8 @@
 //! One that does not records nothing, or whoever could forge a batch could use up a member's numbers.
 
 use kestrel_types::{
-    APPROVALS_MAX, Approval, Batch, Denial, Identity, KeyId, MemberId, Order, Role, Signature,
+    APPROVALS_MAX, Approval, Batch, Denial, Identity, KeyId, MemberId, Order, Role, RulesVersion,
+    Signature,
 };
 
 use super::Rules;
@@ -69,6 +70,7 @@ impl Rules<'_> {
         if member != MemberId::OPERATOR
             || signatures.len() > APPROVALS_MAX
             || approval.expires.has_passed(self.now)
+            || self.version >= RulesVersion::V3 && batch.is_unnumbered_order()
         {
             return None;
         }

@@ -87,6 +87,11 @@ pub fn boot<D: Disk>(
 
     let verdict =
         Verdict::of(&replayed, &files.contents, files.log.disk_state(), config.id, &options);
+    let Globals { floor, payment_ids, .. } = execution.final_state().globals();
+    if verdict.history_end.is_some() {
+        // The floor up to which this disk has deleted may be among what is given up.
+        files.history.retain_again_from(floor)?;
+    }
     let last_block = files.carry_out(&verdict, &replayed, &options)?;
     let Verdict { disk_state, hard_state, .. } = verdict;
     let Replayed { final_header, certificate, tail, is_cut_off, .. } = replayed;
@@ -117,7 +122,8 @@ pub fn boot<D: Disk>(
     };
     let mut replica = Replica::new(config, recovered, clock);
 
-    let Globals { floor, payment_ids, .. } = execution.final_state().globals();
+    history.note_no_ids_through(options.migrated_at);
+    history.note_blocks_of_first_rules();
     history.raise_floor(floor);
     if payment_ids.has_forgotten() {
         history.note_forgotten_ids();

@@ -11,7 +11,7 @@ use std::{
 
 use kestrel_node::Fatal;
 use kestrel_store::{Disk, FOREIGN_DATA, RealDisk, snapshot::SnapshotFile};
-use kestrel_types::{ClusterId, Header};
+use kestrel_types::{ClusterId, Header, Height};
 
 use crate::Config;
 
@@ -27,10 +27,18 @@ pub fn restored_history_dir(home: &Path, cluster: ClusterId) -> PathBuf {
 /// An observer shares that genesis, but is added later, and fetches the history from its peers.
 /// Booting says what is wrong with a genesis that cannot be read.
 pub(crate) fn is_restored(config: &Config) -> bool {
-    let follows_backup = |genesis: &Header| genesis.height.0 > 0 && genesis.term.0 == 0;
-    !config.is_observer() && config.genesis_file().is_ok_and(|(home, name)| {
-        matches!(SnapshotFile::open(&home, &name), Ok(Some(genesis)) if follows_backup(genesis.summary().anchor.header()))
-    })
+    !config.is_observer()
+        && genesis_header(config).is_some_and(|it| it.height.0 > 0 && it.term.0 == 0)
+}
+
+/// The height of the genesis if `kestrel migrate` wrote it, or else zero.
+pub(crate) fn migrated_at(config: &Config) -> Height {
+    genesis_header(config).filter(|it| it.term.0 > 0).map_or(Height(0), |it| it.height)
+}
+
+fn genesis_header(config: &Config) -> Option<Header> {
+    let (home, name) = config.genesis_file().ok()?;
+    Some(*SnapshotFile::open(&home, &name).ok()??.summary().anchor.header())
 }
 
 /// Whether the cluster inherits a history, and this data directory was never given it.

@@ -83,7 +83,7 @@ pub(super) struct Catalog {
     pub(super) floor: Height,
     /// The blocks above this height stay whatever the floor is, because a snapshot needs them.
     pub(super) snapshot: Height,
-    /// This height and all below it are deleted. It trails the floor, and never falls.
+    /// This height and all below it are deleted. It trails the floor, and falls only if that is given up.
     pub(super) deleted_through: Height,
     /// No block up to this height has a payment id, since its rules had none.
     pub(super) without_ids_through: Height,

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use kestrel_types::Height;
+use kestrel_types::{Height, RulesVersion};
 
 use super::{History, catalog::Catalog};
 use crate::Disk;
@@ -39,6 +39,28 @@ impl<D: Disk> History<D> {
     pub fn note_no_ids_through(&mut self, height: Height) {
         let mut catalog = self.shared.catalog.write();
         catalog.without_ids_through = catalog.without_ids_through.max(height);
+    }
+
+    /// Likewise for the lowest block that is held, if it is of the first rules.
+    pub fn note_blocks_of_first_rules(&mut self) {
+        let lowest = self.shared.catalog.read().held_above(Height(0));
+        if lowest > Height(1)
+            && self.reader().header(lowest).is_ok_and(|it| it.rules == RulesVersion::V1)
+        {
+            self.note_no_ids_through(lowest);
+        }
+    }
+
+    /// Makes whatever was deleted from this height on count as missing, and no longer as past retention.
+    pub fn retain_again_from(&mut self, floor: Height) -> io::Result<()> {
+        let height = floor.max(Height(1)).previous();
+        if height >= self.shared.catalog.read().deleted_through {
+            return Ok(());
+        }
+        self.manifest.rename_floor(&self.shared.disk, height)?;
+        self.manifest.write(&self.shared.disk, height)?;
+        self.shared.catalog.write().deleted_through = height;
+        Ok(())
     }
 
     /// Deletes the oldest segment if it lies wholly below the floor, and says whether anything changed.

@@ -121,7 +121,7 @@ impl Service {
     ) -> Result<Batch, Problem> {
         let requests = kestrel_api::requests(request.requests)?;
         let timeline = self.timeline_for(request.timeline)?;
-        Ok(Batch {
+        kestrel_api::numbered_if_order(Batch {
             client: ClientId { member, number: request.client },
             key,
             timeline,
