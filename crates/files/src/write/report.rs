@@ -4,7 +4,7 @@ use std::io::{Result, Write};
 
 use jiff::Timestamp;
 use kestrel_api::inert_cell;
-use kestrel_types::Place;
+use kestrel_types::{Place, Refusal};
 
 use super::xml::{ID_CHARS_MAX, Xml, printable, transaction_id, uetr};
 use crate::{Item, PaymentFile, Status};
@@ -25,10 +25,13 @@ pub fn pacs_002(
             xml.text(&["OrgnlMsgId"], &shortened(message_id, ID_CHARS_MAX))?;
             xml.text(&["OrgnlMsgNmId"], &shortened(&file.format, ID_CHARS_MAX))?;
             xml.text(&["OrgnlNbOfTxs"], &file.items.len().to_string())?;
+            // PART says that some have been accepted.
+            let mixed =
+                if statuses.iter().any(|it| iso_status(it) == "ACSC") { "PART" } else { "PDNG" };
             let common = statuses
                 .iter()
                 .map(iso_status)
-                .reduce(|all, one| if all == one { all } else { "PART" });
+                .reduce(|all, one| if all == one { all } else { mixed });
             xml.identifier("GrpSts", common)
         })?;
         let mut transactions = file.items.iter().zip(statuses);
@@ -61,8 +64,9 @@ fn transaction(
 
 fn iso_status(status: &Status) -> &'static str {
     match status {
-        Status::Settled(_) => "ACSC",
-        Status::Offered(_) | Status::Unknown(_) => "PDNG",
+        // An answer is reported by how its offer has ended.
+        Status::Settled(_) | Status::Refused(_, Refusal::OfferAccepted) => "ACSC",
+        Status::Offered(_) | Status::Withheld(..) | Status::Unknown(_) => "PDNG",
         Status::Refused(..) | Status::Rejected(..) | Status::Conflict => "RJCT",
     }
 }
