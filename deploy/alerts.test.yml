@@ -255,3 +255,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="KestrelArchiveCopyFailing"}', value: 1 }
       - { eval_time: 80m, expr: *firing }
+
+  - name: a member sends ids without since, and an archiver starts at 20m
+    interval: 1m
+    input_series:
+      - { series: 'kestrel_members_without_since{instance="a"}', values: 1x40 0x20 }
+      - { series: 'kestrel_history_floor{instance="a"}', values: 1x60 }
+      - { series: 'kestrel_archive_floor_blocked{instance="z"}', values: _x20 0x40 }
+    promql_expr_test:
+      - { eval_time: 19m, expr: *firing }
+      - eval_time: 27m
+        expr: *firing
+        exp_samples:
+          - { labels: '{alertname="KestrelPaymentIdsWithoutSince"}', value: 1 }
+      - { eval_time: 45m, expr: *firing }

@@ -224,3 +224,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The archiver cannot raise the floor, so the replicas' disks are filling."
+
+      - alert: KestrelPaymentIdsWithoutSince
+        expr: >-
+          max by (job) (kestrel_members_without_since) > 0
+            and on () (kestrel_history_floor > 1 or kestrel_archive_floor_blocked)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Members send payment ids without `since`, which retention may make too old. `kestrel status` names them."

@@ -27,8 +27,8 @@ pytestmark = pytest.mark.parametrize("language", EXAMPLES)
 
 
 @contextmanager
-def example(language: str, live: Live, key: Path, command: str) -> Iterator["subprocess.Popen[str]"]:
-    words, pipe = [*EXAMPLES[language], str(live.profile_path), str(key), command], subprocess.PIPE
+def example(language: str, live: Live, key: Path, *command: str) -> Iterator["subprocess.Popen[str]"]:
+    words, pipe = [*EXAMPLES[language], str(live.profile_path), str(key), *command], subprocess.PIPE
     with subprocess.Popen(words, stdin=pipe, stdout=pipe, stderr=pipe, encoding="utf-8", bufsize=1) as process:
         watchdog = threading.Timer(PATIENCE_S, process.kill)
         watchdog.start()
@@ -131,3 +131,18 @@ def test_it_tells_the_outcomes_apart_and_stops_at_bad_input(language: str, tmp_p
             assert pay(payment, f"{id} {PAYER} {PAYEE} {bad}", payment) == (False, [settled])
         assert pay(payment, key=live.dir / "keys/auditor.key") == (False, [])
         assert bank.balance(PAYER, "linearizable").balance == FUNDS - amount
+
+
+def test_it_pays_once_after_the_floor_has_risen(language: str, tmp_path: Path) -> None:
+    def pay(since: int) -> str:
+        with example(language, live, live.key_path(1), "pay", str(since)) as process:
+            return "".join(process.communicate(payment))
+
+    payment = f"{uuid.uuid4()} {PAYER} {PAYEE} 5"
+    with founded(tmp_path, 1) as live, live.client(1) as bank:
+        floor = max(bank.pay(uuid.uuid4(), Transfer(PAYER, PAYEE, 1)).place.height for _ in range(3))
+        operator = "--profile", live.profile_path, "--key", live.dir / "keys/operator.key"
+        live.run("floor", "raise", "--to", floor, "--yes", *operator)
+        assert "too_old" in pay(1).lower()
+        assert " settled " in pay(floor) == pay(floor)
+        assert bank.balance(PAYER, "linearizable").balance == FUNDS - 8

@@ -40,6 +40,8 @@ type member struct {
 	replicas []pb.LedgerClient
 	gateway  int
 	timeline uint64
+	// A height from before any of the payments was first sent.
+	since *uint64
 }
 
 // call repeats an attempt at one replica after another, until one gives an answer.
@@ -66,6 +68,7 @@ func call[T any](m *member, attempt func(context.Context, pb.LedgerClient) (T, e
 // submit prints the request's verdict. Every attempt sends the same batch, so at most one is applied.
 func (m *member) submit(id string, request *pb.Request) {
 	batch := m.signer.batch(request, m.timeline)
+	batch.Since = m.since
 	response, err := call(m, func(ctx context.Context, ledger pb.LedgerClient) (*pb.SubmitBatchResponse, error) {
 		response, err := ledger.SubmitBatch(ctx, batch)
 		if retry := response.GetRetry(); retry != nil {
@@ -165,8 +168,12 @@ func must[T any](value T, err error) T {
 func main() {
 	log.SetFlags(0)
 	commands := map[string]func(*member){"pay": (*member).pay, "accept": (*member).accept}
-	if len(os.Args) != 4 || commands[os.Args[3]] == nil {
-		log.Fatal("usage: member PROFILE KEY_FILE pay|accept")
+	if len(os.Args) < 4 || len(os.Args) > 5 || commands[os.Args[3]] == nil {
+		log.Fatal("usage: member PROFILE KEY_FILE accept | pay [SINCE]")
 	}
-	commands[os.Args[3]](connect(os.Args[1], os.Args[2]))
+	m := connect(os.Args[1], os.Args[2])
+	if len(os.Args) == 5 {
+		m.since = proto.Uint64(must(strconv.ParseUint(os.Args[4], 10, 64)))
+	}
+	commands[os.Args[3]](m)
 }

@@ -20,8 +20,9 @@ const PAUSE_MS_MAX = 2_000;
 /** The ledger records a payment only within 45 s of its `created_s`. */
 const CALL_TIMEOUT_MS = 40_000;
 
-const [profilePath, keyPath, command] = process.argv.slice(2);
-if (command !== "pay" && command !== "accept") throw new Error("usage: member PROFILE KEY_FILE pay|accept");
+// `since` is a height from before any of the payments was first sent.
+const [profilePath, keyPath, command, since] = process.argv.slice(2);
+if (command !== "pay" && command !== "accept") throw new Error("usage: member PROFILE KEY_FILE accept | pay [SINCE]");
 const profile = parse(readFileSync(profilePath, "utf8"), { integersAsBigInt: true }) as Profile;
 const signer = new Signer(readFileSync(keyPath, "utf8"), profile.cluster);
 setGlobalDispatcher(new Agent({ connect: { ca: profile.ca_certificate } }));
@@ -54,7 +55,7 @@ async function submit(id: string, request: Request): Promise<void> {
   const unknown = (why: unknown): never => {
     throw new Error(`${id} may or may not be paid: ${why}`);
   };
-  const body = signer.batch(request, timeline);
+  const body = { ...signer.batch(request, timeline), since };
   const { answers } = await call(async (api) => {
     const reply = await api.POST("/v1/batches", { body });
     if (!reply.data?.retry) return reply;

@@ -15,6 +15,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
 | [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
+| [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
+| [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -35,6 +38,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V8: Increments could not fill a hole if one of them ended inside it](backup/V8-increment-that-ends-in-a-hole.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
+| [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
+| [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
 
 ## Clients
 
@@ -136,6 +141,47 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 
+## Files
+
+| Bug | Status |
+|---|---|
+| [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
+| [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
+| [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
+| [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
+| [A point between thousands paid a thousandth](files/dinars.md) | fixed |
+| [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
+| [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
+| [A group's status was passed over](files/group-status.md) | fixed |
+| [Ctrl-C said nothing of what was sent](files/interrupted.md) | fixed |
+| [A paid offer was reported as RJCT](files/late-rejection.md) | fixed |
+| [A like row was paid beside a conflict](files/like-row-beside-a-conflict.md) | fixed |
+| [A listed account beside its BIC became the settlement account](files/listed-account.md) | fixed |
+| [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
+| [A newer directory paid a file again](files/newer-directory.md) | fixed |
+| [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
+| [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
+| [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
+| [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
+| [A return was paid before its date](files/return-before-its-date.md) | fixed |
+| [A return went to a bank that it did not name](files/return-to-another-bank.md) | fixed |
+| [The next day's TxId was called settled and not paid](files/reused-transaction-id.md) | fixed |
+| [Ids that a spreadsheet rewrote were paid again](files/rewritten-ids.md) | fixed |
+| [K16: A file was paid again while the floor rose](files/rising-floor.md) | fixed |
+| [Rows above the header were dropped](files/rows-above-the-header.md) | fixed |
+| [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
+| [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
+| [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
+| [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
+| [A statement in an unlisted currency was a hundred times too large](files/statement-currency.md) | fixed |
+| [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |
+| [A statement named an IBAN that was not paid](files/statement-iban.md) | fixed |
+| [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
+| [A structured reference was dropped](files/structured-reference.md) | fixed |
+| [A total row counted as a payment](files/total-row.md) | fixed |
+| [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
+
 ## Recovery
 
 | Bug | Status |
@@ -203,6 +249,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | fixed |
 | [W13: `retention_mib = N` kept as little as N - 32](retention/W13-retention-kept-less.md) | fixed |
 | [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | fixed |
+| [K13: An id without `since` was paid again past retention](retention/bare-id-paid-again.md) | fixed |
+| [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
+| [A search called a retained payment too old](retention/retained-payment-too-old.md) | fixed |
+| [K38: A return of a payment past retention was refused as unknown](retention/return-past-retention.md) | fixed |
+| [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |
 
 ## Security
 
@@ -317,3 +368,4 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V4: A bad copy of an old block stops a sound release](upgrades/V4-bad-copy-stops-a-sound-release.md) | fixed |
 | [V7: The upgrade guide spared the other replicas after a check that had only hashed](upgrades/V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
 | [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |
+| [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |

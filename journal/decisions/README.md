@@ -19,6 +19,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Closing a business day](business-days.md) | A payment changes one cache line for each member, and a close copies those totals into its block. The history keeps the days, and the state only how the next one opens. |
 | [Chaos, and its checker](chaos.md) | Faults on real processes, checked by replaying the final log and not by searching for an order. |
 | [The schedule of CI](ci.md) | The steps of `.ci/run` run side by side. Those with limits in real time get cores of their own, and the simulator runs beneath them on every core, under `SCHED_IDLE`. |
+| [Claims of files](claims-of-files.md) | Before any row is sent, a refused transfer of nothing binds the file's name to a digest of its rows. Rows keep the ids of 0.2.0 for ever. |
 | [What a request costs the client](client-batching.md) | A request goes straight into the batch that it travels in, with no task or timer of its own. |
 | [What a client may conclude](client-errors.md) | A name that a retired logbook lacks is unknown, and never unpaid. A read connects to more replicas until one can answer. |
 | [A monotonic clock that jumps ahead](clock-jumps.md) | A replica that sees a gap of over a second in its own clock stamps and reports no time until a majority's clocks show the same gap. If they do not, it forgets what it has counted. |
@@ -34,7 +35,6 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [Events that no request caused](events.md) | Execution lists a block's events. Each ending has a leaf, and a feed shows events in a list of their own. |
 | [Execution and its roofline](execution-roofline.md) | With the trees gone, execution waits mostly for memory. It hashes openings unsorted, prefetches in bursts and decodes the commonest requests directly. |
 | [Serving 900 feeds and 20,000 reads a second](feeds.md) | Readers pull pages by cursor, on one coarse tick. |
-| [Payment files](files.md) | `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine. |
 | [How links, clients and proofs follow a change of the voters](following-handovers.md) | A handover is a public proof that needs no decoding of the state. Links, clients, backups and archives each verify the chain of handovers from the founding keys, so no settings file and no profile has to change when the voters do. |
 | [Fuzzing past the checksums](fuzzing.md) | Mutated recordings of a real cluster, with checksums mended so that they get past the door. |
 | [Definitions that the standard generators can use](generated-clients.md) | The OpenAPI document has strict schemas for requests and open ones for answers, in forms that generators get right at their default settings. Nothing changed on the wire. |
@@ -104,6 +104,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | [A client protocol that a bank can implement](client-protocol.md) | The gateway decides and the client obeys: a credit, one `Retry`, and rules for failing over that are all in the .proto. It was partly replaced by [a required core](contract.md), which makes most of the rules optional. |
 | [Copying history from several peers](copying-history.md) | A sliding window of pieces from several peers, paced to half the link and checked from the top. It was partly replaced by [one-floor](one-floor.md). |
 | [Which executor](executors.md) | One thread applies the rules in order while others decode and hash. It beat optimistic and scheduled execution. It was partly replaced by [the streaming executor](streaming-executor.md). One thread still applies the rules in order. |
+| [Payment files](files.md) | `kestrel file` pays CSV and ISO 20022 files at the member's end. Each transaction's payment id follows from the file, so the command keeps no state and is safe to run again from any machine. It was partly replaced by [claims of files](claims-of-files.md). |
 | [One flow controller](flow-control.md) | Reported capacity times a gain that follows delay; a fair queue; credit. It was partly replaced by [the streaming executor](streaming-executor.md), whose controller has a plain window, and by [the admission layer](admission.md). |
 | [Freeing a full disk](full-disk.md) | Retention runs before a start writes anything, and records its floor by a rename. It was partly replaced by [one-floor](one-floor.md). |
 | [The history: segments with unsorted hash postings](history.md) | Segments with unsorted hash postings, at a fiftieth of the CPU of a B-tree or an LSM tree. Gaps are filled downwards. It was partly replaced by [skip indexes](long-history.md), for which the postings are sorted, and by [copying from several peers](copying-history.md). |

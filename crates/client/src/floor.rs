@@ -1,7 +1,9 @@
 //! The first retained height, for the archiver and the operator.
 
+use std::collections::BTreeSet;
+
 use kestrel_api::pb;
-use kestrel_types::{Admin, Answer, Digest, Height, Operation, Outcome, Request};
+use kestrel_types::{Admin, Answer, Digest, Height, MemberId, Operation, Outcome, Request};
 
 use crate::{
     Client, Error,
@@ -29,15 +31,23 @@ pub struct Retention {
 impl Client {
     /// The retention of the replica that answers.
     pub async fn retention(&self) -> Result<Retention, Error> {
-        let request = pb::GetStatusRequest::default();
-        let status =
-            self.call(request, |to, it| async { operator(to).get_status(it).await }).await?;
+        let status = self.status_of_any().await?;
         Ok(Retention {
             floor: Height(status.floor),
             history_bytes: status.history_bytes,
             days: status.retention_days,
             mib: status.retention_mib,
         })
+    }
+
+    /// The members that have lately sent payment ids without `since`, which a floor may make too old.
+    pub async fn members_without_since(&self) -> Result<BTreeSet<MemberId>, Error> {
+        Ok(self.status_of_any().await?.members_without_since.into_iter().map(MemberId).collect())
+    }
+
+    async fn status_of_any(&self) -> Result<pb::ReplicaStatus, Error> {
+        let request = pb::GetStatusRequest::default();
+        self.call(request, |to, it| async { operator(to).get_status(it).await }).await
     }
 
     /// Has every replica **delete the blocks below `height` for good**. `parent` is the hash of the header

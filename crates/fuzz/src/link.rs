@@ -77,6 +77,7 @@ fn report(id: u8) -> Report {
         history_missing_blocks: id.into(),
         history_gaps: vec![Height(2)..=Height(3)],
         history_floor: Height(1),
+        members_without_since: Vec::new(),
         room: Default::default(),
         refuses_members: false,
         history_copy: Default::default(),

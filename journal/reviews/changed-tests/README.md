@@ -12,6 +12,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests changed for the relaxed interval and for coalesced votes](batching.md).
+- [Tests that changed with the claims of files](claims-of-files.md). Four tests relied on a reused name or on advice that was unsafe. Each still reaches its trigger.
 - [Tests that demanded four copies](copies-become-parity.md).
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
@@ -22,6 +23,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
 - [The id of a row that names its payee by IBAN](ids-of-files.md). `the_ids_that_are_made_never_change` expects the payee's IBAN in one of its four names, where it expected the account. It is as strict.
+- [Tests changed for ids past retention](ids-past-retention.md).
 - [Tests that changed with the keyed sums](keyed-sums.md). The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
 - [The simulator's operator corrects the clocks, and its check of recency is exact](mistimed-blocks-and-recency.md). The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.

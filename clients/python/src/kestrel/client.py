@@ -7,6 +7,7 @@ import uuid
 import weakref
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from datetime import datetime
 from typing import Any, Self
 
 from google.protobuf.message import Message
@@ -41,6 +42,7 @@ from .profile import Profile
 from .proof import BalanceProof, Receipt
 from .reports import Reports
 from .signing import MemberKey
+from .since import height_before
 from .v1 import ledger_pb2, operation_pb2, proof_pb2
 
 # How long a replica waits for news before it sends an empty page of a feed.
@@ -187,14 +189,17 @@ class Client(Reports):
         operation: Operation,
         *,
         timeline: int | None = None,
-        since: int | None = None,
+        since: int | datetime | None = None,
     ) -> Decision:
         """Sends `operation` under a payment id, such as a UETR, with no sequence number.
 
         Any process of the member may call it again, and gets the first decision, for as long as the
-        history retains that. To be safe for ever, save `timeline()` and then `token` before the
-        first attempt, and pass them as `timeline` and `since` to each. The call then raises
-        `TooOld` once the history above `since` is past retention.
+        history retains that. Later it raises `TooOld`. Once any history is past retention, so may a
+        new id, unless the retained history reaches back to `since`.
+
+        Give each attempt the same `since`, from before the first. It is a time that the payment
+        carries, such as that of its instruction, and never the present. Or save `timeline()` and
+        then `token`, and pass them as `timeline` and `since`.
         """
         [result] = self.pay_batch([(payment_id, operation)], timeline=timeline, since=since)
         if isinstance(result, errors.KestrelError):
@@ -206,17 +211,43 @@ class Client(Reports):
         payments: Sequence[tuple[str | uuid.UUID, Operation]],
         *,
         timeline: int | None = None,
-        since: int | None = None,
+        since: int | datetime | None = None,
     ) -> list[Decision | errors.KestrelError]:
         """Sends up to 1,024 operations, each under its id, and gives each one's result."""
-        return self._send(0, [model.wire_payment(*it) for it in payments], timeline, since=since)
+        if not isinstance(since, datetime):
+            wire = [model.wire_payment(*it) for it in payments]
+            return self._send(0, wire, timeline, since=since)
+        # The height holds only in the timeline in which it was read.
+        timeline = self.timeline() if timeline is None else timeline
+        height = height_before(self, since)
+        results = self.pay_batch(payments, timeline=timeline, since=height)
+        # The floor may have overtaken that height meanwhile.
+        while late := [at for at, it in enumerate(results) if isinstance(it, errors.TooOld)]:
+            try:
+                tried, height = height, height_before(self, since)
+            except errors.KestrelError:
+                break
+            if height <= tried:
+                break
+            again = self.pay_batch([payments[at] for at in late], timeline=timeline, since=height)
+            for at, result in zip(late, again, strict=True):
+                results[at] = result
+        return results
 
-    def offer(self, payment_id: str | uuid.UUID, transfer: Transfer, lifetime_ms: int) -> Decision:
+    def offer(
+        self,
+        payment_id: str | uuid.UUID,
+        transfer: Transfer,
+        lifetime_ms: int,
+        *,
+        timeline: int | None = None,
+        since: int | datetime | None = None,
+    ) -> Decision:
         """Reserves the money of `transfer` until its payee answers, or for `lifetime_ms`.
 
         That it has `settled` means only that the offer was made. It is as safe to repeat as `pay`.
         """
-        return self.pay(payment_id, Offer(transfer, lifetime_ms))
+        return self.pay(payment_id, Offer(transfer, lifetime_ms), timeline=timeline, since=since)
 
     def accept(self, payer: int, payment_id: str | uuid.UUID) -> Decision:
         """Accepts an offer of the member `payer`. It has `settled` exactly if the offer was paid.

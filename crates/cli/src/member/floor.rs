@@ -9,7 +9,10 @@ use kestrel_types::{Height, MemberId, Outcome, Refusal};
 use serde_json::json;
 
 use super::session::{Connection, Session};
-use crate::output::digits;
+use crate::{
+    output::{digits, note},
+    status::warn_of_bare_ids,
+};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -45,6 +48,11 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     match args.command {
         Command::Raise { to, yes } if to > floor => {
             ensure!(to <= newest, "there is no block {to} yet: the newest is {newest}");
+            let members =
+                session.wait("the status", session.client.members_without_since()).await?;
+            if let Some(warning) = warn_of_bare_ids(&members) {
+                note(format_args!("{warning}"));
+            }
             let last = to.previous();
             ensure!(
                 yes,

@@ -112,7 +112,11 @@ pub(super) fn run_init(
         }
         Genesis::Backup(backups, old) => {
             old_keys = Some(old.join("keys"));
-            command.arg("restore").args(backups).arg("--profile").arg(old.join("cluster.toml"))
+            command
+                .args(["restore", "--shorten-history"])
+                .args(backups)
+                .arg("--profile")
+                .arg(old.join("cluster.toml"))
         }
     };
     let ports = addresses.iter().flat_map(|at| [at.peers, at.clients, at.admin]);

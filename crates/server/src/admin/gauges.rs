@@ -15,7 +15,7 @@ use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metri
 use super::copies::{Copies, count};
 use super::has_certificate_ended;
 use crate::{
-    ObserverReport, Versions,
+    ObserverReport, Versions, members_without_since,
     net::{
         tls::{NEVER, Tls},
         usage::Rate,
@@ -223,6 +223,11 @@ impl Gauges {
         let lost = count(&Copies(&reports, &observers).lost()) as f64;
         page.gauge("history_lost_blocks", "Retained blocks that no replica holds.", lost)?;
         page.gauge("history_floor", "The first retained height.", history.oldest.0 as f64)?;
+        page.gauge(
+            "members_without_since",
+            "Members that have lately sent any replica payment ids without `since`.",
+            members_without_since(&reports).len() as f64,
+        )?;
         let filters = self.history.id_filter_bytes() as f64;
         page.gauge(
             "payment_id_filter_bytes",

@@ -257,6 +257,7 @@ impl Admin {
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
             history_gaps,
             history_floor: self.gateway.history().extent().oldest,
+            members_without_since: self.gateway.members_without_since(),
             room: status.storage.room,
             refuses_members: status.storage.refuses_members,
             history_copy: self.gateway.history().copy_progress(),

@@ -17,6 +17,7 @@ use kestrel_types::{
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
 
+use super::bare_ids::BareIds;
 use crate::{
     edge::snapshot_files::SnapshotFiles,
     net::{
@@ -47,6 +48,7 @@ pub struct Gateway {
     history: HistoryReader<RealDisk>,
     snapshot_files: Arc<SnapshotFiles>,
     storage: Storage,
+    bare_ids: Arc<BareIds>,
 }
 
 impl Gateway {
@@ -56,7 +58,18 @@ impl Gateway {
         snapshot_files: SnapshotFiles,
         storage: Storage,
     ) -> Self {
-        Self { dispatcher, history, snapshot_files: Arc::new(snapshot_files), storage }
+        Self {
+            dispatcher,
+            history,
+            snapshot_files: Arc::new(snapshot_files),
+            storage,
+            bare_ids: Arc::default(),
+        }
+    }
+
+    /// The members that have lately sent this gateway payment ids that need a `since` and had none.
+    pub(crate) fn members_without_since(&self) -> Vec<MemberId> {
+        self.bare_ids.members(Instant::now())
     }
 
     /// The settings that tell the archiver how much to leave on the replicas.
@@ -107,6 +120,9 @@ impl Gateway {
         submission: Submission,
         done: impl FnOnce(Ended) + Send + 'static,
     ) {
+        if submission.relies_on_ids && submission.since.is_none() {
+            self.bare_ids.note(member, arrived_at);
+        }
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
         let Some(since) = submission.since.filter(|since| *since > self.final_height()) else {

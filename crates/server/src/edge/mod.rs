@@ -1,6 +1,7 @@
 //! The client port: connections, gRPC and HTTP, and what each call means.
 
 pub(crate) mod api;
+mod bare_ids;
 pub(crate) mod gateway;
 pub(crate) mod grpc;
 pub(crate) mod http;

@@ -4,7 +4,7 @@
 //! Nothing in the protocol reads them. The release before must be able to read them too, so a
 //! field is never removed, and a new one has a `#[serde(default)]`.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{collections::BTreeSet, collections::VecDeque, ops::RangeInclusive};
 
 use kestrel_replica::{Room, Standing, Status};
 use kestrel_store::history::CopyProgress;
@@ -118,6 +118,9 @@ pub struct Report {
     /// The first retained height.
     #[serde(default)]
     pub history_floor: Height,
+    /// The members that have lately sent it payment ids without `since`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub members_without_since: Vec<MemberId>,
     /// The room on its disk.
     #[serde(default)]
     pub room: Room,
@@ -135,6 +138,11 @@ pub struct Report {
     pub counters: Counters,
     /// The last few things that happened to it, oldest first.
     pub happenings: VecDeque<Happening>,
+}
+
+/// The members that have lately sent any of these replicas payment ids without `since`.
+pub fn members_without_since(reports: &Reports) -> BTreeSet<MemberId> {
+    reports.values().flatten().flat_map(|it| &it.members_without_since).copied().collect()
 }
 
 impl Report {

@@ -77,8 +77,8 @@ public final class Member {
     }
 
     /** Prints the request's verdict. Every attempt sends the same batch, so at most one is applied. */
-    private void submit(UUID id, Request request) throws Exception {
-        var batch = signer.batch(request, timeline);
+    private void submit(UUID id, Request request, String since) throws Exception {
+        var batch = signer.batch(request, timeline).since(since);
         Answer answer;
         try {
             answer = call(api -> {
@@ -100,7 +100,8 @@ public final class Member {
         });
     }
 
-    private void pay() throws Exception {
+    /** {@code since} is a height from before any of the payments was first sent, or null. */
+    private void pay(String since) throws Exception {
         var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         for (String line = lines.readLine(); line != null; line = lines.readLine()) {
             if (line.isBlank()) {
@@ -113,7 +114,7 @@ public final class Member {
             var id = UUID.fromString(words.group(1));
             var transfer = new Transfer().from(words.group(2)).to(words.group(3)).amount(words.group(4));
             transfer.setReference(words.group(5));
-            submit(id, new Request().paymentId(id).createdS(Instant.now().getEpochSecond()).transfer(transfer));
+            submit(id, new Request().paymentId(id).createdS(Instant.now().getEpochSecond()).transfer(transfer), since);
         }
     }
 
@@ -128,17 +129,17 @@ public final class Member {
                 var event = item.getEvent();
                 if (event.getKind().equals("offered")) {
                     var accept = new Accept().payer(event.getPayer()).paymentId(event.getPaymentId());
-                    submit(event.getPaymentId(), new Request().accept(accept));
+                    submit(event.getPaymentId(), new Request().accept(accept), null);
                 }
             }
         }
     }
 
     public static void main(String[] args) throws Exception {
-        switch (args.length == 3 ? args[2] : "") {
-            case "pay" -> new Member(Path.of(args[0]), Path.of(args[1])).pay();
+        switch (args.length == 3 || args.length == 4 ? args[2] : "") {
+            case "pay" -> new Member(Path.of(args[0]), Path.of(args[1])).pay(args.length == 4 ? args[3] : null);
             case "accept" -> new Member(Path.of(args[0]), Path.of(args[1])).accept();
-            default -> throw new IllegalArgumentException("usage: Member PROFILE KEY_FILE pay|accept");
+            default -> throw new IllegalArgumentException("usage: Member PROFILE KEY_FILE accept | pay [SINCE]");
         }
     }
 }

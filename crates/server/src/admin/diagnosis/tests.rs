@@ -55,6 +55,7 @@ fn cluster(sketch: &str) -> Reports {
             history_copy: Default::default(),
             history_gaps: Vec::new(),
             history_floor: Height(1),
+            members_without_since: Vec::new(),
             room: Default::default(),
             refuses_members: false,
             waiting_for: Vec::new(),

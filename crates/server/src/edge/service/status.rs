@@ -11,7 +11,7 @@ use kestrel_types::{
 use tokio::sync::watch;
 
 use super::Service;
-use crate::{Versions, setup::lockout::MemberLockout};
+use crate::{Versions, members_without_since, setup::lockout::MemberLockout};
 
 /// An answer to `kestrel recover` ends with the block that takes it past this size.
 const PAGE_BYTES: usize = 256 << 10;
@@ -123,7 +123,10 @@ impl Service {
             false => Vec::new(),
         };
         let (extent, storage) = (self.gateway.history().extent(), self.gateway.storage());
+        let mut members = members_without_since(&self.gateway.peers().reports());
+        members.extend(self.gateway.members_without_since());
         Ok(pb::ReplicaStatus {
+            members_without_since: members.iter().map(|member| member.0).collect(),
             floor: extent.oldest.0,
             history_bytes: extent.bytes,
             unreachable_observers: unreachable.iter().map(|id| id.0.into()).collect(),

@@ -121,13 +121,13 @@ impl Service {
     ) -> Result<Batch, Problem> {
         let requests = kestrel_api::requests(request.requests)?;
         let timeline = self.timeline_for(request.timeline)?;
-        kestrel_api::numbered_if_order(Batch {
+        Ok(kestrel_api::numbered_if_order(Batch {
             client: ClientId { member, number: request.client },
             key,
             timeline,
             requests,
             annex: kestrel_api::annex(request.signature, request.approval)?,
-        })
+        })?)
     }
 
     async fn settle(

@@ -1,0 +1,58 @@
+"""Turns a time from before a payment's first attempt into a height that a gateway takes."""
+
+import time
+from datetime import UTC, datetime, timedelta
+from typing import TYPE_CHECKING
+
+from . import errors
+from .v1 import ledger_pb2
+
+if TYPE_CHECKING:
+    from .client import Client
+
+# A time from a clock that is a little fast waits for the ledger's date, for at most this long.
+WAIT_S_MAX = 30.0
+PAUSE_S_MIN = 0.1
+
+
+def height_before(client: "Client", since: datetime) -> int:
+    """The height just below the retained history, if that history begins before `since`.
+
+    Otherwise it is zero. That rules nothing out, but an id that is retained still gets its outcome.
+    """
+    if since.utcoffset() is None:
+        raise ValueError("`since` needs a time zone")
+    since_us = (since - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1)
+    _wait_for_date(client, since_us)
+    tried = 1
+    while (floor := _floor(client)) > tried:
+        try:
+            return floor - 1 if _date_us(client, floor) < since_us else 0
+        except errors.TooOld:
+            tried = floor
+    return 0
+
+
+def _wait_for_date(client: "Client", since_us: int) -> None:
+    """A time rules out older history only if no attempt that names it gets an earlier date."""
+    waited_s = 0.0
+    while _date_us(client) < since_us:
+        client.member_details(freshness="linearizable")  # This has an idle ledger make a block.
+        if (lead_us := since_us - _date_us(client)) <= 0:
+            return
+        waited_s += (pause_s := max(lead_us / 1e6, PAUSE_S_MIN))
+        if waited_s > WAIT_S_MAX:
+            raise errors.Invalid(
+                "`since` is in the ledger's future: give a time from before the first attempt"
+            )
+        time.sleep(pause_s)
+
+
+def _floor(client: "Client") -> int:
+    request = ledger_pb2.FeedRequest(from_earliest=True)
+    return client._read("Ledger/ReadFeed", request, ledger_pb2.FeedPage).next.height
+
+
+def _date_us(client: "Client", height: int | None = None) -> int:
+    request = ledger_pb2.GetHeaderRequest(height=height)
+    return client._read("Ledger/GetHeader", request, ledger_pb2.GetHeaderResponse).header.time_us

@@ -1,0 +1,10 @@
+# Tests changed for ids past retention
+
+[An id that cannot be searched for is now too old](../../bugs/retention/bare-id-paid-again.md). A second reading of these changes is still to come.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's oracle of payment ids | It forbids a second use of an id that has no lasting number, even below the floor. In return it allows `too old` for a return, and for an id without `since` once the ledger's table has forgotten any, but only if the floor has risen. | It allowed the second payment, and forbade the answer that replaces it. |
+| `recent_backup_lets_an_id_be_paid_twice.py` | It demands that the restore is refused, and then adds `--shorten-history`. | It must still reach its trigger. |
+| The lab's restores, which the Rust tests use | They add `--shorten-history`. | Some restore a recent backup. |
+| `given_up_floor_lets_an_id_be_paid_twice.py` | Its set-up asks a sound replica for the floor. | It asked any replica, and the damaged one's answer is part of the bug. |
