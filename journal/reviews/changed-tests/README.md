@@ -18,6 +18,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
 - [Tests that changed with epochs](epochs.md). The log's pinned digest changed, and two simulator or ledger fixtures learnt of epochs. No older fault test's limits or seeds changed.
 - [The rival executors' test of openings](executors-openings.md). `experiments/executors/tests/against_model.rs` sorted the ledger's openings and not the model's, so it failed. It now sorts neither.
+- [Tests that changed when logbooks began to fill lost refusals](filled-refusals.md). Two tests demanded that nothing be sent for a refused name after a recovery. They now demand exactly one transfer of zero.
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
@@ -32,12 +33,15 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the command line's JSON](one-json-form.md). Tests that read `--json` follow its new names and its numbers in strings. The migration test translates the answers that release 0.1.0 recorded.
 - [Schemathesis and the open schemas of answers](open-answers.md).
 - [Changed tests: other tests](other-early-tests.md).
+- [Seeds and stored bytes that were pinned under rules 2 stay under them](pinned-under-rules-2.md).
 - [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
 - [A return that is ordered before its payment](return-before-its-payment.md). For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
+- [Tests that changed with the checks of a change of the voters](safe-growth.md). Five tests made a change that is now refused. Each does as the refusal says, and keeps its faults and its checks.
+- [Tests changed for the scrub's alarm and the survey's runs](scrub-raises-an-alarm.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
 - [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. One new scenario was narrowed after it failed on other seeds.
 - [Tests that changed with signed batches](signed-batches.md). One expected failure became two passing tests, and the tests that use bearer keys now say so.
@@ -50,6 +54,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
+- [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
 - [Tests changed for whole answers](whole-answers.md).
 - [The tests of W11 and V4 move to the archiver](wrong-results-move-to-the-archiver.md).

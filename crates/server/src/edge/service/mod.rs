@@ -8,6 +8,7 @@
 //! access    who is calling, and the one way to look at the state on their behalf
 //! keys      checks of keys that are not yet known to be good
 //! submit    batches in, answers out
+//! roster    the check of a change of the voters
 //! state     reads of the final state
 //! balances  all balances at one height
 //! listings  members, and a member's accounts, holds and offers
@@ -37,6 +38,7 @@ mod keys;
 mod listings;
 mod live_feeds;
 mod payments;
+mod roster;
 mod state;
 mod status;
 mod stream_watcher;
@@ -102,7 +104,7 @@ impl Service {
     pub(crate) async fn reserve_batch(&self, key: &MemberKey) -> Result<Permit, Problem> {
         self.screen(key).await?;
         self.gateway.must_vote()?;
-        self.gateway.open(key.identity.member, Quota::Batch)
+        self.gateway.open(key.identity, Quota::Batch)
     }
 
     pub(crate) fn budgets(&self) -> &Arc<Budgets> {

@@ -145,7 +145,13 @@ impl Service {
             self.keys_in_use.signature_check(key.identity).ok_or_else(bad_key)?.check(&batch);
         checked.map_err(|refusal| self.gateway.refuse(key.identity.member, refusal))?;
         self.authenticate(key).await?;
+        let expires = batch.annex.signature.as_ref().map(|it| it.expires);
+        let denial = self.gateway.admission().denial(self.gateway.monotonic(), expires);
+        if let Some(refusal) = denial.map(Refusal::Denied) {
+            return self.gateway.refuse(key.identity.member, refusal).reply(batch.requests.len());
+        }
         self.check_floors(key, &batch).await?;
+        self.check_rosters(&batch)?;
         // The replica may have been closed while the key was checked.
         self.gateway.lockout().admit(key.identity)?;
         let submitted = self.gateway.submit_since(&batch, since);
@@ -173,10 +179,12 @@ impl Service {
         if !self.stream_watcher.is_serving() {
             routing.mark_changed();
         }
+        let service = self.clone();
         Ok(SubmitStream {
             sender: key.identity,
             session: Session::new(key.identity, self.timeline())
                 .checking(check)
+                .guarded_by(move |batch| service.check_rosters(batch))
                 .obeying_keep_alive(obeys_keep_alive),
             inbound,
             lease: meter.map(|meter| meter.lease(0)),
