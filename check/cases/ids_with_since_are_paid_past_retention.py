@@ -4,6 +4,7 @@
 `since` is paid once, and an old one is too old. With --control the first payment names its `since`, so nobody is named.
 """
 
+import re
 import urllib.request
 from datetime import UTC, datetime, timedelta
 
@@ -25,14 +26,14 @@ def raises(error, *payment, since):
 
 def is_counted(replica):
     with urllib.request.urlopen(f"http://127.0.0.1:{site.port + 3 * replica + 2}/metrics") as page:
-        return b"\nkestrel_members_without_since 1" in page.read()
+        return bool(re.search(rb"\nkestrel_members_without_since\S* 1", page.read()))
 
 
 assert bank.pay(*old, since=start if IS_CONTROL else None).settled
 site.ask("transfer --from 301 --to 401 --amount 1", 3)  # Its id comes with a number.
 named = [] if IS_CONTROL else [1]
 until("status to name the members", lambda: site.status()["members_without_since"] == named)
-assert any(map(is_counted, range(3))) != IS_CONTROL
+until("the metric", lambda: any(map(is_counted, range(3))) != IS_CONTROL)
 line = f"floor raise --to {site.next_height()}"
 until("the warning", lambda: ("without `since`: 1." in site.run(line, exits=1)) != IS_CONTROL)
 

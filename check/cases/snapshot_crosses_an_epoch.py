@@ -57,7 +57,7 @@ height = desk.next_height()
 run(archive, exits=1)
 desk.forget_history(height)
 run("backup --after monday --out friday", exits=1)
-ask(f"transfer --from 101 --to 205 --amount 10 --id {(recent := uuid.uuid4())}", 1)
+ask(f"transfer --from 101 --to 205 --amount 10 --id {(recent := uuid.uuid4())} --since {height}", 1)
 ask(f"return {recent} --amount 6 --reason FOCR", 2)
 
 shutil.rmtree(desk.data(6))

@@ -6,5 +6,8 @@
 |---|---|---|
 | The simulator's oracle of payment ids | It forbids a second use of an id that has no lasting number, even below the floor. In return it allows `too old` for a return, and for an id without `since` once the ledger's table has forgotten any, but only if the floor has risen. | It allowed the second payment, and forbade the answer that replaces it. |
 | `recent_backup_lets_an_id_be_paid_twice.py` | It demands that the restore is refused, and then adds `--shorten-history`. | It must still reach its trigger. |
-| `statement_with_two_starts_is_too_old.py`, and the lab's restores, which the Rust tests use | They add `--shorten-history`. | Some restore a recent backup. |
+| `statement_with_two_starts_is_too_old.py`, and the restores of the storm and of the lab | They add `--shorten-history`. | Some restore a recent backup. |
 | `given_up_floor_lets_an_id_be_paid_twice.py` | Its set-up asks a sound replica for the floor. | It asked any replica, and the damaged one's answer is part of the bug. |
+| `an_id_is_paid_once_after_the_ledger_has_forgotten_it` | The old id must be too old, and so must a new one without `since`. | It demanded the second payment. |
+| `snapshot_crosses_an_epoch.py` | Its new payment after the floor has risen gives `--since`. | That is now required. |
+| The planted bug `offers/forgotten-is-unknown` | It patches the new code to the same effect. | Its line is gone. |

@@ -70,8 +70,10 @@ async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
     assert_eq!(bank.pay_in(bank.timeline(), Height(0), id(0), pay(1)).await, Err(Error::TooOld));
     let new = bank.pay_in(bank.timeline(), floor.previous(), id(9001), pay(1)).await.unwrap();
     assert_eq!((new.outcome, paid(bank).await), (Outcome::Settled, 1202));
-    // That is the documented limit, and it shows that the ledger had forgotten the id.
-    assert!(bank.pay(id(0), pay(1)).await.unwrap().place.height > floor);
+    assert_eq!(bank.pay(id(0), pay(1)).await, Err(Error::TooOld));
+    // This shows that the ledger had forgotten ids.
+    assert_eq!(bank.pay(id(9002), pay(1)).await, Err(Error::TooOld));
+    assert_eq!(paid(bank).await, 1202);
 }
 
 #[tokio::test]
