@@ -41,6 +41,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V8: Increments could not fill a hole if one of them ended inside it](backup/V8-increment-that-ends-in-a-hole.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
+| [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
+| [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
 
 ## Clients
 
@@ -277,18 +279,23 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
+| [K13: An id without `since` was paid again past retention](retention/bare-id-paid-again.md) | fixed |
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
+| [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
+| [A search called a retained payment too old](retention/retained-payment-too-old.md) | fixed |
+| [K38: A return of a payment past retention was refused as unknown](retention/return-past-retention.md) | fixed |
 | [`archive scrub` succeeded although a write had failed](retention/scrub-hides-a-failed-write.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
+| [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |
 | [`status` called blocks lost that an observer held](retention/status-overlooks-an-observers-blocks.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
 
@@ -423,5 +430,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
 | [One flipped bit made the migration delete a segment](upgrades/migration-passes-over-a-damaged-segment.md) | fixed |
 | [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
+| [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |
 | [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |

@@ -33,7 +33,7 @@ use std::cell::Cell;
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Room, StoredEpochs};
 use kestrel_store::{Disk, LogContents};
-use kestrel_types::{BlockId, Height, Term};
+use kestrel_types::{BlockId, Globals, Height, Term};
 
 pub(crate) use self::inspect::{require_own, require_own_genesis};
 use self::{
@@ -87,6 +87,11 @@ pub fn boot<D: Disk>(
 
     let verdict =
         Verdict::of(&replayed, &files.contents, files.log.disk_state(), config.id, &options);
+    let Globals { floor, payment_ids, .. } = execution.final_state().globals();
+    if verdict.history_end.is_some() {
+        // The floor up to which this disk has deleted may be among what is given up.
+        files.history.retain_again_from(floor)?;
+    }
     let last_block = files.carry_out(&verdict, &replayed, &options)?;
     let Verdict { disk_state, hard_state, .. } = verdict;
     let Replayed { final_header, certificate, tail, is_cut_off, .. } = replayed;
@@ -117,8 +122,12 @@ pub fn boot<D: Disk>(
     };
     let mut replica = Replica::new(config, recovered, clock);
 
-    let floor = execution.final_state().globals().floor;
+    history.note_no_ids_through(options.migrated_at);
+    history.note_blocks_of_first_rules();
     history.raise_floor(floor);
+    if payment_ids.has_forgotten() {
+        history.note_forgotten_ids();
+    }
     let mut space = Space::new(disk, options.space, reader.clone());
     let room = space.review(clock.monotonic, store.newest_bytes())?;
     replica.handle(clock, Event::Floor(floor));

@@ -57,6 +57,7 @@ fn cluster(sketch: &str) -> Reports {
             outgrown_voters: Vec::new(),
             history_gaps: Vec::new(),
             history_floor: Height(1),
+            members_without_since: Vec::new(),
             room: Default::default(),
             refuses_members: false,
             waiting_for: Vec::new(),

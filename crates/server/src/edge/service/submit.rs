@@ -87,7 +87,9 @@ impl Service {
             )),
             Answer::TooOld => Err(Problem::new(
                 ProblemCode::TooOld,
-                "the history that would hold this request is past retention: it may have settled",
+                "the history that would hold this request is past retention: it may have settled. \
+                 A new payment id needs `since`: a height or read token from before its first \
+                 attempt, above which the history is retained",
             )),
             Answer::HistoryMissing => Err(retryable(
                 ProblemCode::HistoryMissing,
@@ -119,13 +121,13 @@ impl Service {
     ) -> Result<Batch, Problem> {
         let requests = kestrel_api::requests(request.requests)?;
         let timeline = self.timeline_for(request.timeline)?;
-        Ok(Batch {
+        Ok(kestrel_api::numbered_if_order(Batch {
             client: ClientId { member, number: request.client },
             key,
             timeline,
             requests,
             annex: kestrel_api::annex(request.signature, request.approval)?,
-        })
+        })?)
     }
 
     async fn settle(
