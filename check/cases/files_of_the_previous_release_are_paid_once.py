@@ -65,7 +65,7 @@ for what, part, whole, options, member, rest in [
     old(part, options, member)
     new(what, whole, options, member, pays=rest)
     before = paid()
-    old(whole, options, member, codes=(0, 4) if invoice in whole else (0,))
+    old(whole, options, member, codes=(4,) if invoice in whole else (0,))
     faults += [f"0.2.0 pays {what} again"] * (paid() != before)
 
 old(offers := transfers("O", 2))

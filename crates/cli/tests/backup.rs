@@ -72,7 +72,9 @@ async fn back_up(cluster: &Cluster, flags: &[&str]) -> Result<PathBuf> {
 }
 
 async fn restore(old: &Cluster, backup: PathBuf) -> Result<Cluster> {
-    Cluster::launch(Spec { genesis: Genesis::Backup(vec![backup], old.dir()), ..spec() }).await
+    let is_whole = Manifest::read(&RealDisk::new(&backup)?)?.first == Height(1);
+    let genesis = if is_whole { Genesis::Backup } else { Genesis::ShortBackup };
+    Cluster::launch(Spec { genesis: genesis(vec![backup], old.dir()), ..spec() }).await
 }
 
 async fn balance(client: &Client) -> Result<i64> {

@@ -332,6 +332,7 @@ impl World {
                     self.chain.payment_ids.check_answers(
                         oldest,
                         self.chain.has_forgotten_ids(),
+                        &self.chain.returns,
                         batch,
                         answers,
                         &mut self.marks,

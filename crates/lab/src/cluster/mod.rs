@@ -98,7 +98,7 @@ impl Cluster {
     /// Makes a cluster, starts it, and waits until it is [`ready`](Self::ready). One that is restored
     /// is then opened to members.
     pub async fn launch(spec: Spec) -> Result<Self> {
-        let is_restored = matches!(spec.genesis, Genesis::Backup(..));
+        let is_restored = matches!(spec.genesis, Genesis::Backup(..) | Genesis::ShortBackup(..));
         let cluster = Self::init(spec)?;
         cluster.start_all()?;
         cluster.ready().await?;

@@ -54,6 +54,8 @@ pub enum Genesis {
     Written(WriteCsv),
     /// What `kestrel backup` wrote with any increments, and the [`dir`](super::Cluster::dir) of its cluster.
     Backup(Vec<PathBuf>, PathBuf),
+    /// Likewise, but it may lack history that its cluster retained.
+    ShortBackup(Vec<PathBuf>, PathBuf),
 }
 
 /// Writes a CSV file.
@@ -102,6 +104,7 @@ pub(super) fn run_init(
         false => "--bearer-only".into(),
     };
     let init = [&["init", &policy, "--members", &members], limits, &["--genesis"]].concat();
+    let shorten = matches!(genesis, Genesis::ShortBackup(..)).then_some("--shorten-history");
     match genesis {
         Genesis::File(path) => command.args(init).arg(path),
         Genesis::Written(write) => {
@@ -110,10 +113,11 @@ pub(super) fn run_init(
             file.into_inner()?;
             command.args(init).arg(&written)
         }
-        Genesis::Backup(backups, old) => {
+        Genesis::Backup(backups, old) | Genesis::ShortBackup(backups, old) => {
             old_keys = Some(old.join("keys"));
             command
-                .args(["restore", "--shorten-history"])
+                .arg("restore")
+                .args(shorten)
                 .args(backups)
                 .arg("--profile")
                 .arg(old.join("cluster.toml"))

@@ -6,6 +6,7 @@ use kestrel_types::{
     Answer, Batch, Effect, Executed, Height, MemberId, Operation, Outcome, PaymentId, Place,
 };
 
+use super::returns::Returns;
 use crate::{
     Mark, Marks,
     violation::{Checked, ensure},
@@ -62,6 +63,7 @@ impl PaymentIds {
         &self,
         oldest: Height,
         has_ledger_forgotten: bool,
+        returns: &Returns,
         batch: &Batch,
         answers: &[Answer],
         marks: &mut Marks,
@@ -82,7 +84,10 @@ impl PaymentIds {
                     marks.hit(Mark::PaymentIdTooOld);
                     let needs_history = is_sent_with_since(sent.id)
                         || has_ledger_forgotten
-                        || sent.operation.as_return().is_some();
+                        || sent
+                            .operation
+                            .as_return()
+                            .is_some_and(|it| !returns.is_retained(it, oldest));
                     needs_history && oldest > Height(1)
                         || uses.iter().any(|(.., place)| place.height < oldest)
                 }

@@ -2,7 +2,7 @@
 
 use kestrel_types::{
     AccountId, Batch, Effect, EventKind, Executed, Height, OfferEnd, Operation, Original, Outcome,
-    PaymentId, Refusal, Transfer,
+    PaymentId, Refusal, Return, Transfer,
 };
 
 use crate::violation::{Checked, ensure};
@@ -56,6 +56,12 @@ impl Returns {
             }
         }
         Ok(())
+    }
+
+    /// Whether the payment that `sent` would return is at `oldest` or above.
+    pub(crate) fn is_retained(&self, sent: &Return, oldest: Height) -> bool {
+        let name = (sent.of.payment_id, sent.transfer.to, sent.transfer.from);
+        self.payments.iter().any(|it| it.name == name && it.height >= oldest)
     }
 
     fn add(
