@@ -296,6 +296,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |
+| [A day that was never closed was called too old](retention/skipped-day-is-too-old.md) | fixed |
+| [A statement that ended just below the floor was empty](retention/statement-ends-just-below-the-floor.md) | fixed |
 | [`status` called blocks lost that an observer held](retention/status-overlooks-an-observers-blocks.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
 

@@ -289,7 +289,7 @@ fn period(
     let ends = [request.to_height.map(Height), at(request.to_time_us)?.map(Height::previous)];
     let through = ends.into_iter().flatten().fold(newest, Height::min);
     // A period that ends past retention must fail as too old, and not start at a later balance.
-    let earliest = history.extent().oldest.min(through.next());
+    let earliest = history.extent().oldest.min(through.max(Height(1)));
     Ok((from.unwrap_or(start_of(earliest)), through))
 }
 
