@@ -20,4 +20,4 @@ Both commands call `Plan::await_safe`, which works from the two rosters alone, a
 
 ## Cost
 
-`--without` must be repeated when the order is submitted. A voter that returns between the last check and the closing block is still dropped.
+`--without` must be repeated when the order is submitted. Dropping a voter that has only just stopped takes two seconds longer. A voter that returns between the last check and the closing block is still dropped.

@@ -11,3 +11,6 @@
 | `a_cluster_grows_from_three_to_seven_and_shrinks_again_under_load` | It expects the refusal, from the command and from a gateway, and replaces replica 0. It still kills three of seven | The founders would be a minority |
 | `backups_and_archives_are_audited_and_restored_with_the_founding_profile` | The restored cluster of one grows in the same way | The same |
 | `snapshot_crosses_an_epoch` | It gives `--without 5,6` to `order submit` too | An order no longer excuses absent voters unasked |
+
+`copying_history_on_a_thin_link_stalls_a_majority` is unchanged, but has become weaker. It held in five runs of five on a build with these checks and without its own fix, and still fails on 0.2.0.
+The likely reason is that `roster change --drop` now reads from each new voter before it returns, so the crash comes later. The two seconds of silence before a drop are not the reason: with such a pause added, 0.2.0 still fails.
