@@ -16,8 +16,9 @@ const LEAD: u8 = 1;
 const DATED: &str = "an id is paid at most once under one creation time, whatever gateways do";
 const RETAINED: &str = "no honest gateway has an id paid again while the history retains it";
 const SINCE: &str = "nor ever, if the payer says since when it has been sending the id";
+const BARE: &str = "nor if the payer does not";
 const PAID: &str = "an id is paid after the table has forgotten a block";
-const PAID_AGAIN: &str = "an id whose payment is past retention is paid again";
+const PAID_BARE: &str = "an id without `since` is paid after the floor has risen";
 
 /// A rule that is left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,7 @@ enum Flaw {
     NoLeadBound,
     GapIsAbsence,
     NoSince,
+    GoneIsAbsence,
     NoTimeline,
 }
 
@@ -82,9 +84,11 @@ impl Ids {
             let is_found = log[*floor..absent_through].iter().any(|block| block.paid.is_some());
             for has_since in [false, true] {
                 let is_too_old = has_since && *floor > 0 && !self.lacks(Flaw::NoSince);
+                // Without `since`, the table must cover what is past retention.
+                let needs_table = !has_since && *floor > 0 && !self.lacks(Flaw::GoneIsAbsence);
                 if (!is_found || self.lacks(Flaw::GapIsAbsence)) && !is_too_old {
                     searches.push(Attempt {
-                        absent_through,
+                        absent_through: if needs_table { 0 } else { absent_through },
                         has_since,
                         honest_floor: Some(*floor),
                         ..lie
@@ -176,8 +180,12 @@ impl Model for Ids {
             Property::sometimes(PAID, |_, state: &State| {
                 state.log.windows(2).any(|pair| pair[0].forgotten > 0 && pair[1].paid.is_some())
             }),
-            Property::sometimes(PAID_AGAIN, |_, state: &State| {
-                !state.each_pair(|_, _, second| second.honest_floor.is_none())
+            Property::always(BARE, |_, state: &State| {
+                state.each_pair(|_, _, second| second.honest_floor.is_none())
+            }),
+            Property::sometimes(PAID_BARE, |_, state: &State| {
+                let mut paid = state.log.iter().filter_map(|block| block.paid);
+                paid.any(|it| !it.has_since && it.honest_floor > Some(0))
             }),
         ]
     }
@@ -198,6 +206,7 @@ fn each_rule_is_needed() {
         (Flaw::NoLeadBound, DATED),
         (Flaw::GapIsAbsence, RETAINED),
         (Flaw::NoSince, SINCE),
+        (Flaw::GoneIsAbsence, BARE),
         (Flaw::NoTimeline, RETAINED),
     ] {
         let is_found = stateright::HasDiscoveries::AnyOf([broken].into());

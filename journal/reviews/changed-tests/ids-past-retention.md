@@ -11,3 +11,4 @@
 | `an_id_is_paid_once_after_the_ledger_has_forgotten_it` | The old id must be too old, and so must a new one without `since`. | It demanded the second payment. |
 | `snapshot_crosses_an_epoch.py` | Its new payment after the floor has risen gives `--since`. | That is now required. |
 | The planted bug `offers/forgotten-is-unknown` | It patches the new code to the same effect. | Its line is gone. |
+| The model of one payment id | It has the new rule, and demands that no honest gateway ever has an id paid again. | It demanded a state with the second payment. |
