@@ -180,3 +180,20 @@ async fn a_paused_archiver_goes_on_after_another_has_raised_the_floor_past_it() 
     kill_process(pid, Signal::CONT)?;
     archived(&cluster, pay(&cluster, 81..=81).await?[0].height).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_is_raised_by_hand_only_over_blocks_that_are_kept_or_given_up() -> Result<()> {
+    let cluster = Cluster::launch(spec(1)).await?;
+    let early = pay(&cluster, 1..=3).await?;
+    kestrel(&cluster, "backup --out backup").await?;
+    kestrel(&cluster, &once("--to a")).await?;
+    let late = pay(&cluster, 4..=6).await?[2].height;
+    for (source, kept) in [("backup", early[1].height), ("a", early[2].height)] {
+        let raise = |to| format!("floor raise --to {to} --kept-in {source}");
+        run(&cluster, &raise(late)).await?.assert_says(1, "lacks block");
+        assert!(floor(&cluster).await? < kept);
+        kestrel(&cluster, &raise(kept)).await?;
+        assert_eq!(floor(&cluster).await?, kept);
+    }
+    Ok(())
+}
