@@ -12,3 +12,4 @@
 | `snapshot_crosses_an_epoch.py` | Its new payment after the floor has risen gives `--since`. | That is now required. |
 | The planted bug `offers/forgotten-is-unknown` | It patches the new code to the same effect. | Its line is gone. |
 | The model of one payment id | It has the new rule, and demands that no honest gateway ever has an id paid again. | It demanded a state with the second payment. |
+| Two tests of `--accept-missing` in `operating/floor.rs` | They look for the blocks that a backup lacks at its start in `missing`. | Its `first_height` is now the floor, so one failed and the other would have passed whatever the backup held. |

@@ -119,7 +119,7 @@ async fn under_load_a_payment_is_too_old_only_once_the_floor_has_passed_it() -> 
         refers_to_the_others(&cluster, id).await?;
     }
     let partial = kestrel_json(&cluster.dir(), &format!("{backup} partial --accept-missing"))?;
-    assert!(partial["whole"] == false && partial["first_height"].as_u64() > Some(1), "{partial}");
+    assert!(partial["whole"] == false && partial["missing"][0][0] == 1, "{partial}");
     cluster.start(KEEPERS[2])?;
     cluster.serving(KEEPERS[2]).await?;
     assert_eq!(ask_for_the_first_payment(&client(&cluster)?).await, [const { Ok(()) }; 4]);
@@ -169,7 +169,9 @@ async fn a_backup_that_accepts_missing_blocks_holds_those_that_a_running_replica
         let backup = "backup --profile cluster.toml --deadline-ms 5000 --accept-missing --out";
         for nth in 0..8 {
             let summary = kestrel_json(&cluster.dir(), &format!("{backup} partial-{nth}"))?;
-            let is_held = summary["first_height"].as_u64() <= Some(paid_by);
+            let holes: Vec<[u64; 2]> = serde_json::from_value(summary["missing"].clone())?;
+            let is_held = summary["first_height"].as_u64() <= Some(paid_by)
+                && !holes.iter().any(|[first, last]| (*first..=*last).contains(&paid_by));
             assert!(is_held, "it leaves out blocks that a running replica holds: {summary}");
         }
         anyhow::Ok(())
