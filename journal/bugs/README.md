@@ -271,20 +271,28 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
+| [A bad sector in a pack stopped the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
+| [A damaged record of an old alarm made the archive unreadable](retention/damaged-alarm-record.md) | fixed |
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
+| [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
+| [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
 | [`archive scrub` succeeded although a write had failed](retention/scrub-hides-a-failed-write.md) | fixed |
+| [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
+| [A snapshot that was put back stayed lost](retention/snapshot-put-back-stays-lost.md) | fixed |
+| [Blocks that another pack held were called lost](retention/spare-pack-raises-an-alarm.md) | fixed |
 | [`status` called blocks lost that an observer held](retention/status-overlooks-an-observers-blocks.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
+| [An archive without a snapshot was called healthy](retention/vanished-snapshot-goes-unnoticed.md) | fixed |
 
 ## Security
 

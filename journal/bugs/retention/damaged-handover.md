@@ -20,4 +20,4 @@ Readers pass over a lost handover, and fail only if the profile lacks it too. It
 
 ## Cost
 
-The archiver reads these few records once more in each flush interval. A record under `alarms/` or `resolved/` that is damaged in every copy still stops the archiver and the readers, which name it.
+The archiver reads these few records once more in each flush interval.

@@ -24,8 +24,8 @@ const SPAN_SNAPSHOTS: u64 = 8;
 pub(super) struct SnapshotJob {
     pub(super) checkpoint: Checkpoint,
     pub(super) anchor: Anchor,
-    /// Whether a hole cuts it off from the snapshots before, so that it needs a seal at once.
-    follows_hole: bool,
+    /// Whether the snapshots before are lost or cut off by a hole, so that it needs a seal at once.
+    follows_loss: bool,
 }
 
 /// What the archiver's ledger shows after a block.
@@ -44,7 +44,7 @@ impl SnapshotJob {
             .archive
             .write_snapshot(self.checkpoint, self.anchor, |write| session.persist(write))?;
         session.progress().note_snapshot(height, bytes);
-        if self.follows_hole {
+        if self.follows_loss {
             session.source.seal(height)?;
         }
         Ok(())
@@ -127,7 +127,7 @@ impl Executor {
                 self.unproven = Some(header.height);
                 let (mut ledger, anchor) = session.source.snapshot(summary)?;
                 let checkpoint = ledger.checkpoint();
-                self.imported = Some(SnapshotJob { checkpoint, anchor, follows_hole: false });
+                self.imported = Some(SnapshotJob { checkpoint, anchor, follows_loss: false });
                 self.ledger = Some(ledger);
                 break;
             }
@@ -234,8 +234,9 @@ impl Executor {
         }
         let finality = finality_of(&pack[pack.len() - 1..])?;
         let age_us = finality.header.time.0.saturating_sub(self.span_began.0);
-        let follows_hole = session.hole() > Some(self.span_base);
-        let is_due = follows_hole
+        let follows_loss = session.hole() > Some(self.span_base)
+            || *session.lost_snapshot.lock() >= Some(self.span_base);
+        let is_due = follows_loss
             || u128::from(age_us) >= session.options().snapshot_interval.as_micros()
             || self.span_bytes
                 >= SPAN_BYTES.max(SPAN_SNAPSHOTS * session.progress().snapshot_bytes());
@@ -245,7 +246,7 @@ impl Executor {
         Ok(Some(SnapshotJob {
             checkpoint: ledger.checkpoint(),
             anchor: Anchor::Certified(finality),
-            follows_hole,
+            follows_loss,
         }))
     }
 }

@@ -86,6 +86,10 @@ impl Floor {
                 "the archive cannot be restored until it has a sealed snapshot above lost block {lost}"
             );
         }
+        ensure!(
+            base.is_some() || report.executed_height.and(report.snapshot_height).is_none(),
+            "the archive has lost its sealed snapshots, and cannot be restored until it has another"
+        );
         reach_down_to_floor(session, &report)?;
         let retention = retention(session)?;
         if retention == Retention::default() {

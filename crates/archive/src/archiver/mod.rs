@@ -118,8 +118,9 @@ impl Archiver {
         self.progress.set_alarms(&archive.alarms()?);
         let head = source.head()?;
         enter_timeline(&mut archive, &source, &head)?;
-        let (hole, failure) = Default::default();
-        let session = Session { archiver: self, archive, source, head, hole, failure };
+        let (hole, lost_snapshot, failure) = Default::default();
+        let session =
+            Session { archiver: self, archive, source, head, hole, lost_snapshot, failure };
         let archive = session.archive.clone();
         let ended = session.run();
         if let Some(alarm) = ended.as_ref().err().and_then(|it| it.downcast_ref::<Alarm>()) {
@@ -166,6 +167,8 @@ struct Session<'a> {
     head: Finality,
     /// The highest block that it has found lost for good. Execution must start at or above that.
     hole: Mutex<Option<Height>>,
+    /// The height of the newest snapshot that it has found lost. Another is due at once.
+    lost_snapshot: Mutex<Option<Height>>,
     /// The first error of any stage, which ends the others.
     failure: Mutex<Option<anyhow::Error>>,
 }

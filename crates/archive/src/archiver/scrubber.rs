@@ -13,7 +13,7 @@ use kestrel_types::Height;
 
 use super::{Session, source::fork};
 use crate::{
-    Unsuitable,
+    Archive, Unsuitable,
     storage::{Depth, Loss, Lost, Pack, finality_of},
 };
 
@@ -93,7 +93,25 @@ fn pass(session: &Session<'_>, from: Height, depth: Depth) -> Result<()> {
     let pace = |bytes| session.pause(Duration::from_secs_f64(bytes as f64 / rate));
     let mut on_loss = |heights, pack: Option<&str>| replace(session, heights, pack);
     archive.scrub_from(from, Some(session.progress().archived()), depth, &pace, &mut on_loss)?;
+    keep_restorable(session)?;
     session.progress().set_alarms(&archive.alarms()?);
+    Ok(())
+}
+
+/// Notices that the newest snapshot, or the last sealed one, has vanished, and has another take its place.
+fn keep_restorable(session: &Session<'_>) -> Result<()> {
+    // A snapshot is reported after it is written, so the report is read first.
+    let report = session.progress().report();
+    let archive = Archive { may_skip: false, ..session.archive.clone() };
+    let Some(newest) = report.snapshot_height else { return Ok(()) };
+    if archive.snapshots()?.iter().all(|it| it.height != newest) {
+        session.raise(&Loss::Snapshot(newest).alarm())?;
+        *session.lost_snapshot.lock() = Some(newest);
+    } else if report.executed_height.is_some()
+        && archive.sealed_snapshot(report.sealed_height)?.is_none()
+    {
+        session.source.seal(newest)?;
+    }
     Ok(())
 }
 
@@ -106,7 +124,15 @@ pub(super) fn read_or_replace(
         Err(error) if error.is::<Lost>() => {
             replace(session, pack.first..=pack.last.height, Some(&pack.name)).map(|()| None)
         }
-        read => read.map(Some),
+        // This may be a bad sector or a passing fault. So it is no loss, but a fresh copy settles both.
+        Err(error) => {
+            fetch_again(session, &(pack.first..=pack.last.height)).map_err(|_| error)?;
+            match session.archive.copies.repair(&pack.name) {
+                Ok(_) => session.archive.read_pack(pack).map(Some),
+                Err(_) => session.archive.copies.set_aside(&pack.name).map(|()| None),
+            }
+        }
+        Ok(blocks) => Ok(Some(blocks)),
     }
 }
 
@@ -116,6 +142,13 @@ pub(super) fn replace(
     heights: RangeInclusive<Height>,
     pack: Option<&str>,
 ) -> Result<()> {
+    for lost in session.archive.held_by_no_other(&heights, pack)? {
+        fetch_or_raise(session, lost)?;
+    }
+    pack.map_or(Ok(()), |it| retire(session, it))
+}
+
+fn fetch_or_raise(session: &Session<'_>, heights: RangeInclusive<Height>) -> Result<()> {
     match fetch_again(session, &heights) {
         Err(error) if error.is::<Unsuitable>() => {
             let (first, mut last) = heights.into_inner();
@@ -125,11 +158,10 @@ pub(super) fn replace(
                 last = floor.previous();
             }
             session.note_hole(last);
-            session.raise(&Loss::Blocks(first..=last).alarm())?;
+            session.raise(&Loss::Blocks(first..=last).alarm())
         }
-        fetched => fetched?,
+        fetched => fetched,
     }
-    pack.map_or(Ok(()), |it| retire(session, it))
 }
 
 /// Stores these blocks, which lie below the archive's end, if the replicas still keep them.

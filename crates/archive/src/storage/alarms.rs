@@ -59,13 +59,36 @@ impl Alarm {
 impl Archive {
     /// The alarms that the operator has not resolved.
     pub fn alarms(&self) -> Result<Vec<Alarm>> {
-        self.unresolved()?.iter().map(|name| self.copies.get(name)).collect()
+        self.unresolved()?.iter().map(|name| self.read_alarm(name)).collect()
+    }
+
+    /// An alarm whose record is damaged still stands, although its finding is unknown.
+    fn read_alarm(&self, name: &str) -> Result<Alarm> {
+        Ok(self.read_record(name)?.unwrap_or_else(|| {
+            let [height] = super::copies::numbers(name).unwrap_or_default();
+            let summary = format!(
+                "every copy of the archive has lost the record of an alarm at height {height}"
+            );
+            Alarm::new(AlarmKind::Loss, Height(height), summary)
+        }))
+    }
+
+    /// Sets a damaged record aside. If its alarm stands, a sound record takes its place first.
+    pub(super) fn replace_damaged_alarm(&self, name: &str) -> Result<()> {
+        if self.unresolved()?.iter().any(|it| it == name) {
+            self.write_alarm(&self.read_alarm(name)?)?;
+        }
+        self.copies.set_aside(name)
+    }
+
+    fn write_alarm(&self, alarm: &Alarm) -> Result<()> {
+        self.copies.put(&format!("{ALARMS}/{:013}", alarm.height), alarm).map(drop)
     }
 
     /// The findings that the operator has decided to live with.
     pub(crate) fn accepted(&self) -> Result<Vec<Alarm>> {
         let accepted = self.resolutions()?.into_iter().filter(|it| it.is_accepted);
-        accepted.map(|it| self.copies.get(&it.alarm)).collect()
+        accepted.filter_map(|it| self.read_record(&it.alarm).transpose()).collect()
     }
 
     /// Records an alarm, unless the same finding already stands or has been accepted.
@@ -76,7 +99,7 @@ impl Archive {
             |it: &Alarm| is_here(it) && (it.kind != AlarmKind::Loss || it.summary == alarm.summary);
         if !self.alarms()?.iter().any(is_here) && !self.accepted()?.iter().any(is_same) {
             tracing::error!("ALARM: {alarm}. The floor is frozen");
-            self.copies.put(&format!("{ALARMS}/{:013}", alarm.height), alarm)?;
+            self.write_alarm(alarm)?;
         }
         Ok(())
     }
@@ -87,9 +110,12 @@ impl Archive {
         let mut names = self.unresolved()?;
         names.retain(|name| super::copies::numbers(name) == Some([height.0]));
         ensure!(!names.is_empty(), "no alarm stands at height {height}");
+        if !is_accepted {
+            self.take_back_snapshot(height)?;
+        }
         for alarm in names {
             ensure!(
-                !is_accepted || self.copies.get::<Alarm>(&alarm)?.kind != AlarmKind::Fork,
+                !is_accepted || self.read_alarm(&alarm)?.kind != AlarmKind::Fork,
                 "an archive cannot go on across a fork: restore from it, or start a new one"
             );
             let resolution = Resolution { alarm, is_accepted };
@@ -99,7 +125,7 @@ impl Archive {
     }
 
     fn resolutions(&self) -> Result<Vec<Resolution>> {
-        self.list(RESOLVED)?.objects.keys().map(|name| self.copies.get(name)).collect()
+        Ok(self.read_records(RESOLVED)?.into_values().flatten().collect())
     }
 
     fn unresolved(&self) -> Result<Vec<String>> {

@@ -58,7 +58,7 @@ pub struct Archive {
     pub(crate) cluster: ClusterId,
     pub(crate) timeline: Timeline,
     /// Whether the reader has named that timeline. Otherwise it is the newest that is recorded.
-    is_timeline_named: bool,
+    pub(crate) is_timeline_named: bool,
     /// Whether listings go on without a location that fails. A reader must not, since the archive could
     /// then seem shorter than it is.
     pub(crate) may_skip: bool,

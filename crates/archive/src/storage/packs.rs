@@ -156,6 +156,24 @@ impl Archive {
         }
     }
 
+    /// The runs of these heights that no pack holds, apart from the `lost` one.
+    pub(crate) fn held_by_no_other(
+        &self,
+        heights: &RangeInclusive<Height>,
+        lost: Option<&str>,
+    ) -> Result<Vec<RangeInclusive<Height>>> {
+        let (mut next, last, mut runs) = (*heights.start(), *heights.end(), Vec::new());
+        for number in (next.0 / DIRECTORY_BLOCKS).saturating_sub(1)..=last.0 / DIRECTORY_BLOCKS {
+            let packs = self.packs_in(&directory(number))?;
+            for pack in packs.iter().filter(|it| it.first <= last && Some(&*it.name) != lost) {
+                runs.extend((pack.first > next).then(|| next..=pack.first.previous()));
+                next = next.max(pack.last.height.next());
+            }
+        }
+        runs.extend((next <= last).then_some(next..=last));
+        Ok(runs)
+    }
+
     /// The directories of packs from that of this height on, in order.
     pub(super) fn directories_from(&self, height: Height) -> Result<Vec<String>> {
         let (own, mut directories) = (directory(height.0 / DIRECTORY_BLOCKS), Vec::new());

@@ -15,16 +15,36 @@ const HANDOVERS: &str = "handovers";
 const TIMELINES: &str = "timelines";
 
 impl Archive {
-    /// The records of a directory, by their names. One that is damaged in every copy is `None`.
-    fn read_records<T: DeserializeOwned>(
+    /// A record, or `None` if no copy of it is sound.
+    pub(super) fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        match self.copies.get(name) {
+            Err(error) if error.is::<Lost>() => Ok(None),
+            record => record.map(Some),
+        }
+    }
+
+    /// The records of a directory, by their names.
+    pub(super) fn read_records<T: DeserializeOwned>(
         &self,
         directory: &str,
     ) -> Result<BTreeMap<String, Option<T>>> {
-        let read = |name: String| match self.copies.get(&name) {
-            Err(error) if error.is::<Lost>() => Ok((name, None)),
-            record => Ok((name, Some(record?))),
-        };
-        self.list(directory)?.objects.into_keys().map(read).collect()
+        let names = self.list(directory)?.objects.into_keys();
+        names.map(|name| self.read_record(&name).map(|record| (name, record))).collect()
+    }
+
+    /// Does without a record that is damaged in every copy. A timeline or a handover stays unrepaired until
+    /// it is [written again](Self::rewrite_lost_records).
+    pub(super) fn replace_damaged_record(&self, name: &str) -> Result<()> {
+        let stem = name.rsplit_once('.').map_or(name, |(stem, _)| stem);
+        let height = numbers(name).map(|[it]| it).or(numbers(name).map(|[it, _]| it)).map(Height);
+        match (stem.split('/').next(), height) {
+            (Some(CLUSTER), _) => self.copies.put(stem, &self.cluster).map(drop),
+            (Some(start::START), Some(height)) => self.copies.put(stem, &height).map(drop),
+            (Some(alarms::ALARMS), _) => self.replace_damaged_alarm(name),
+            // Its alarm stands again.
+            (Some(alarms::RESOLVED), _) => self.copies.set_aside(name),
+            _ => Ok(()),
+        }
     }
 
     /// Every timeline that the archive has followed and has a record of, in that order.

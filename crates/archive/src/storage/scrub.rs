@@ -65,8 +65,18 @@ impl Archive {
         let archive = self.clone().in_timeline_of_blocks(keys)?;
         archive.rewrite_lost_records(keys)?;
         let mut problems = Vec::new();
-        let mut on_loss = |heights, _: Option<&str>| {
-            problems.push(Loss::Blocks(heights).alarm().summary);
+        let mut on_loss = |heights: RangeInclusive<Height>, pack: Option<&str>| {
+            let lost = archive.held_by_no_other(&heights, pack)?;
+            // Once the pack is gone, the listings show any hole, also to an archiver that can fill it. But
+            // without its last packs the archive would merely look shorter.
+            if let Some(pack) = pack
+                && (lost.is_empty()
+                    || archive.end_of_loss(*heights.end())?.is_some()
+                    || archive.snapshots()?.iter().any(|it| it.height >= *heights.end()))
+            {
+                return archive.copies.set_aside(pack);
+            }
+            problems.extend(lost.into_iter().map(|it| Loss::Blocks(it).alarm().summary));
             Ok(())
         };
         let ended = archive.scrub_from(Height(0), None, Depth::Contents, &|_| Ok(()), &mut on_loss);
@@ -81,11 +91,11 @@ impl Archive {
         Ok(Scrubbed { repaired: self.copies.repaired(), problems })
     }
 
-    /// Repairs the few small objects that every location has had from the start. A lost one counts as unrepaired.
+    /// Repairs the few small objects that every location has had from the start.
     pub(crate) fn repair_records(&self) -> Result<()> {
         self.records()?.iter().try_for_each(|name| match self.copies.repair(name) {
-            Err(error) if !error.is::<Lost>() => Err(error),
-            _ => Ok(()),
+            Err(error) if error.is::<Lost>() => self.replace_damaged_record(name),
+            repaired => repaired.map(drop),
         })
     }
 

@@ -91,6 +91,21 @@ impl Archive {
         self.copies.set_aside(&snapshot.name)
     }
 
+    /// Lists a snapshot that was given up again, if its head is sound. Its parts may have been put back.
+    pub(super) fn take_back_snapshot(&self, height: Height) -> Result<()> {
+        for head in self.read_records::<Head>(&format!("damaged/{SNAPSHOTS}"))?.values().flatten() {
+            if head.summary.anchor.header().height == height {
+                self.write_head(head)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_head(&self, head: &Head) -> Result<String> {
+        let Header { height, term, time, .. } = head.summary.anchor.header();
+        self.copies.put(&format!("{SNAPSHOTS}/{height:013}-{term}-{time}"), head)
+    }
+
     pub(crate) fn head(&self, snapshot: &Snapshot) -> Result<Head> {
         self.copies.get(&snapshot.name)
     }
@@ -129,7 +144,7 @@ impl Archive {
         anchor: Anchor,
         persist: impl Fn(&dyn Fn() -> Result<String>) -> Result<String>,
     ) -> Result<u64> {
-        let Header { height, term, time, .. } = *checkpoint.header();
+        let height = checkpoint.header().height;
         let (count, mut parts) = (checkpoint.manifest().chunks(), Vec::new());
         let (mut chunks, mut part_bytes, mut bytes) = (Vec::new(), 0, 0);
         for index in 0..count {
@@ -147,8 +162,7 @@ impl Archive {
         let manifest = codec::encode(checkpoint.manifest()).into();
         let summary = Summary { anchor, manifest, chunks: count as u32 };
         let floor = checkpoint.manifest().globals().floor;
-        let stem = format!("{SNAPSHOTS}/{height:013}-{term}-{time}");
         let head = Head { summary, floor, bytes, parts };
-        persist(&|| self.copies.put(&stem, &head)).map(|_| bytes)
+        persist(&|| self.write_head(&head)).map(|_| bytes)
     }
 }
