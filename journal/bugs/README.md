@@ -41,6 +41,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V8: Increments could not fill a hole if one of them ended inside it](backup/V8-increment-that-ends-in-a-hole.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
+| [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
+| [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
 
 ## Clients
 
@@ -119,6 +121,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A command spoke of a settled payment as if nothing had been sent](command-line/command-invites-a-second-payment.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
+| [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
+| [A released voter's certificate could not be renewed](command-line/released-voter-has-no-certificate.md) | fixed |
+| [A released voter could not be promoted again](command-line/released-voter-is-not-promoted.md) | fixed |
+| [A removed observer's key was admitted again](command-line/removed-key-is-admitted-again.md) | fixed |
+| [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 | [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
@@ -228,6 +235,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
 | [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
+| [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
@@ -272,6 +280,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
 | [A bad sector in a pack stopped the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
+| [K13: An id without `since` was paid again past retention](retention/bare-id-paid-again.md) | fixed |
 | [A damaged record of an old alarm made the archive unreadable](retention/damaged-alarm-record.md) | fixed |
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
@@ -280,16 +289,22 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
+| [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
+| [A search called a retained payment too old](retention/retained-payment-too-old.md) | fixed |
+| [K38: A return of a payment past retention was refused as unknown](retention/return-past-retention.md) | fixed |
 | [`archive scrub` succeeded although a write had failed](retention/scrub-hides-a-failed-write.md) | fixed |
 | [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
+| [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |
+| [A day that was never closed was called too old](retention/skipped-day-is-too-old.md) | fixed |
 | [A snapshot that was put back stayed lost](retention/snapshot-put-back-stays-lost.md) | fixed |
 | [Blocks that another pack held were called lost](retention/spare-pack-raises-an-alarm.md) | fixed |
+| [A statement that ended just below the floor was empty](retention/statement-ends-just-below-the-floor.md) | fixed |
 | [`status` called blocks lost that an observer held](retention/status-overlooks-an-observers-blocks.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
 | [An archive without a snapshot was called healthy](retention/vanished-snapshot-goes-unnoticed.md) | fixed |
@@ -353,8 +368,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
+| [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
+| [A released voter failed an empty feed as out of touch](server/released-voter-fails-a-feed.md) | fixed |
 
 ## Storage
 
@@ -423,5 +440,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
 | [One flipped bit made the migration delete a segment](upgrades/migration-passes-over-a-damaged-segment.md) | fixed |
 | [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
+| [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |
 | [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |

@@ -9,7 +9,11 @@ use kestrel_types::{Height, MemberId, Outcome, Refusal};
 use serde_json::json;
 
 use super::session::{Connection, Session};
-use crate::{backup::holding::require_held, output::digits};
+use crate::{
+    backup::holding::require_held,
+    output::{digits, note},
+    status::warn_of_bare_ids,
+};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -49,6 +53,11 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     match args.command {
         Command::Raise { to, kept_in, yes } if to > floor => {
             ensure!(to <= newest, "there is no block {to} yet: the newest is {newest}");
+            let members =
+                session.wait("the status", session.client.members_without_since()).await?;
+            if let Some(warning) = warn_of_bare_ids(&members) {
+                note(format_args!("{warning}"));
+            }
             let last = to.previous();
             ensure!(
                 yes || !kept_in.is_empty(),
