@@ -33,10 +33,12 @@ def fee(customer: int, reference: str = "FEE", offset: int = 0) -> str:
     )
 
 
-first, corrected, redated, second = fee(7), fee(7, "DUES"), fee(7, offset=-2), fee(8)
+first, corrected, redated, second = fee(7), fee(7, "DUES"), fee(7, offset=-2), fee(8, "RENT")
 send("a message", first, "", 0, 120)
 send("that message for another day", redated, "", 4, 0)
 send("its correction under a new name", corrected, "--message-id a", 4, 0)
+send("another customer's equal message under a new name", fee(9), "--message-id c", 4, 0)
+send("that message with a new MsgId", fee(9).replace("<MsgId>1", "<MsgId>2"), "", 0, 120)
 for options, code, pays in [
     ("", 4, 0),
     ("--message-id a", 0, 120),
@@ -46,4 +48,6 @@ for options, code, pays in [
 ]:
     send(f"another customer's message with `{options}`", second, options, code, pays)
 send("the first message again", first, "", 0, 0)
+rows = [credit("1.20", iban(201), None, reference) for reference in ("FEE", "RENT")]
+send("the first message with a row of the second", pain_001("1", iban(7), "ALPHDEFF", rows), "", 4, 0)
 verdict(*faults)

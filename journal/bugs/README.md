@@ -16,8 +16,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
 | [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
+| [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
+| [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
+| [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
+| [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -158,26 +162,38 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
+| [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [A point between thousands paid a thousandth](files/dinars.md) | fixed |
+| [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
+| [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
+| [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
+| [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
 | [Ctrl-C said nothing of what was sent](files/interrupted.md) | fixed |
+| [A late file with added rows was paid again](files/late-file-with-more-rows.md) | fixed |
 | [A paid offer was reported as RJCT](files/late-rejection.md) | fixed |
 | [A like row was paid beside a conflict](files/like-row-beside-a-conflict.md) | fixed |
 | [A listed account beside its BIC became the settlement account](files/listed-account.md) | fixed |
+| [A local time hid another customer's old payment](files/local-time.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
+| [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
+| [A renamed message was paid again](files/renamed-messages.md) | fixed |
+| [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
 | [A return went to a bank that it did not name](files/return-to-another-bank.md) | fixed |
+| [A repeated return within one bank was refused](files/return-within-a-bank.md) | fixed |
 | [The next day's TxId was called settled and not paid](files/reused-transaction-id.md) | fixed |
 | [Ids that a spreadsheet rewrote were paid again](files/rewritten-ids.md) | fixed |
 | [K16: A file was paid again while the floor rose](files/rising-floor.md) | fixed |
@@ -185,6 +201,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
 | [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
+| [Sound tables were refused](files/sound-tables-refused.md) | fixed |
+| [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
 | [A statement in an unlisted currency was a hundred times too large](files/statement-currency.md) | fixed |
 | [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |

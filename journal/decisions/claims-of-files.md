@@ -26,6 +26,8 @@ A claim has three digests: the rows as written, their ids and amounts, and the f
 
 The claim of a `TxId` has the amount in its name. Otherwise a wrong row, which the ledger refuses anyway, would bar the right one that 0.2.0 had paid.
 
+A message's new name at first went into its rows' ids. That [paid messages twice](../bugs/files/renamed-messages.md), so it now names only the claim.
+
 `--late` could have named a height, so that it expires. That would break every present use of it, and the lasting claim gives the same safety.
 
 ## Files that 0.2.0 began

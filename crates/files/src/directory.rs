@@ -41,6 +41,10 @@ pub(crate) struct Party<'a> {
 /// A party, and its account in the ledger.
 pub(crate) struct Resolved {
     pub(crate) account: AccountId,
+    /// The account that goes into a payment id. Beside a BIC, a listed number counts there as the settlement account.
+    pub(crate) account_in_id: AccountId,
+    /// Whether a settlement account stands for the party, so that the ledger cannot tell it from other customers.
+    pub(crate) is_pooled: bool,
     /// The file's own name for the account.
     pub(crate) name: String,
     /// That name and the BIC beside it. Two banks may each have a customer of one number.
@@ -124,15 +128,27 @@ impl Directory {
     /// Finds a party's account.
     pub(crate) fn resolve(&self, party: &Party<'_>) -> Result<Resolved, String> {
         let (account, name) = (self.account(party)?, party.name());
+        let bic = party.bic.map(checked_bic).transpose()?;
+        let has_listed_iban = party.iban.is_some() && self.accounts.contains_key(&name);
+        let pool =
+            bic.as_ref().filter(|_| !has_listed_iban).and_then(|it| by_bic(&self.settlement, it));
         let others = party.iban.or(party.bic).map(|_| {
             let settlement = self.owners.get(&account).and_then(|it| self.settlement_of.get(it));
             let mut others = settlement.cloned().unwrap_or_default();
             others.extend(party.number.and_then(whole_number).map(AccountId));
-            others.into_iter().filter(|other| *other != account).collect()
+            others.into_iter().collect()
         });
-        let bic = party.bic.filter(|_| party.iban.is_none()).map(checked_bic).transpose()?;
-        let written = format!("{name}@{}", bic.unwrap_or_default());
-        Ok(Resolved { account, name, written, member: party.member, others })
+        let written =
+            format!("{name}@{}", bic.filter(|_| party.iban.is_none()).unwrap_or_default());
+        Ok(Resolved {
+            account,
+            account_in_id: pool.unwrap_or(account),
+            is_pooled: pool == Some(account),
+            name,
+            written,
+            member: party.member,
+            others,
+        })
     }
 
     /// A party's account in the ledger. Beside a BIC, a number is that bank's own name for its customer's

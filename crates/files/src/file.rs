@@ -18,12 +18,14 @@ pub struct PaymentFile {
     pub format: String,
     /// Its sender's name for it. A CSV file may have none.
     pub message_id: Option<String>,
-    /// The name that a message is sent under, if its own is another file's.
+    /// The name that a message is claimed under, if its own is another file's. It changes no payment id.
     pub new_name: Option<String>,
     /// The latest date that it asks to be paid on. It is not sent before then.
     pub due: Option<Due>,
     /// When it was made, if that is known. It is not sent if any history since then may be past retention.
     pub created: Option<Timestamp>,
+    /// The latest moment that a message's date can mean. That is later than `created` if the date has no offset.
+    pub created_by: Option<Timestamp>,
     /// Whether its sender vouches that the history that is past retention has none of it, whatever its date.
     pub is_late: bool,
     /// In the order of the file.
@@ -57,6 +59,10 @@ pub(crate) struct Origin {
     pub(crate) sender: Option<MemberId>,
     /// Whether the directory chose either account.
     pub(crate) uses_directory: bool,
+    /// Whether a settlement account stands for its payer.
+    pub(crate) is_payer_pooled: bool,
+    /// Likewise for its payee.
+    pub(crate) is_payee_pooled: bool,
     /// Whether its reference is the creditor's structured one, which is no part of an id.
     pub(crate) is_reference_structured: bool,
 }
@@ -121,8 +127,8 @@ pub enum Action {
 /// What the sender says of a file.
 #[derive(Clone, Debug, Default)]
 pub struct Terms {
-    /// The name of a CSV file, from which its rows that have no id get theirs. For a message, it replaces a
-    /// `MsgId` that another file has used.
+    /// The name of a CSV file, from which its rows that have no id get theirs. For a message, it tells
+    /// that from another with the same `MsgId`.
     pub message_id: Option<String>,
     /// When a CSV file was made. None of its rows was sent before then.
     pub created: Option<Timestamp>,

@@ -5,11 +5,10 @@ use std::collections::{HashMap, HashSet};
 
 use kestrel_types::{AccountId, PaymentId};
 
-use crate::{Action, Item, PaymentFile, text::other_readings};
+use crate::{Action, Item, PaymentFile, directory::Resolved, spreadsheet, text::other_readings};
 
-/// So many rows of a file are sought with every number of zeros before their ids. A spreadsheet strips a whole column.
-const PADDED_ROWS_MAX: usize = 32;
-const PADDED_DIGITS_MAX: usize = 20;
+/// So many rows stand for their file where a change would show in most rows, as when a spreadsheet rewrites a column.
+const SAMPLED_ROWS_MAX: usize = 32;
 /// The first rows of so many paying accounts are sought under each of the member's other accounts.
 const MOVED_PAYERS_MAX: usize = 8;
 
@@ -25,6 +24,8 @@ pub(crate) enum IdSource {
     Column(String),
     /// The message id, and a payment's paying account, payee and reference.
     Payment {
+        /// The paying account, as the id has it.
+        payer: AccountId,
         /// The file's own name for the payee.
         payee: String,
         /// If the directory chose the paying account: those that an earlier directory is likely to have chosen.
@@ -43,10 +44,7 @@ impl IdSource {
     /// Whether the id survives any edit of the file. A spreadsheet rewrites what it takes for a number or a date.
     pub(crate) fn is_stable(&self) -> bool {
         match self {
-            Self::Column(text) => {
-                text.contains(char::is_alphabetic)
-                    || text.parse::<u32>().is_ok_and(|number| number.to_string() == *text)
-            }
+            Self::Column(text) => spreadsheet::survives(text),
             other => !other.is_made(),
         }
     }
@@ -63,8 +61,20 @@ pub(crate) struct IdMaker {
 }
 
 impl IdMaker {
+    pub(crate) fn of_row(
+        &mut self,
+        message_id: &str,
+        from: &Resolved,
+        to: &Resolved,
+        reference: &str,
+    ) -> (PaymentId, IdSource) {
+        let (payer, payee) = (from.account_in_id, to.name.clone());
+        let id = self.of_payment(message_id, payer, &payee, reference);
+        (id, IdSource::Payment { payer, payee, other_payers: from.others.clone() })
+    }
+
     /// `to` is the file's own name for the payee.
-    pub(crate) fn of_payment(
+    fn of_payment(
         &mut self,
         message_id: &str,
         from: AccountId,
@@ -88,21 +98,32 @@ impl IdMaker {
     }
 }
 
-/// The ids that the file's rows would have had with another directory, in another encoding, before a spreadsheet
-/// saved them or before the message was renamed. Each comes with its row's position. `accounts` are the sender's.
-pub(crate) fn former_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usize, PaymentId)> {
-    let mut former = former_made_ids(file, accounts);
-    let step = file.items.len().div_ceil(PADDED_ROWS_MAX);
+/// Whether the row at this position is one of those that stand for the file.
+pub(crate) fn is_sampled(file: &PaymentFile, at: usize) -> bool {
+    at.is_multiple_of(file.items.len().div_ceil(SAMPLED_ROWS_MAX))
+}
+
+/// Gives what a column's cell may have been before the file was saved. The sample has a cell of each width.
+fn former_texts(file: &PaymentFile) -> impl FnMut(usize, &str) -> Vec<String> {
     let mut widths = HashSet::new();
+    move |at, text| {
+        let mut texts = Vec::new();
+        if !widths.contains(&text.len()) || is_sampled(file, at) {
+            texts = spreadsheet::former_spellings(text);
+            widths.extend(texts.first().map(|_| text.len()));
+        }
+        texts.extend(other_readings(text));
+        texts
+    }
+}
+
+/// The ids that the file's rows would have had with another directory, in another encoding or before a spreadsheet
+/// saved them. Each comes with its row's position. `accounts` are the sender's.
+pub(crate) fn former_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usize, PaymentId)> {
+    let (mut former, mut texts_of) = (former_made_ids(file, accounts), former_texts(file));
     for (at, item) in file.items.iter().enumerate() {
         let IdSource::Column(text) = &item.origin.source else { continue };
-        let mut texts = other_readings(text);
-        if let Ok(number) = text.parse::<u64>()
-            && (widths.insert(text.len()) || at % step == 0)
-        {
-            let shortest = number.to_string().len();
-            texts.extend((shortest..=PADDED_DIGITS_MAX).map(|width| format!("{number:0width$}")));
-        }
+        let texts = texts_of(at, text);
         former.extend(texts.iter().map(|text| (at, PaymentId::from_name(text))));
     }
     let present = HashSet::<_>::from_iter(file.items.iter().map(|item| item.id));
@@ -113,19 +134,20 @@ pub(crate) fn former_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usi
 fn former_made_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usize, PaymentId)> {
     let message_id = file.message_id.as_deref().unwrap_or_default();
     let rows = file.items.iter().enumerate().filter_map(|(at, Item { action, origin, .. })| {
-        let (Action::Pay { transfer, .. }, IdSource::Payment { payee, other_payers }) =
+        let (Action::Pay { transfer, .. }, IdSource::Payment { payer, payee, other_payers }) =
             (action, &origin.source)
         else {
             return None;
         };
         let reference = transfer.reference.as_deref().filter(|_| !origin.is_reference_structured);
-        Some((at, transfer.from, other_payers, payee, reference.unwrap_or_default()))
+        Some((at, *payer, other_payers, payee, reference.unwrap_or_default()))
     });
     // A row that once had another's payer or reference lengthened that one's series, so those are counted first.
     let (mut ids, mut former, mut payers) = (IdMaker::default(), Vec::new(), HashSet::new());
     for (at, from, _, payee, reference) in rows.clone() {
         former.push((at, ids.of_payment(message_id, from, payee, reference)));
     }
+    let mut texts_of = former_texts(file);
     for (at, from, other_payers, payee, reference) in rows {
         let mut others = other_payers.clone().unwrap_or_default();
         if other_payers.is_some() && payers.len() < MOVED_PAYERS_MAX && payers.insert(from) {
@@ -136,7 +158,7 @@ fn former_made_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usize, Pa
         for other in others.into_iter().filter(|other| *other != from) {
             former.push((at, ids.of_payment(message_id, other, payee, reference)));
         }
-        for reading in other_readings(reference) {
+        for reading in texts_of(at, reference) {
             former.push((at, ids.of_payment(message_id, from, payee, &reading)));
         }
     }

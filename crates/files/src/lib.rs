@@ -9,6 +9,7 @@ mod file;
 mod ids;
 mod read;
 mod send;
+mod spreadsheet;
 mod text;
 pub mod write;
 

@@ -54,3 +54,17 @@ fn rows_keep_the_ids_of_0_2_0() {
     }
     assert!(ids == include_str!("ids.txt"), "the ids are now:\n{ids}");
 }
+
+#[test]
+fn a_listed_payer_beside_its_bic_keeps_the_id_of_the_settlement_account() {
+    let rows = "member,account,iban,bic\n1,100,,ALPHDEFF\n1,101,DE89370400440532013000,\n2,201,,BETANL2A\n3,301,,GAMMFRPP";
+    let text =
+        PAIN.replace("<ClrSysMmbId><MmbId>1</MmbId></ClrSysMmbId>", "<BICFI>ALPHDEFF</BICFI>");
+    let directory = Directory::read(rows.as_bytes()).unwrap();
+    let read = |text: &str| {
+        PaymentFile::read(text.as_bytes(), &directory, &Terms::default()).unwrap().items.remove(0)
+    };
+    let (listed, unlisted) = (read(&text), read(&text.replace(">101<", ">7<")));
+    assert_eq!(listed.id, unlisted.id);
+    assert_ne!(listed.action, unlisted.action);
+}

@@ -10,7 +10,7 @@ use std::io::{self, Cursor, Read};
 use csv::{ByteRecord, ReaderBuilder};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use crate::title::{Title, is_value};
+use crate::title::{Title, is_code, is_value};
 
 const DELIMITERS: &[u8] = b",;\t|";
 /// The header must lie within this much of the start.
@@ -141,7 +141,7 @@ pub fn read<E: From<SheetError>>(
 /// is required. Some programs merely end each row with a delimiter. A number that has its decimals is in its place.
 fn may_be_shifted(record: &ByteRecord, width: usize, last_required: usize) -> bool {
     let mut beyond = record.iter().skip(last_required + 1).take(record.len().saturating_sub(width));
-    beyond.any(is_value)
+    beyond.any(|cell| is_value(cell) && !is_code(trim(cell)))
         && !matches!(
             trim(&record[last_required]),
             [.., b'0'..=b'9', b'.', b'0'..=b'9'] | [.., b'0'..=b'9', b'.', _, b'0'..=b'9']
@@ -163,13 +163,17 @@ impl Row<'_> {
 
     /// Fails if the table's title says that its amounts are in minor units.
     pub fn assume_whole_units(&self) -> Result<(), SheetError> {
-        check_units(self.title, &["cent", "cents", "pence", "fils", "minor"])
+        check_units(
+            self.title,
+            &["cent", "cents", "eurocent", "eurocents", "pence", "fils", "minor"],
+        )
     }
 
-    /// The cell to the right of a column's, if only a comma parts them, so that the two could be one number.
-    pub fn after_comma(&self, column: &str) -> Option<&str> {
-        let at = self.names.iter().position(|name| *name == Some(column))?;
-        str::from_utf8(self.record.get(at + 1).filter(|_| self.delimiter == b',')?).ok()
+    /// The cells to the right of a column's, each with its column, if only commas part them, as within one number.
+    pub fn after_commas(&self, column: &str) -> impl Iterator<Item = (&'static str, &str)> {
+        let cells = self.names.iter().zip(self.record).filter(|_| self.delimiter == b',');
+        let right = cells.skip_while(move |(name, _)| **name != Some(column)).skip(1);
+        right.map_while(|(name, cell)| name.zip(str::from_utf8(cell).ok()))
     }
 
     /// The text in a column, unless the column is absent, or its cell is blank or not UTF-8.

@@ -19,7 +19,7 @@ impl Title {
     pub(crate) fn other_currency(&self, code: &str) -> Option<(u64, &str)> {
         let own = Currency::from_code(code)?;
         let (name, symbol) = (own.name().to_lowercase(), own.symbol().to_string());
-        let by_word = self.find_word(|word, is_unit| {
+        let by_word = self.find_word(|_, word, is_unit| {
             let (upper, lower) = (word.to_uppercase(), word.to_lowercase());
             let singular = lower.trim_end_matches('s');
             let is_code = match WORDS.contains(&&*upper) {
@@ -40,19 +40,27 @@ impl Title {
 
     /// The first of `units` that is named as a unit, and its line.
     pub(crate) fn unit_among(&self, units: &[&str]) -> Option<(u64, &str)> {
-        self.find_word(|word, is_unit| is_unit && units.contains(&&*word.to_lowercase()))
+        let is_currency = |word: &str| {
+            let code = word.to_uppercase();
+            CURRENCY_NAMES.contains(&word.trim_end_matches('s'))
+                || Currency::from_code(&code).is_some() && !WORDS.contains(&&*code)
+        };
+        self.find_word(|previous, word, is_unit| {
+            (is_unit || is_currency(previous)) && units.contains(&&*word.to_lowercase())
+        })
     }
 
-    /// `is_sought` is also told whether the word stands where a unit would, as after "in" or within brackets.
-    fn find_word(&self, is_sought: impl Fn(&str, bool) -> bool) -> Option<(u64, &str)> {
+    /// `is_sought` is told the previous word in lower case, the word, and whether
+    /// that stands where a unit would, as after "in" or within brackets.
+    fn find_word(&self, is_sought: impl Fn(&str, &str, bool) -> bool) -> Option<(u64, &str)> {
         self.0.iter().find_map(|(line, text)| {
             let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
             let mut previous = String::new();
             let found = words.find(|word| {
-                let is_unit = ["in", "currency", "ccy", "us"].contains(&&*previous)
+                let is_unit = ["in", "currency", "ccy", "us", "unit", "units"]
+                    .contains(&&*previous)
                     || text.contains(&format!("({word})"));
-                previous = word.to_lowercase();
-                is_sought(word, is_unit)
+                is_sought(&std::mem::replace(&mut previous, word.to_lowercase()), word, is_unit)
             });
             Some((*line, found?))
         })
@@ -65,5 +73,20 @@ pub(crate) fn is_value(cell: &[u8]) -> bool {
     let letters = compact.iter().take_while(|it| it.is_ascii_alphabetic()).count();
     let (prefix, rest) = compact.split_at(letters);
     let is_currency = || Currency::from_code(&String::from_utf8_lossy(prefix)).is_some();
-    !rest.is_empty() && (letters <= 2 || is_currency())
+    !rest.is_empty() && (letters <= 2 || is_currency()) && !is_date(cell)
+}
+
+fn is_date(cell: &[u8]) -> bool {
+    let widths = Vec::from_iter(cell.trim_ascii().split(|it| b"./-".contains(it)).map(<[u8]>::len));
+    matches!(widths[..], [1..=2, 1..=2, 4] | [4, 2, 2]) && !cell.iter().any(u8::is_ascii_alphabetic)
+}
+
+/// Whether a cell is a code such as `PO123` or a creditor's reference, and so neither an amount nor an IBAN.
+pub(crate) fn is_code(cell: &[u8]) -> bool {
+    const IBAN_CHARS_MIN: usize = 15;
+    let letters = cell.iter().take_while(|it| it.is_ascii_uppercase()).count();
+    let is_joined = cell.get(letters).is_some_and(|it| it.is_ascii_digit() || b"-/#".contains(it));
+    (1..=2).contains(&letters)
+        && is_joined
+        && (cell.len() < IBAN_CHARS_MIN || cell.starts_with(b"RF"))
 }

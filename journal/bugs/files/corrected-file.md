@@ -22,3 +22,4 @@ The second case first held by accident, because the ledger's table still had the
 ## Test
 
 [`corrected_file_is_paid_again`](../../../check/cases/corrected_file_is_paid_again.py) and [`late_file_is_paid_again_past_retention`](../../../check/cases/late_file_is_paid_again_past_retention.py).
+[`corrected_file_of_the_previous_release_is_paid_again`](../../../check/cases/corrected_file_of_the_previous_release_is_paid_again.py) shows what is left, and is expected to fail.

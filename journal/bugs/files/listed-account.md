@@ -12,7 +12,7 @@ The directory tried the settlement account before the listed number.
 
 ## Fix
 
-The listed number comes first. That changes the paying account within an id, so a first run also looks each row up under the settlement account, and sends nothing if 0.2.0 paid it there. That costs one search for each such row.
+The listed number comes first. The row's id [keeps the settlement account](id-of-a-listed-payer.md), as in 0.2.0.
 
 ## What was tried or ruled out
 

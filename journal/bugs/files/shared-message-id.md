@@ -12,7 +12,7 @@ Their rows had equal ids and equal operations.
 
 ## Fix
 
-The [claim](../../decisions/claims-of-files.md) holds the parties as written, so the second file is refused until `--message-id` names it. A row that was recorded before both its claim and its file is reported as in doubt. Customers who share a MsgId need that option even if their rows differ.
+The [claim](../../decisions/claims-of-files.md) holds the parties as written, so the second file is refused. It needs a new MsgId, since [renaming](renamed-messages.md) changes no id. A row that was recorded before both its claim and its file is reported as in doubt. Customers who share a MsgId need `--message-id` even if their rows differ.
 
 ## What was tried or ruled out
 

@@ -9,6 +9,7 @@ use roxmltree::Document;
 use super::{
     check_sum, earliest_time,
     element::{Element, Result},
+    latest_time,
     parties::{self, Role},
     statuses::{self, Verdict},
     transfer,
@@ -87,7 +88,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
     let mut reader = Reader {
         directory,
         terms,
-        message_id: new_name.as_deref().unwrap_or(&message_id),
+        message_id: &message_id,
         ids: IdMaker::default(),
         due: None,
         shared_dates: dates(header).collect(),
@@ -114,6 +115,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
     let versioned = message.node.tag_name().namespace().and_then(|it| it.rsplit(':').next());
     let format = versioned.filter(|it| it.starts_with(name)).unwrap_or(name).into();
     let created = header.find(&["CreDtTm"])?.map(|it| it.parse(earliest_time)).transpose()?;
+    let created_by = header.find(&["CreDtTm"])?.map(|it| it.parse(latest_time)).transpose()?;
     let (series, due) = (reader.ids.series, reader.due);
     Ok(PaymentFile {
         format,
@@ -121,6 +123,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         new_name,
         due,
         created,
+        created_by,
         is_late: false,
         items,
         series,
@@ -232,15 +235,14 @@ impl<'a> Reader<'a> {
             remittance.into_iter().flat_map(Element::leaves).map(|it| format!("\0{}", it.text())),
         );
         let uses_directory = from.others.is_some() || to.others.is_some();
-        let (id, source) = id.unwrap_or_else(|| {
-            let id = self.ids.of_payment(self.message_id, from.account, &to.name, plain);
-            (id, IdSource::Payment { payee: to.name, other_payers: from.others.clone() })
-        });
+        let (id, source) = id.unwrap_or_else(|| self.ids.of_row(self.message_id, from, &to, plain));
         let origin = Origin {
             source,
             written,
             sender: from.member,
             uses_directory,
+            is_payer_pooled: from.is_pooled,
+            is_payee_pooled: to.is_pooled,
             is_reference_structured: structured.is_some(),
         };
         Ok(Item {

@@ -48,7 +48,15 @@ impl PaymentFile {
 
 /// The earliest moment that a date or a time can mean. One without an offset may be that of the easternmost zone.
 pub fn earliest_time(text: &str) -> Result<Timestamp, &'static str> {
-    let local = |_| tz::offset(14).to_timestamp(text.parse::<DateTime>()?);
+    time_in_zone(text, 14)
+}
+
+fn latest_time(text: &str) -> Result<Timestamp, &'static str> {
+    time_in_zone(text, -12)
+}
+
+fn time_in_zone(text: &str, offset_hours: i8) -> Result<Timestamp, &'static str> {
+    let local = |_| tz::offset(offset_hours).to_timestamp(text.parse::<DateTime>()?);
     text.parse().or_else(local).map_err(|_| "a time is YYYY-MM-DD, or YYYY-MM-DDThh:mm:ssZ")
 }
 

@@ -56,6 +56,7 @@ pub(super) fn read(
         new_name: None,
         due: None,
         created: terms.created,
+        created_by: None,
         is_late: false,
         items,
         series: ids.series,
@@ -65,23 +66,40 @@ pub(super) fn read(
 /// Refuses an amount that may be the start of one such as `2,150.00`, which lacks its quotation marks.
 fn check_unsplit(row: &Row<'_>, amount: &str) -> Result<(), FileError> {
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
-    let is_rest = |rest: &&str| {
-        let number = rest.split(' ').next().and_then(|it| it.split_once('.'));
-        number.is_some_and(|(group, decimals)| {
-            group.len() == 3 && is_digits(group) && decimals.len() <= 3 && is_digits(decimals)
-        })
-    };
-    match row.after_comma("amount").filter(is_rest) {
-        Some(rest) if digits_of(amount).len() <= 3 && is_digits(digits_of(amount)) => {
-            Err(FileError::at(
-                row.line,
-                format!(
-                    "the amount may be `{amount},{rest}`: put that in quotation marks, or write {amount} with its decimals"
-                ),
-            ))
-        }
-        _ => Ok(()),
+    if digits_of(amount).len() > 3 || !is_digits(digits_of(amount)) {
+        return Ok(());
     }
+    let mut whole = amount.to_owned();
+    for (nth, (column, cell)) in row.after_commas("amount").enumerate() {
+        whole.extend([",", cell]);
+        let number = cell
+            .split(' ')
+            .next()
+            .unwrap_or(cell)
+            .trim_end_matches(|it: char| !it.is_ascii_digit());
+        let is_end = match number.split_once('.') {
+            Some((group, decimals)) => {
+                group.len() == 3 && is_digits(group) && decimals.len() <= 3 && is_digits(decimals)
+            }
+            // A reference or an id may be a short number, but a name is not.
+            None => {
+                nth == 0
+                    && column == "name"
+                    && number.len() <= 3
+                    && is_digits(number)
+                    && !cell.contains(char::is_alphabetic)
+            }
+        };
+        if is_end {
+            let why = format!(
+                "the amount may be `{whole}`: put that in quotation marks, or write {amount} with its decimals"
+            );
+            return Err(FileError::At(row.line, why));
+        } else if cell.len() != 3 || !is_digits(cell) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Refuses a row that sums up those above it. It is the last of `items`.
@@ -189,10 +207,7 @@ fn payment(
             Ok(id) => (id, IdSource::Unique),
             Err(_) => (PaymentId::from_name(text), IdSource::Column(text.into())),
         },
-        (None, Some(name)) if !name.is_empty() => (
-            ids.of_payment(name, from.account, &to.name, reference),
-            IdSource::Payment { payee: to.name, other_payers: from.others },
-        ),
+        (None, Some(name)) if !name.is_empty() => ids.of_row(name, &from, &to, reference),
         (None, _) => {
             return Err("there is no `id`, so a second run could not be told from a new file. \
                         Give each row an id, or name the file with --message-id, such as wages-2027-01"
@@ -211,6 +226,8 @@ fn payment(
             source,
             written: [&from.written, &to.written, reference].join("\0"),
             uses_directory,
+            is_payer_pooled: from.is_pooled,
+            is_payee_pooled: to.is_pooled,
             ..Origin::default()
         },
     })

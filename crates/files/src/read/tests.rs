@@ -172,6 +172,8 @@ fn a_title_is_passed_over_only_if_it_changes_nothing() {
     let below = |title| format!("{title}\nfrom,to,amount\n1,2,3\n");
     for title in [
         "sep=,",
+        "Date;09.01.2027;Page;1",
+        "All minor repairs",
         "Wages of ALL staff in all branches,,",
         "\"Exported on January 8, 2027, 10:00\",,",
         "Payroll 2027,Run 3,Bob Pound",
@@ -191,6 +193,7 @@ fn a_title_is_passed_over_only_if_it_changes_nothing() {
         ("Wages in US dollars", "line 1 says `dollars`"),
         (",,£", "line 1 says `£`"),
         ("Amounts in cents", "line 1 says that amounts are in cents"),
+        ("Wages (EUR cents)", "line 1 says that amounts are in cents"),
         ("EUR (thousands)", "line 1 says that amounts are in thousands"),
     ] {
         assert_refused(below(title), error);
@@ -212,9 +215,10 @@ fn a_row_that_an_export_has_damaged_is_refused() {
     ] {
         assert_refused(file(rows), error);
     }
-    for rows in ["1,2,5,Wages,,", "1,2,5.00,150,,", "1,2,5,150", "1,2,5,,12E45"] {
+    for rows in ["1,2,5,Wages,,", "1,2,5.00,150,,", "1,2,5,150", "1,2,5,PO123,,", "1,2,5,,12E45"] {
         assert_eq!(meaning(file(rows))[0].1.money().unwrap().0, Amount(500), "{rows}");
     }
+    assert_refused("from,amount,to,name\n1,1,250,NL91ABNA0417164300,\n", "line 2 has more cells");
     let dinars =
         |first, second| format!("from;to;currency;amount\n1;2;KWD;{first}\n1;3;KWD;{second}\n");
     assert_refused(dinars("1.250", "2.500,750"), "line 2: the amount's point");

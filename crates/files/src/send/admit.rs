@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use futures_util::{StreamExt, TryStreamExt};
 use kestrel_client::{Error, Freshness, Recorded};
-use kestrel_types::{AccountId, PaymentId, Place};
+use kestrel_types::{AccountId, Operation, Place};
 
 use super::{
     Doubt, Run, Status,
@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Action,
-    ids::{IdSource, former_ids},
+    ids::{IdSource, former_ids, is_sampled},
 };
 
 /// Rows are sought under only so many of the member's accounts.
@@ -33,7 +33,7 @@ impl Run<'_> {
             self.claim_late_run().await?;
         }
         let Some(name) = self.name() else {
-            return Ok(self.check_unclaimed(0).await?.unwrap_or(Admission::Granted(None)));
+            return self.admit_unnamed().await;
         };
         let (content, mut lost_version) = (Content::of(items), None);
         loop {
@@ -50,12 +50,14 @@ impl Run<'_> {
                     || last.is_some_and(|last| last.has_payer_of(items));
                 let doubt = if is_changed { Doubt::ChangedFile } else { Doubt::SharedName };
                 return self.refuse(doubt, own, &[]).await;
-            } else if let Some(refusal) = self.check_unclaimed(claimed(last, &content)).await? {
+            } else if let Some(refusal) = self.check_unclaimed(last).await? {
                 return Ok(refusal);
             } else if last.is_some_and(|last| last.covers(&content)) {
                 return Ok(Admission::Granted(first));
-            } else if !self.claim_new_name(&content).await? {
-                return self.refuse(Doubt::WrongName, 0, &[]).await;
+            } else if !self.claim_id_kind().await? {
+                return self.refuse(Doubt::ChangedFile, 0, &[]).await;
+            } else if let Some(doubt) = self.claim_new_name(&content, last).await? {
+                return self.refuse(doubt, last.map_or(0, |it| it.count), &[]).await;
             }
             let version = claims.len();
             match self.submit(&[content.claim(&name, version)], drop).await.remove(0) {
@@ -72,12 +74,59 @@ impl Run<'_> {
         }
     }
 
-    /// Whether the message, if it is renamed, has had no other new name.
-    async fn claim_new_name(&mut self, content: &Content) -> Result<bool, Error> {
+    /// Admits a file whose transactions all have their own ids, unless they were sent under others.
+    async fn admit_unnamed(&mut self) -> Result<Admission, Error> {
+        if let Some(refusal) = self.check_unclaimed(None).await? {
+            Ok(refusal)
+        } else if self.claim_id_kind().await? {
+            Ok(Admission::Granted(None))
+        } else {
+            self.refuse(Doubt::ChangedFile, 0, &[]).await
+        }
+    }
+
+    /// Whether the file, if it is a message that moves money, has had no other kind of id.
+    async fn claim_id_kind(&mut self) -> Result<bool, Error> {
+        let file = self.file;
+        match file.message_id.as_ref().zip(file.items.first()) {
+            Some((name, first)) if file.format != "csv" && first.action.money().is_some() => {
+                self.try_claim(claim::of_id_kind(name, first)).await
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// Records that the message is renamed, if it is, or says why it cannot be. `last` is the new name's last version.
+    ///
+    /// A new name changes no id, so a row that is already recorded may be that of either message.
+    async fn claim_new_name(
+        &mut self,
+        content: &Content,
+        last: Option<&Content>,
+    ) -> Result<Option<Doubt>, Error> {
+        let items = &self.file.items;
         let (Some(old), Some(new)) = (&self.file.message_id, &self.file.new_name) else {
-            return Ok(true);
+            return Ok(None);
         };
-        match self.submit(&[content.renaming(old, new)], drop).await.remove(0) {
+        if last.is_none() {
+            let claims = self.claims(old).await?;
+            if claims.is_empty() || claims.iter().any(|(version, _)| version.has_payer_of(items)) {
+                return Ok(Some(Doubt::WrongName));
+            }
+        }
+        let added = last.map_or(0, |it| it.count)..items.len();
+        if !self.find_rows(added.filter(|at| items[*at].origin.source.is_made())).await?.is_empty()
+        {
+            return Ok(Some(Doubt::SharedId));
+        }
+        let is_claimed = self.try_claim(content.renaming(old, new)).await?
+            && self.try_claim(claim::of_sharing(old)).await?;
+        Ok((!is_claimed).then_some(Doubt::WrongName))
+    }
+
+    /// Whether the ledger has this claim, and no other in its place.
+    async fn try_claim(&mut self, claim: Operation) -> Result<bool, Error> {
+        match self.submit(&[claim], drop).await.remove(0) {
             Err(Error::Conflict) => Ok(false),
             answer => answer.map(|_| true),
         }
@@ -93,14 +142,21 @@ impl Run<'_> {
                        over half are in use: leave --late out, or ask the operator for more";
             return Err(Error::Forbidden(why.into()));
         }
-        let first_id = || self.file.items.iter().map(|item| item.id.to_string()).min();
-        let (client, seq, claim) =
-            claim::of_late_run(&self.name().or_else(first_id).unwrap_or_default());
-        match self.client.submit_in(self.timeline, client, seq, claim).await {
-            // That is final only of a number which was never used.
-            Err(Error::Retired) => Ok(()),
-            answer => answer.map(drop),
+        // A file with no name keeps its first id if rows are added, and its least if they are sorted.
+        let ids = || self.file.items.iter().map(|item| item.id.to_string());
+        let mut names = self
+            .name()
+            .map_or_else(|| ids().take(1).chain(ids().min()).collect(), |name| vec![name]);
+        names.dedup();
+        for name in names {
+            let (client, seq, claim) = claim::of_late_run(&name);
+            match self.client.submit_in(self.timeline, client, seq, claim).await {
+                // That error is final only of a number which was never used.
+                Ok(_) | Err(Error::Retired) => {}
+                Err(error) => return Err(error),
+            }
         }
+        Ok(())
     }
 
     /// The name to claim. A message whose transactions all have their own ids needs none.
@@ -113,47 +169,85 @@ impl Run<'_> {
             .then(|| if is_return { format!("returns\0{name}") } else { name.clone() })
     }
 
-    /// Release 0.2.0 makes no claims, so the rows from `first` on may have been sent in another form. This refuses
-    /// the file if the ledger shows that.
-    async fn check_unclaimed(&self, first: usize) -> Result<Option<Admission>, Error> {
-        let file = self.file;
-        let mut former = former_ids(file, &self.own_accounts().await?);
+    /// The rows that the `last` claim has not fixed may have been sent in another form, since release 0.2.0 makes no
+    /// claims. This refuses the file if the ledger shows that.
+    async fn check_unclaimed(&self, last: Option<&Content>) -> Result<Option<Admission>, Error> {
+        let items = &self.file.items;
+        let first = last.filter(|it| it.begins(items)).map_or(0, |it| it.count);
+        let mut former = former_ids(self.file, &self.own_accounts().await?);
         former.retain(|(at, _)| *at >= first);
         let mut found = self.find_all(former).await?;
-        // `07` and `7` may also be the ids of payments to two payees.
+        let repeated = self.find_rows(found.iter().map(|(at, _)| *at)).await?;
+        let repeated: HashSet<_> = repeated.into_iter().map(|(at, _)| at).collect();
+        // `07` and `7` are the ids of two payments if those have two payees, or if both are recorded.
         found.retain(|(at, recorded)| {
             let [was, is] = [&recorded.operation, &self.operations[*at]]
                 .map(|operation| operation.transfers().first().map(|it| it.to));
-            file.items[*at].origin.source.is_made() || was == is
+            items[*at].origin.source.is_made() || was == is && !repeated.contains(at)
         });
-        if let Some(old_name) = file.new_name.as_ref().and(file.message_id.as_ref()) {
-            let claims = self.claims(old_name).await?;
-            let is_own = claims.iter().any(|(version, _)| version.has_payer_of(&file.items));
-            match claims.first().filter(|_| !is_own) {
-                Some((_, claimed)) => found.retain(|(_, it)| it.decision.place < *claimed),
-                None => return self.refuse(Doubt::WrongName, 0, &found).await.map(Some),
-            }
+        // With another payer, a renamed message's rows would have had the ids of the message that claimed its MsgId.
+        if let Some(old_name) = self.file.new_name.as_ref().and(self.file.message_id.as_ref())
+            && let Some((_, claimed)) = self.claims(old_name).await?.first()
+        {
+            found.retain(|(_, it)| it.decision.place < *claimed);
         }
         if !found.is_empty() {
             self.refuse(Doubt::OtherId, 0, &found).await.map(Some)
-        } else if self.has_shifted_rows(first).await? {
+        } else if self.has_changed_rows(first).await?
+            || self.has_renumbered_rows(last.is_some() && first == 0).await?
+        {
             self.refuse(Doubt::ChangedFile, first, &[]).await.map(Some)
         } else {
             Ok(None)
         }
     }
 
-    /// Whether a row of a [series](crate::PaymentFile::series) differs from what its id has paid. A row that is
-    /// inserted there shifts a paid one onto an unused id. Release 0.2.0 sends the first of a series before the rest.
-    async fn has_shifted_rows(&self, first: usize) -> Result<bool, Error> {
+    /// Whether a row whose id is made differs from what that id has paid. Such a version must not claim the name, and
+    /// in a [series](crate::PaymentFile::series) it may have shifted a paid row onto an unused id. Release 0.2.0 sends
+    /// the first of a series before the rest, so those and a sample show whether the file was begun.
+    async fn has_changed_rows(&self, first: usize) -> Result<bool, Error> {
         let (items, series) = (&self.file.items, &self.file.series);
-        let rows = || items.iter().map(|item| item.id).enumerate();
+        let made = (0..items.len()).filter(|at| items[*at].origin.source.is_made());
         let heads: HashSet<_> = items[first..].iter().filter_map(|it| series.get(&it.id)).collect();
-        let mut found = self.find_all(rows().filter(|(_, id)| heads.contains(id))).await?;
-        let begun: HashSet<PaymentId> = found.iter().map(|(at, _)| items[*at].id).collect();
-        let is_begun = |id: &PaymentId| series.get(id).is_some_and(|head| begun.contains(head));
-        found.extend(self.find_all(rows().skip(first).filter(|(_, id)| is_begun(id))).await?);
-        Ok(found.iter().any(|(at, recorded)| !self.is_same(*at, &recorded.operation)))
+        let is_probe = |at: &usize| {
+            heads.contains(&items[*at].id) || *at >= first && is_sampled(self.file, at - first)
+        };
+        if self.find_rows(made.clone().filter(is_probe)).await?.is_empty() {
+            return Ok(false);
+        }
+        let found = self.find_rows(made.filter(|at| *at >= first)).await?;
+        Ok(found.iter().any(|(at, recorded)| {
+            match series.contains_key(&items[*at].id) || heads.contains(&items[*at].id) {
+                true => !self.is_same(*at, &recorded.operation),
+                false => self.status_by(*at, recorded) == Status::Conflict,
+            }
+        }))
+    }
+
+    /// Whether a row with an unused id in its `id` column is the payment that another row's id has made. All rows are
+    /// looked up if the file `is_edited`, or if one of a sample is in conflict.
+    async fn has_renumbered_rows(&self, is_edited: bool) -> Result<bool, Error> {
+        let items = &self.file.items;
+        let rows =
+            (0..items.len()).filter(|at| matches!(items[*at].origin.source, IdSource::Column(_)));
+        let differs = |(at, recorded): &(usize, Recorded)| !self.is_same(*at, &recorded.operation);
+        let sample = rows.clone().filter(|at| is_sampled(self.file, *at));
+        if !is_edited && !self.find_rows(sample).await?.iter().any(differs) {
+            return Ok(false);
+        }
+        let found = self.find_rows(rows.clone()).await?;
+        let terms = |operation: &Operation| {
+            operation
+                .transfers()
+                .first()
+                .map(|it| (it.from, it.to, it.amount.0, it.reference.clone()))
+        };
+        let displaced: HashSet<_> =
+            found.iter().filter(|it| differs(it)).map(|(_, it)| terms(&it.operation)).collect();
+        let used: HashSet<_> = found.iter().map(|(at, _)| *at).collect();
+        Ok(rows
+            .filter(|at| !used.contains(at))
+            .any(|at| displaced.contains(&terms(&self.operations[at]))))
     }
 
     /// Looks each row up, and sends none. The first `own` rows are known to be this file's and not another's.
@@ -168,7 +262,7 @@ impl Run<'_> {
         for (at, recorded) in under_other_ids {
             statuses[*at] = Status::Withheld(doubt, Some(recorded.decision.place));
         }
-        for (at, recorded) in self.find_all(items.iter().map(|item| item.id).enumerate()).await? {
+        for (at, recorded) in self.find_rows(0..items.len()).await? {
             statuses[at] = match self.status_by(at, &recorded) {
                 // Among like rows, it may have been paid under the id of another.
                 Status::Conflict if !self.file.series.is_empty() => Status::Withheld(doubt, None),
@@ -189,9 +283,4 @@ impl Run<'_> {
         let accounts: Vec<_> = pages.take(1).map_ok(|page| page.items).try_concat().await?;
         Ok(accounts.iter().take(ACCOUNTS_MAX).map(|account| account.id).collect())
     }
-}
-
-/// How many of the file's first rows the last claim has fixed. Rows with stable ids may have been moved since.
-fn claimed(last: Option<&Content>, content: &Content) -> usize {
-    last.filter(|last| !last.covers(content)).map_or(0, |last| last.count)
 }

@@ -8,7 +8,7 @@ use kestrel_client::Error;
 use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
 
 use super::Run;
-use crate::{Action, Item};
+use crate::{Action, Item, ids::IdSource};
 
 /// Three digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
 const DIGEST_CHARS: usize = 16;
@@ -44,7 +44,12 @@ impl Content {
     /// Whether `items` are safe to send after this version: they begin with it, or each has its own id anyway.
     pub(super) fn allows(&self, items: &[Item]) -> bool {
         self.has_stable_ids && items.iter().all(|item| item.origin.source.is_stable())
-            || items.get(..self.count).is_some_and(|first| Self::of(first) == *self)
+            || self.begins(items)
+    }
+
+    /// Whether `items` begin with this version.
+    pub(super) fn begins(&self, items: &[Item]) -> bool {
+        items.get(..self.count).is_some_and(|first| Self::of(first) == *self)
     }
 
     /// Whether `items` begin with this version's rows, whatever their amounts and ids.
@@ -104,8 +109,10 @@ impl Run<'_> {
     }
 }
 
-/// The claim that a `TxId` stands for these parties and this date. The ledger itself refuses the id with another
-/// amount or reference, so those are part of the name, and a row that it refuses cannot bar the one that it paid.
+/// The claim that a row's id stands for these parties, and a `TxId` for this text and date too.
+///
+/// The ledger itself refuses the id with another amount or reference, so those are part of the name, and a row that
+/// it refuses cannot bar the one that it paid.
 pub(super) fn of_transaction(item: &Item) -> Operation {
     let payment = match &item.action {
         Action::Pay { transfer: Transfer { from, to, reference, .. }, .. } => {
@@ -114,7 +121,31 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
         _ => String::new(),
     };
     let id = PaymentId::from_name(&format!("claim\0{}\0{payment}", id_and_amount(item)));
-    claim(id, format!("transaction {}", digest([&item.origin.written])))
+    let written = match item.origin.source {
+        IdSource::Transaction => digest([&item.origin.written]),
+        _ => digest(item.origin.written.split('\0').take(2)),
+    };
+    claim(id, format!("transaction {written}"))
+}
+
+/// The claim that a message which begins with this row has this kind of id. A conversion may add or drop UETRs.
+pub(super) fn of_id_kind(message_id: &str, first: &Item) -> Operation {
+    let kind = match first.origin.source {
+        IdSource::Unique | IdSource::Column(_) => "own",
+        IdSource::Transaction => "TxId",
+        IdSource::Payment { .. } | IdSource::Return => "made",
+    };
+    let name = format!("ids\0{message_id}\0{}\0{}", amount(first), first.origin.written);
+    claim(PaymentId::from_name(&name), format!("ids {kind}"))
+}
+
+/// The claim that several messages have this `MsgId`.
+pub(super) fn of_sharing(message_id: &str) -> Operation {
+    claim(sharing_id(message_id), "shared".into())
+}
+
+pub(super) fn sharing_id(message_id: &str) -> PaymentId {
+    PaymentId::from_name(&format!("shared\0{message_id}"))
 }
 
 /// The client and sequence number that a late run of a file uses up. Unlike an id, the ledger keeps those for ever, so
@@ -142,9 +173,15 @@ fn payer(item: &Item) -> String {
     digest(item.origin.written.split('\0').next())[..PAYER_CHARS].into()
 }
 
-fn id_and_amount(Item { id, action, .. }: &Item) -> String {
-    let money = action.money().map(|(amount, currency)| format!("{} {currency}", amount.0));
-    format!("{id} {}", money.unwrap_or_default())
+fn id_and_amount(item: &Item) -> String {
+    format!("{} {}", item.id, amount(item))
+}
+
+fn amount(item: &Item) -> String {
+    item.action
+        .money()
+        .map(|(amount, currency)| format!("{} {currency}", amount.0))
+        .unwrap_or_default()
 }
 
 fn digest(rows: impl IntoIterator<Item = impl AsRef<str>>) -> String {
@@ -180,7 +217,16 @@ mod tests {
                 claim.transfers()[0].reference.as_ref().unwrap()
             )
         };
-        let claims = [wages.claim("wages", 0), wages.renaming("1", "2"), of_transaction(&offer[0])];
+        let mut by_name = offer[0].clone();
+        by_name.origin.source = IdSource::Transaction;
+        let claims = [
+            wages.claim("wages", 0),
+            wages.renaming("1", "2"),
+            of_transaction(&by_name),
+            of_transaction(&offer[0]),
+            of_id_kind("1", &offer[0]),
+            of_sharing("1"),
+        ];
         let (client, seq, _) = of_late_run("wages");
         let all = format!("{}{client} {seq}\n", claims.map(text).concat());
         assert!(all == include_str!("../../tests/claims.txt"), "the claims are now:\n{all}");

@@ -110,11 +110,14 @@ impl Run<'_> {
     /// Sends the rows of a file whose name, if it needs one, was first `claimed` at this place.
     async fn pay(&mut self, claimed: Option<Place>) -> Result<Vec<Status>, Error> {
         let (items, progress) = (&self.file.items, self.progress);
-        let rows = self.claim_transaction_ids(claimed).await?;
+        let rows = self.claim_rows(claimed).await?;
         let operations = Vec::from_iter(rows.iter().map(|(at, _)| self.operations[*at].clone()));
         let answers = self.submit(&operations, |done| progress("answered", done)).await;
 
-        let mut statuses = vec![Status::Withheld(Doubt::UsedTransactionId, None); items.len()];
+        let mut statuses = Vec::from_iter(items.iter().map(|item| match item.origin.source {
+            IdSource::Transaction => Status::Withheld(Doubt::UsedTransactionId, None),
+            _ => Status::Withheld(Doubt::OtherCustomer, None),
+        }));
         let (mut conflicts, mut unclaimed) = (Vec::new(), Vec::new());
         for ((at, claimed), answer) in rows.into_iter().zip(answers) {
             statuses[at] = match answer {
@@ -136,34 +139,54 @@ impl Run<'_> {
                 conflicts.iter().for_each(|(at, _)| statuses[*at] = Status::Unknown(error.clone()))
             }
         }
+        // Another customer's equal row has the same id, so there a date without an offset must not hide the doubt.
+        let (pooled, others): (Vec<_>, Vec<_>) = unclaimed.into_iter().partition(|(at, _)| {
+            items[*at].origin.is_payer_pooled && items[*at].origin.source.is_made()
+        });
         // What was recorded before both its claim and the file's date may be the row of another file.
-        let heights = unclaimed.iter().map(|(_, place)| place.height);
-        let last_older = age::last_before(self.client, heights, self.file.created).await;
-        for (at, place) in unclaimed {
-            match &last_older {
-                Ok(last) if Some(place.height) > *last => {}
-                Ok(_) => statuses[at] = Status::Withheld(Doubt::EarlierFile, Some(place)),
-                Err(error) => statuses[at] = Status::Unknown(error.clone()),
+        for (rows, date) in [(pooled, self.file.created_by), (others, self.file.created)] {
+            let heights = rows.iter().map(|(_, place)| place.height);
+            let last_older = age::last_before(self.client, heights, date).await;
+            for (at, place) in rows {
+                match &last_older {
+                    Ok(last) if Some(place.height) > *last => {}
+                    Ok(_) => statuses[at] = Status::Withheld(Doubt::EarlierFile, Some(place)),
+                    Err(error) => statuses[at] = Status::Unknown(error.clone()),
+                }
             }
         }
         Ok(statuses)
     }
 
-    /// Claims each `TxId`. Returns the positions of the rows that may be sent, each with the place of the claim that
-    /// binds its id, if it needs one.
-    async fn claim_transaction_ids(
+    /// Claims each id under which the ledger could take two payments for one. Returns the positions of the rows that
+    /// may be sent, each with the place of the claim that binds its id, if another file may have had that id.
+    async fn claim_rows(
         &mut self,
         of_file: Option<Place>,
     ) -> Result<Vec<(usize, Option<Place>)>, Error> {
         let items = &self.file.items;
-        let needs_claim = |item: &&Item| item.origin.source == IdSource::Transaction;
+        let is_name_shared = match self.file.message_id.as_ref().filter(|_| of_file.is_some()) {
+            Some(name) => self.find(claim::sharing_id(name)).await?.is_some(),
+            None => false,
+        };
+        let needs_claim = |Item { origin, .. }: &&Item| match origin.source {
+            IdSource::Transaction => true,
+            IdSource::Unique | IdSource::Column(_) => {
+                origin.is_payer_pooled || origin.is_payee_pooled
+            }
+            IdSource::Payment { .. } | IdSource::Return => origin.is_payer_pooled && is_name_shared,
+        };
         let claims = Vec::from_iter(items.iter().filter(needs_claim).map(claim::of_transaction));
         let mut answers = self.submit(&claims, drop).await.into_iter();
         let mut rows = Vec::new();
         for (at, item) in items.iter().enumerate() {
             match needs_claim(&item).then(|| answers.next()).flatten() {
-                None => rows.push((at, of_file.filter(|_| item.origin.source.is_made()))),
-                Some(Ok(decision)) => rows.push((at, Some(decision.place))),
+                Some(Ok(decision)) if item.origin.source == IdSource::Transaction => {
+                    rows.push((at, Some(decision.place)))
+                }
+                None | Some(Ok(_)) => {
+                    rows.push((at, of_file.filter(|_| item.origin.source.is_made())))
+                }
                 Some(Err(Error::Conflict)) => {}
                 Some(Err(error)) => return Err(error),
             }

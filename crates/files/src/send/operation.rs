@@ -43,7 +43,8 @@ async fn resolve(client: &Client, &Item { id, ref action, .. }: &Item) -> Result
             if original.reference.is_some() {
                 let search = PaymentSearch::by_id(received.id).sent_by(received.payer);
                 let found = Box::pin(client.find_payments(&search, Freshness::Session)).await?;
-                let mut credits = found.entries.iter().flat_map(|entry| &entry.received);
+                let credits = found.entries.iter().flat_map(|entry| &entry.received);
+                let mut credits = credits.filter(|it| it.returnable().is_some());
                 credits.try_for_each(|it| original.check_reference(it.reference.as_deref()))?;
             }
             Operation::from(received.returning(amount, of.reason)).in_currency(currency).with_id(id)

@@ -32,6 +32,14 @@ impl Run<'_> {
             .await
     }
 
+    /// Likewise for the ids of the rows at these positions.
+    pub(super) async fn find_rows(
+        &self,
+        rows: impl Iterator<Item = usize>,
+    ) -> Result<Vec<(usize, Recorded)>, Error> {
+        self.find_all(rows.map(|at| (at, self.file.items[at].id))).await
+    }
+
     /// How the row at this position stands, given what its id has recorded.
     pub(super) fn status_by(&self, at: usize, recorded: &Recorded) -> Status {
         let item = &self.file.items[at];

@@ -40,7 +40,11 @@ pub enum Doubt {
     OtherTerms,
     /// Its `TxId` was used with other parties or another date.
     UsedTransactionId,
-    /// An equal payment was recorded under its id before the file was made.
+    /// Its id was used for other customers behind the same accounts.
+    OtherCustomer,
+    /// Two messages have one `MsgId`, and a row's id has been used by one of them.
+    SharedId,
+    /// An equal payment was recorded under its id, perhaps before the file was made.
     EarlierFile,
     /// The message was given a new name, although no other payer has used its id, or it has had another.
     WrongName,
@@ -56,7 +60,11 @@ impl Doubt {
             Self::UsedTransactionId => {
                 "Its TxId was used with other parties, another date or another text."
             }
-            Self::EarlierFile => "Its id was used for an equal payment before this file was made.",
+            Self::OtherCustomer => "Its id was used with another payer or payee at the same bank.",
+            Self::SharedId => "A message with this MsgId has used the id of one of its rows.",
+            Self::EarlierFile => {
+                "Its id was used for an equal payment, perhaps before this file was made."
+            }
             Self::WrongName => "Its message needs no new name, or has had another.",
         }
     }
@@ -73,13 +81,13 @@ impl Doubt {
                  --message-id, now and at every later run. If you changed its payer, that would pay it again."
             }
             Self::OtherId => {
-                "This run sent no row. The directory, the encoding or the zeros before an id have changed since the \
+                "This run sent no row. The directory, the encoding or the form of a number has changed since the \
                  file was sent. --report gives the place of each row that was found: check those in your statement."
             }
             Self::OtherTerms => {
                 "The directory or --settle has changed since. --report gives the place of each payment."
             }
-            Self::UsedTransactionId | Self::EarlierFile => {
+            Self::UsedTransactionId | Self::OtherCustomer | Self::SharedId | Self::EarlierFile => {
                 "Check your records. Send only the payments that they show to be new, under ids that were never used."
             }
             Self::WrongName => {
