@@ -19,7 +19,8 @@ for seq in range(1, 1000):
 # A cluster that is restored from a recent backup lacks the oldest blocks, as if retention had taken them.
 assert cluster.cli("backup", "--recent", "--out", backup)[0] == 0
 cluster.stop(0)
-assert cluster.cli("restore", backup, "--dir", new, "--replicas", 1, "--base-port", cluster.port)[0] == 0
+shape = "--replicas", 1, "--base-port", cluster.port
+assert cluster.cli("restore", backup, "--shorten-history", "--dir", new, *shape)[0] == 0
 cluster.dir = new
 shutil.copy(new / "keys/operator.key", cluster.keys)
 cluster.found(is_restored=True)

@@ -14,6 +14,7 @@ mod report;
 mod uncertified;
 
 use std::{
+    cell::RefCell,
     fs, mem,
     path::{Path, PathBuf},
     process::ExitCode,
@@ -71,6 +72,10 @@ pub(crate) struct Args {
     /// Accept that answers above this height may be void. It must be the one that the command has shown.
     #[arg(long, value_name = "HEIGHT")]
     continue_from: Option<Height>,
+    /// Give up whatever this observer or released voter holds above that height. It is needed for each one
+    /// that holds more, or does not answer.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    without_observer: Vec<u8>,
     /// A key that you have revoked, as MEMBER:KEY or as its file. The command lists its uncertified
     /// requests, which the recovery would execute. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
@@ -129,6 +134,11 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         && let Plan::Branch { best, .. } = replicas.plan(&disks)?
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
+        let elsewhere = replicas.ask_observers().await.advice(&disks, &args.without_observer);
+        ensure!(
+            elsewhere.is_empty(),
+            "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
+        );
         let uncertified =
             replicas.uncertified(&disks, disk_of(&disks, best), &args.revoked).await?;
         ensure_choice(disk_of(&disks, best), &uncertified, &args, "nothing was changed")?;
@@ -141,7 +151,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let (plan, mut elsewhere) = (replicas.plan(&disks), String::new());
     if args.continue_from.is_none() && !matches!(plan, Ok(Plan::Nothing)) {
         let observed = replicas.ask_observers().await;
-        (summary["observers"], elsewhere) = (observed.json(), observed.advice(&disks));
+        (summary["observers"], elsewhere) =
+            (observed.json(), observed.advice(&disks, &args.without_observer));
     }
     let mut text = match plan.map_err(|error| anyhow!("{error}{elsewhere}"))? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
@@ -191,12 +202,15 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         }
     };
     if args.continue_from.is_some() {
-        let unreachable = replicas.wait_for_stragglers(deadline).await.with_context(|| {
+        let (unreachable, timeline) = replicas.wait_for_stragglers(deadline).await.with_context(|| {
             format!(
                 "{text}\n\nBut not every replica serves yet. Stop no replica that does, and run this \
                  command again"
             )
         })?;
+        if replicas.note_timeline(&layout, &timeline)? && !text.contains(NEW_PROFILE) {
+            text += NEW_PROFILE;
+        }
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -312,9 +326,16 @@ impl Replicas {
         join_all(ids.map(|id| self.call(id, &nothing))).await
     }
 
-    async fn wait_for_stragglers(&self, deadline: Instant) -> Result<Unreachable> {
+    /// Returns the replicas that were not waited for, and the timeline in which the others serve.
+    async fn wait_for_stragglers(&self, deadline: Instant) -> Result<(Unreachable, Timeline)> {
+        let newest = RefCell::new(self.profile.timeline.clone().unwrap_or_default());
         let probe = async || {
             let answers = self.ask_all().await;
+            for disk in answers.iter().flatten().filter(|it| it.is_serving) {
+                if disk.timeline.first_term > newest.borrow().first_term {
+                    newest.replace(disk.timeline.clone());
+                }
+            }
             // The others may hear a replica that this command cannot reach.
             let is_heard =
                 |id| answers.iter().flatten().any(|it| it.recovering_peers.contains(&id));
@@ -325,7 +346,8 @@ impl Replicas {
             };
             self.keys.ids().iter().zip(&answers).map(progress).collect()
         };
-        wait_for_stragglers(deadline, self.keys.ids(), probe).await
+        let unreachable = wait_for_stragglers(deadline, self.keys.ids(), probe).await?;
+        Ok((unreachable, newest.into_inner()))
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {
@@ -475,7 +497,17 @@ mod tests {
         let best = Disk { log_end, timeline, ..Disk::default() };
         for keep in [false, true] {
             let (dir, continue_from, revoked, cut, key, timeout, warrant) = Default::default();
-            let args = Args { dir, continue_from, revoked, cut, keep, key, timeout, warrant };
+            let args = Args {
+                dir,
+                continue_from,
+                without_observer: Vec::new(),
+                revoked,
+                cut,
+                keep,
+                key,
+                timeout,
+                warrant,
+            };
             assert_eq!(ensure_choice(&best, &Uncertified::default(), &args, "").is_err(), keep);
         }
     }
