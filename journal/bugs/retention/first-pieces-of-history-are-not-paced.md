@@ -11,4 +11,4 @@ A request of unknown size is now charged as a full answer. At the default rate t
 
 Final blocks still share one lane with the history. So several newcomers that copy from one source on a thin link can still delay each other, and a long catch-up still repeats its own requests each second.
 
-The test is `copying_history_on_a_thin_link_stalls_a_majority.py`.
+The tests are `copying_history_on_a_thin_link_stalls_a_majority.py` and, in `crates/node`, `requests_of_unknown_size_are_repeated_no_faster_than_a_thin_link_carries_their_answers`.

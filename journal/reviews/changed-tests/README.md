@@ -53,6 +53,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Changed tests: since 34ee6a8](since-34ee6a8.md).
 - [Changed tests: since 47b0503](since-47b0503.md).
 - [Changed tests: since 66949ec](since-66949ec.md). No limit was loosened without a record, but one recorded change had left a scenario unable to fail.
+- [Smaller changes to tests since 0.2.0](smaller-changes-since-0-2.md). A second reading compared every older test with 0.2.0, and every case with its finder's script. These changes had no page, and none is looser.
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).

@@ -1,6 +1,6 @@
 # Tests that changed with the claims of files
 
-**Status:** not yet checked by a second reader.
+**Status:** checked by a second reading.
 
 **Summary:** Four tests relied on a reused name or on advice that was unsafe. Each still reaches its trigger.
 
@@ -15,3 +15,9 @@ The reader's tests check the requested date in a second call, since the ledger's
 
 Three planted bugs moved with their code. `file-id-has-amount` names the test of frozen ids, since a claim would hide it from the old one. `file-series-not-looked-up` names the test whose first run makes no claim.
 `file-older-than-history` keeps its test. `file-differs-from-its-claim` is new.
+
+## The second reading
+
+All four are as strict. A second reading ran both cases on 0.2.0, where they show their bugs.
+
+The new case `files_of_the_previous_release_are_paid_once` had come to accept exit code 0 as well as 4 from 0.2.0, for a row with a structured reference. It demands 4 again, and holds.

@@ -1,6 +1,6 @@
 # Tests changed for ids past retention
 
-[An id that cannot be searched for is now too old](../../bugs/retention/bare-id-paid-again.md). A second reading of these changes is still to come.
+[An id that cannot be searched for is now too old](../../bugs/retention/bare-id-paid-again.md).
 
 | Test | Change | Why |
 |---|---|---|
@@ -13,3 +13,16 @@
 | The planted bug `offers/forgotten-is-unknown` | It patches the new code to the same effect. | Its line is gone. |
 | The model of one payment id | It has the new rule, and demands that no honest gateway ever has an id paid again. | It demanded a state with the second payment. |
 | Two tests of `--accept-missing` in `operating/floor.rs` | They look for the blocks that a backup lacks at its start in `missing`. | Its `first_height` is now the floor, so one failed and the other would have passed whatever the backup held. |
+
+## The second reading
+
+A second reading found four changes that had loosened more than the fix needs, and made them strict again.
+
+| Test | What was loose | What it does now |
+|---|---|---|
+| The simulator's oracle | Once the floor had risen, any return could be too old, even that of a retained payment. | A return has that excuse only if no retained block holds its payment. |
+| The restores of the lab and of the storm | All gave `--shorten-history`, so none would have noticed a whole backup being refused. The storm restores no recent backup. | The lab gives it only for `Genesis::ShortBackup`. The storm gives it only for a series of one, since the floor may rise while that is copied. |
+| `recent_backup_lets_an_id_be_paid_twice.py` | On 0.2.0 it stopped at the missing refusal, before its trigger. | It demands the refusal of a program that has the option. On 0.2.0 it shows both second payments. |
+| `given_up_floor_lets_an_id_be_paid_twice.py` | It no longer checked the floor that the command shows. | Its verdict includes that floor and the damaged replica's. It shows the bug on 0.2.0. |
+
+The others are as strict or stricter.

@@ -5,4 +5,6 @@ A new ledger begins with rules 3, and each header names its rules. That changes 
 - The two tests `the_format_is_pinned` now name rules 2 in their headers, and keep their digests.
 - Seed 2192803 no longer stalled under rules 3, although nothing had fixed it, and 3,000 other dice for its scenario did not either. It and seed 2077487 now run under rules 2, where they fail as before.
 
-A second reading is still to come.
+## The second reading
+
+The digests, the seeds and the expected failures are unchanged, so these are as strict. All other seeds now run under rules 3, and none activates rules 3 on a ledger of rules 2.

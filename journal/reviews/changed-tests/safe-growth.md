@@ -1,6 +1,6 @@
 # Tests that changed with the checks of a change of the voters
 
-**Status:** not yet checked by a second reader.
+**Status:** checked by a second reading.
 
 **Summary:** Five tests made a change that is now refused. Each does as the refusal says, and keeps its faults and its checks.
 
@@ -12,5 +12,12 @@
 | `backups_and_archives_are_audited_and_restored_with_the_founding_profile` | The restored cluster of one grows in the same way | The same |
 | `snapshot_crosses_an_epoch` | It gives `--without 5,6` to `order submit` too | An order no longer excuses absent voters unasked |
 
-`copying_history_on_a_thin_link_stalls_a_majority` is unchanged, but has become weaker. It held in five runs of five on a build with these checks and without its own fix, and still fails on 0.2.0.
-The likely reason is that `roster change --drop` now reads from each new voter before it returns, so the crash comes later. The two seconds of silence before a drop are not the reason: with such a pause added, 0.2.0 still fails.
+## The second reading
+
+A second reading made two cases strict again.
+
+- `three_old_disks_undo_a_growth_and_fork_the_ledger` took only two disks back after a safe growth, although three may go back. A newcomer's disk from before its promotion is now the third.
+- `copying_history_on_a_thin_link_stalls_a_majority` was unchanged, but held in six runs of six on a build without its own fix. `roster change --drop` now reads from each new voter before it returns,
+  so the crash came too late. The case now goes on as soon as the profile shows the change, which is when the command used to return. It then failed on that build, and holds with the fix.
+
+Both cases of old disks show their bugs on 0.2.0. Neither starts the dropped founder on its old disk: the fix relies on that disk being erased. The other three tests are as strict.

@@ -1,6 +1,6 @@
 # Tests that changed with the records of unfinished commands
 
-**Status:** not yet checked by a second reader.
+**Status:** checked by a second reading.
 
 **Summary:** An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
 
@@ -17,3 +17,8 @@
 
 The first version of the storm's change recorded only the repeat. The judge took that for the payment's first sending, and reported payments that were ordered before they were sent, and holds that ended at the wrong time.
 The storm now also records the killed attempt under the number and id that it learns later.
+
+## The second reading
+
+All are as strict. The storm records a killed attempt as unknown only if it did kill one, and the repeat's answer is judged like any other.
+The lower token of the last test is safe only with the linearizable read, which the test now demands.

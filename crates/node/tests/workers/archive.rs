@@ -199,6 +199,15 @@ fn a_source_that_dies_or_turns_slow_costs_a_few_timeouts() {
     }
 }
 
+/// At this rate a full answer takes 8 s, so a minute has room for eight. None comes back.
+#[test]
+fn requests_of_unknown_size_are_repeated_no_faster_than_a_thin_link_carries_their_answers() {
+    let options = HistoryOptions { copy_bytes_per_second: 125, ..options() };
+    let mut archives = [1..1, 1..100, 1..100].map(|held| Archive::with(options, held));
+    let requests = run(&mut archives, Vec::clear);
+    assert!((2..=8).contains(&requests), "{requests}");
+}
+
 #[test]
 fn the_time_left_is_told_while_copying_and_the_history_is_durable_once_it_counts_as_whole() {
     let (mut archives, mut told) = (one_empty(), Vec::new());
