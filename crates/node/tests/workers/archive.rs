@@ -203,8 +203,12 @@ fn a_source_that_dies_or_turns_slow_costs_a_few_timeouts() {
 #[test]
 fn requests_of_unknown_size_are_repeated_no_faster_than_a_thin_link_carries_their_answers() {
     let options = HistoryOptions { copy_bytes_per_second: 125, ..options() };
-    let mut archives = [1..1, 1..100, 1..100].map(|held| Archive::with(options, held));
-    let requests = run(&mut archives, Vec::clear);
+    let (mut worker, mut requests) = (Archive::with(options, []).worker, 0);
+    for now in (1..=600).map(|nth| nth * TICK) {
+        let tick = ArchiveJob::Tick(Tick { now, peers: vec![route(0, 1), route(0, 2)] });
+        let count = &mut |work| requests += usize::from(matches!(work, Work::Send(_)));
+        worker.run(now, vec![ArchiveWork::Job(tick)], count).unwrap();
+    }
     assert!((2..=8).contains(&requests), "{requests}");
 }
 
