@@ -159,6 +159,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
 | [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
+| [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 
@@ -328,6 +329,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
+| [A gateway that lagged denied the retry of a settled payment](security/lagging-gateway-denies-a-payment.md) | fixed |
 | [A member wrote 140 times its limit on history](security/long-commands-pass-the-limit-on-history.md) | fixed |
 | [One member's feeds took gigabytes](security/long-commands-pass-the-memory-budget.md) | fixed |
 | [A member passed its limit on ranges](security/member-passes-its-limit-on-ranges.md) | fixed |
@@ -364,6 +366,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
 | [A released voter failed an empty feed as out of touch](server/released-voter-fails-a-feed.md) | fixed |
+| [A roster that skipped an epoch got no answer](server/roster-that-skips-an-epoch-gets-no-answer.md) | fixed |
 
 ## Storage
 

@@ -114,8 +114,9 @@ pub struct Offer {
     pub(crate) requests: usize,
     /// When its signature expires, if it has one.
     pub(crate) expires: Option<Expiry>,
-    /// The operator's key that sent it, if it is all that an archiver or an approver may send.
-    pub(crate) minor_key: Option<KeyId>,
+    pub(crate) sender: Identity,
+    /// Whether it is all that an archiver or an approver may send.
+    pub(crate) is_minor: bool,
     /// A query serves a read, so a suspended member may send one.
     pub(crate) is_query: bool,
     /// It came outside a stream, and so cannot wait for room.
@@ -141,7 +142,8 @@ impl Offer {
             requests: batch.requests.len(),
             is_query: batch.annex.query.is_some(),
             expires: batch.annex.signature.as_ref().map(|it| it.expires),
-            minor_key: is_minor(batch).then_some(batch.key),
+            sender: batch.sender(),
+            is_minor: is_minor(batch),
             is_single: true,
             submission,
         }

@@ -41,7 +41,7 @@ pub enum Refusal {
     Role(Role),
     /// Execution would deny the batch.
     Denied(Denial),
-    /// An archiver's or an approver's key has written all that it may, for this long.
+    /// A key that cannot pay has written all that it may, for this long.
     KeyHistory(Duration),
 }
 
@@ -111,7 +111,7 @@ impl From<Refusal> for Problem {
                 return Self::new(ProblemCode::Forbidden, denial.to_string());
             }
             Refusal::KeyHistory(wait) => {
-                let detail = "this key has added all that an archiver or an approver may to the history: \
+                let detail = "this key cannot pay, and has added all that it may to the history: \
                               wait, and send the same again";
                 (detail.into(), wait)
             }

@@ -28,7 +28,7 @@ pub enum UnsafeChange {
 /// A growth that is safe only while this many of the present voters are ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "a growth that keeps every voter needs {0} of them to be ready, or a minority of old disks could undo it"
+    "a growth that drops no voter needs {0} of them to be ready, or a minority of old disks could undo it"
 )]
 pub struct TooFewAwake(pub usize);
 
@@ -50,12 +50,17 @@ impl ClusterKeys {
         new.map_or(Ok(()), |voters| Err(UnsafeChange::Growth(voters)))
     }
 
-    /// A voter that sleeps through a growth is as good as a disk that has gone back.
+    /// A voter that sleeps through a growth is as good as a disk that has gone back, even if it is released.
     pub fn check_awake(&self, next: &Roster, ready: ReplicaSet) -> Result<(), TooFewAwake> {
         let (old, new) = (self.roster().voters(), next.voters());
-        let keeps_all = old != new && old.iter().all(|id| new.contains(id));
+        let keeps_all = old.iter().all(|id| is_same_replica(id, self.roster(), next));
+        let needed = new.quorum().min(old.len());
         let awake = old.iter().filter(|id| ready.contains(*id)).count();
-        if keeps_all && awake < new.quorum() { Err(TooFewAwake(new.quorum())) } else { Ok(()) }
+        if keeps_all && new.len() > old.len() && awake < needed {
+            Err(TooFewAwake(needed))
+        } else {
+            Ok(())
+        }
     }
 
     /// Each epoch's voters, if they are fewer than a majority in `last`, and all among its replicas `kept`.

@@ -13,18 +13,17 @@ By reading, an expired signature, an approver's repeats of its own revocation an
 
 ## Fix
 
-A gateway that serves denies an unsigned batch by its final policy, and an expired signature by its final date. It gives the verdict that execution would, so no client sees a difference.
-Each archiver's and approver's key has a small limit on history at each gateway.
+A gateway denies a single unsigned batch after a linearizable look at the policy, and an expired signature by its final date. It gives the verdict that execution would.
+The streams of such a bearer key, and each archiver's and approver's key, have a small limit on history at each gateway.
 
 ## Test
 
-[`bearer_key_writes_history_where_it_may_only_read`](../../../check/cases/bearer_key_writes_history_where_it_may_only_read.py). In `crates/admission/tests/rules.rs`: `only_a_gateway_that_serves_denies_a_bearer_key_where_signatures_are_required`,
+[`bearer_key_writes_history_where_it_may_only_read`](../../../check/cases/bearer_key_writes_history_where_it_may_only_read.py). In `crates/admission/tests/rules.rs`: `a_bearer_keys_stream_has_a_limit_on_history_where_signatures_are_required`,
 `a_signature_that_has_expired_is_not_ordered` and `an_approver_and_an_archiver_each_have_a_limit_on_history`.
 
 ## Cost
 
-After bearer keys are allowed again, another gateway denies them until that block is final there, as with the end of a suspension.
-A gateway that is out of touch still takes such batches, up to its credit.
+A denial waits for a linearizable read. The first fix did not wait, and [could be wrong](lagging-gateway-denies-a-payment.md).
 
 ## A wrong first try
 

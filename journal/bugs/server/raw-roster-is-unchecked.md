@@ -23,4 +23,4 @@ The gateway does not check that a dropped minority is dead, or that its history 
 
 ## Cost
 
-A roster that skips an epoch gets no verdict, so two changes cannot be sent together. The check holds only once every gateway is upgraded.
+Two changes cannot be sent together. The check holds only once every gateway is upgraded.

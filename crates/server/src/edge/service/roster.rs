@@ -11,9 +11,15 @@ impl Service {
         if batch.client.member != MemberId::OPERATOR {
             return Ok(());
         }
-        let keys = self.gateway.keys();
+        let membership = self.gateway.identity().membership();
+        let keys = &membership.keys;
         for next in batch.requests.iter().filter_map(|it| it.operation.roster_after(keys.epoch())) {
             if next.epoch.0 - 1 > keys.epoch().0 {
+                // Execution refuses a roster that skips an epoch from the one that it names as its previous.
+                let known = &membership.roster;
+                if next.previous == known.hash() && next.epoch.0 - 1 > known.epoch.0 {
+                    continue;
+                }
                 let detail = format!(
                     "the roster is for epoch {}, and the newest that this replica knows is {}",
                     next.epoch.0,

@@ -9,7 +9,7 @@ use std::{pin::Pin, sync::Arc, time::Duration};
 use futures_util::{Stream, StreamExt};
 use kestrel_admission::{Refusal, Session, Taken, retry_some};
 use kestrel_api::{KEEP_ALIVE, Problem, ProblemCode, pb};
-use kestrel_types::{Answer, Batch, ClientId, Identity, MemberKey};
+use kestrel_types::{Answer, Batch, ClientId, Denial, Identity, MemberKey};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, Sleep, sleep, timeout},
@@ -146,7 +146,17 @@ impl Service {
         checked.map_err(|refusal| self.gateway.refuse(key.identity.member, refusal))?;
         self.authenticate(key).await?;
         let expires = batch.annex.signature.as_ref().map(|it| it.expires);
-        let denial = self.gateway.admission().denial(self.gateway.monotonic(), expires);
+        let seems_unsigned = expires.is_none() && self.gateway.admission().requires_signatures();
+        let denial = if seems_unsigned {
+            // A denial is final, and bearer keys may just have been allowed again.
+            let policy = self.view(key, None, |view| Ok(view.state.globals().policy)).await?;
+            policy.requires_signatures.then_some(Denial::NotPermitted)
+        } else {
+            self.gateway
+                .admission()
+                .has_expired(self.gateway.monotonic(), expires)
+                .then_some(Denial::Expired)
+        };
         if let Some(refusal) = denial.map(Refusal::Denied) {
             return self.gateway.refuse(key.identity.member, refusal).reply(batch.requests.len());
         }
