@@ -11,7 +11,7 @@ use super::identity::Secrets;
 pub(crate) struct Membership {
     pub(crate) keys: Arc<ClusterKeys>,
     /// The roster of the final state.
-    pub(super) ledger: Arc<Roster>,
+    pub(crate) ledger: Arc<Roster>,
     /// The newest epoch's voters, and its observers as far as they are known.
     pub(crate) roster: Roster,
     /// The observers that were voters once. They may hold history that the new voters still lack.

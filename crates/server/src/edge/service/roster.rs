@@ -1,7 +1,7 @@
 //! The gateway's check of a change of the voters. Execution cannot make it, since it knows no earlier epoch.
 
 use kestrel_api::{Problem, ProblemCode};
-use kestrel_types::{Batch, MemberId, Verifier};
+use kestrel_types::{Batch, Digest, MemberId, Roster, Verifier};
 
 use super::{Service, retryable};
 
@@ -16,8 +16,10 @@ impl Service {
         for next in batch.requests.iter().filter_map(|it| it.operation.roster_after(keys.epoch())) {
             if next.epoch.0 - 1 > keys.epoch().0 {
                 // Execution refuses a roster that skips an epoch from the one that it names as its previous.
-                let known = &membership.roster;
-                if next.previous == known.hash() && next.epoch.0 - 1 > known.epoch.0 {
+                let known = &membership.ledger;
+                let hash =
+                    if **known == Roster::default() { Digest::default() } else { known.hash() };
+                if next.previous == hash && next.epoch.0 - 1 > known.epoch.0 {
                     continue;
                 }
                 let detail = format!(
