@@ -17,3 +17,4 @@
 
 The first version of the storm's change recorded only the repeat. The judge took that for the payment's first sending, and reported payments that were ordered before they were sent, and holds that ended at the wrong time.
 The storm now also records the killed attempt under the number and id that it learns later.
+At first each thread remembered only its own kills, but two share one state directory, and the same three rules broke again when one repeated the other's command. The attempt is now dated by the first kill of either, as the judge dates any killed command.
