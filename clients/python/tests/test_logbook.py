@@ -1,5 +1,6 @@
 """The logbook's file. What it asks of the ledger is in test_client.py."""
 
+import copy
 import os
 from pathlib import Path
 from typing import Any
@@ -86,3 +87,27 @@ def test_a_refusal_is_dropped_only_if_a_crash_has_torn_it(tmp_path: Path) -> Non
                 refusals(whole[:at] + bytes([byte]) + whole[at + 1 :])
         assert refusals(whole[:at]) == 0
     assert refusals(names.ljust(512, b"\0") + whole[len(names) :]) == 0
+
+
+def page(*used: tuple[int, int], **fields: Any) -> GetClientResponse:
+    return GetClientResponse(used=[SeqRange(first=a, last=b) for a, b in used], **fields)
+
+
+HIGHEST = page((5, 5), (7, 7), height=1, truncated=True)
+
+
+@pytest.mark.parametrize(
+    ("later", "whole"),
+    [
+        ([page((1, 1), (3, 5), height=2)], page((1, 1), (3, 5), (7, 7), height=1, truncated=False)),
+        ([page((1, 1), timeline=9), page((1, 2), timeline=9)], page((1, 2), timeline=9)),
+        ([page(retired=True)] * 2, page(retired=True)),
+        ([HIGHEST], HIGHEST),
+    ],
+    ids=["joined", "recovered", "retired", "release 0.2.0"],
+)
+def test_used_ranges_may_change_between_their_pages(tmp_path: Path, later: Any, whole: Any) -> None:
+    bank: Any = Ledger()
+    with Logbook(bank, 7, tmp_path / "logbook") as logbook:
+        bank._used = Mock(side_effect=[copy.deepcopy(it) for it in (HIGHEST, *later)])
+        assert logbook._all_used() == whole

@@ -225,6 +225,34 @@ impl Client {
         number: u64,
         even_if_retired: bool,
     ) -> Result<pb::GetClientResponse, Error> {
+        self.used_below(number, even_if_retired, None).await
+    }
+
+    /// Likewise, with every range that was used by the answer's height, retired or not. The answer is
+    /// truncated only if a replica of release 0.2.0 could not give the rest.
+    pub(crate) async fn all_used(&self, number: u64) -> Result<pb::GetClientResponse, Error> {
+        let mut all = self.used(number, true).await?;
+        while let Some(end) = all.used.first().map(|it| it.first).filter(|_| all.truncated()) {
+            let page = self.used_below(number, true, Some(end)).await?;
+            if page.timeline != all.timeline || page.retired() {
+                all = self.used(number, true).await?;
+                continue;
+            }
+            let Some(highest) = page.used.last().filter(|it| it.first < end) else { break };
+            // It may have grown into higher ranges meanwhile.
+            let joined = all.used.partition_point(|it| it.first <= highest.last);
+            all.used.splice(..joined, page.used);
+            all.truncated = page.truncated;
+        }
+        Ok(all)
+    }
+
+    async fn used_below(
+        &self,
+        number: u64,
+        even_if_retired: bool,
+        below: Option<u64>,
+    ) -> Result<pb::GetClientResponse, Error> {
         let even_if_retired = Some(even_if_retired);
         let read = self.begin_read(Freshness::Linearizable);
         let request = pb::GetClientRequest {
@@ -232,6 +260,7 @@ impl Client {
             member: None,
             token: read.token,
             even_if_retired,
+            below,
         };
         // A timeline that ends during the read is no sign of a second ledger.
         let known = self.timeline();

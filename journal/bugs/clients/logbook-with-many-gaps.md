@@ -12,7 +12,7 @@ The ledger lists only a client's highest 1,024 ranges. The logbook ignored `trun
 
 ## Fix
 
-If the list was cut short, both clients send a `since` of 0. The gateway then finds the name's id, shows that it is new, or answers that it is too old.
+Both clients read the rest of the list. If a replica of 0.2.0 cannot give it, they send a `since` of 0. The gateway then finds the name's id, shows that it is new, or answers that it is too old.
 
 ## Test
 
@@ -20,4 +20,4 @@ If the list was cut short, both clients send a `since` of 0. The gateway then fi
 
 ## Cost
 
-Once history is past retention, a logbook with that many gaps may be told that a new name is too old, until it has filled them.
+A check takes one read for every 1,024 ranges. The first fix read no further and always sent a `since` of 0, which [stopped such a logbook for ever](logbook-with-many-gaps-stops.md).

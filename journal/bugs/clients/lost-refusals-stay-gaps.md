@@ -12,7 +12,7 @@ A logbook never sends a refused name again. So the number of each lost refusal s
 
 ## Fix
 
-If a refused name's number is unused, both clients send a transfer of zero under that number and the name's id, and report the refusal from the file. The id keeps the ledger's checksum right.
+If a refused name's number is unused, both clients send a transfer of zero under that number and the name's id, and report the refusal from the file. The id keeps the ledger's checksum right. [The operator's logbook fills nothing](filler-forbids-a-daily-key.md).
 
 ## Test
 

@@ -430,9 +430,13 @@ class Client(Reports):
         # Zero stands for the one number that does not fit into the field.
         return self._used(client, even_if_retired=False).next_seq or 2**64
 
-    def _used(self, client: int, even_if_retired: bool = True) -> ledger_pb2.GetClientResponse:
+    def _used(
+        self, client: int, even_if_retired: bool = True, below: int | None = None
+    ) -> ledger_pb2.GetClientResponse:
         """The numbers that `client` has used, read linearizably."""
         request = ledger_pb2.GetClientRequest(client=whole(client), even_if_retired=even_if_retired)
+        if below is not None:
+            request.below = below
         # A timeline that ends during the read is no sign of a second ledger.
         ended = self._continuity.ended.copy()
         reply = self._read("Ledger/GetClient", request, ledger_pb2.GetClientResponse)

@@ -9,6 +9,7 @@ ledger's checksums of the ids under its client number. If they are those of the 
 paid under another number up to that height, and the payments name it as `since`.
 """
 
+import bisect
 import contextlib
 import os
 import threading
@@ -27,6 +28,7 @@ from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
 from .validity import flaw_in
 
+OPERATOR = 0
 BATCH_REQUESTS_MAX = 1024
 # A round is one check, and then batches that are sent together. Rounds grow only while they are
 # brief, since a longer one saves little and lets its `since` go stale.
@@ -123,7 +125,7 @@ class Logbook:
         return ends
 
     def _open(self) -> None:
-        reply, file = self._client._used(self._number), self._file
+        reply, file = self._all_used(), self._file
         self._is_retired = reply.retired
         # How many names the file held when the ledger last showed it to be current.
         self._names_checked = len(file.seqs)
@@ -144,7 +146,7 @@ class Logbook:
     def _check(self) -> GetClientResponse | None:
         """The ledger's height and timeline, unless the file is behind it."""
         names = len(self._file.seqs)
-        while self._is_current(reply := self._client._used(self._number)):
+        while self._is_current(reply := self._all_used()):
             if not reply.retired:
                 self._names_checked = max(self._names_checked, names)
             needs_fence = self._file.old and not reply.retired
@@ -157,6 +159,26 @@ class Logbook:
                 raise end
         self._names_checked = 0
         return None
+
+    def _all_used(self) -> GetClientResponse:
+        """Every range that was used by the answer's height.
+
+        The answer is truncated only if a replica of release 0.2.0 could not give the rest.
+        """
+        reply = self._client._used(self._number)
+        used = list(reply.used)
+        while reply.truncated:
+            page = self._client._used(self._number, below=used[0].first)
+            if page.timeline != reply.timeline or page.retired:
+                return self._all_used()
+            if not page.used or page.used[-1].first >= used[0].first:
+                break
+            # Its highest range may have grown into higher ones meanwhile.
+            joined = bisect.bisect_right(used, page.used[-1].last, key=lambda it: it.first)
+            used[:joined], reply.truncated = page.used, page.truncated
+        reply.ClearField("used")
+        reply.used.extend(used)
+        return reply
 
     def _is_current(self, reply: GetClientResponse) -> bool:
         """Whether each used number has the id of this file's name for it."""
@@ -267,7 +289,7 @@ class Logbook:
                 ends[nth] = LogbookError(UNKNOWN_NAME) if isinstance(end, LogbookError) else end
             elif seq not in self._file.refusals:
                 sent[nth] = request
-            elif not checked.retired and not any(it.first <= seq <= it.last for it in checked.used):
+            elif self._needs_filler(seq, checked):
                 sent[nth] = model.wire_request(seq, FILLER)
                 if id := self._file.ids[seq]:
                     sent[nth].payment_id = id
@@ -282,6 +304,12 @@ class Logbook:
         return [
             ends.get(nth) or self._look_up(it, is_current=True) for nth, it in enumerate(requests)
         ]
+
+    def _needs_filler(self, seq: int, checked: GetClientResponse) -> bool:
+        """The operator has no limit on gaps, and its key may be unable to send a transfer."""
+        at = bisect.bisect_right(checked.used, seq, key=lambda it: it.first)
+        is_used = at > 0 and seq <= checked.used[at - 1].last
+        return not (is_used or checked.retired or self._client.member == OPERATOR)
 
     def _look_up(self, request: Request, is_current: bool) -> End:
         try:

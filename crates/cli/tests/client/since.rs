@@ -1,6 +1,6 @@
 //! Payments and their repeats once the oldest history is past retention.
 
-use kestrel_client::{Error, Freshness::Linearizable};
+use kestrel_client::{Error, Freshness::Linearizable, Logbook, LogbookError};
 use kestrel_types::*;
 
 use crate::{
@@ -52,4 +52,32 @@ async fn a_payment_is_too_old_although_its_return_is_retained() {
     assert_eq!(bank.payment(id("a"), Linearizable).await, Err(Error::TooOld));
     assert_eq!(payee.received(id("a"), None, Linearizable).await, Err(Error::TooOld));
     assert_eq!(kestrel(&cluster, &format!("{words} {}", numbers(&returned))), (0, returned));
+}
+
+#[tokio::test]
+async fn a_logbook_with_many_gaps_goes_on_and_its_copy_is_stopped() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    let open = async |name| Logbook::open(&bank, 7, cluster.dir().join(name)).await.unwrap();
+    let (mut active, mut standby) = (open("active").await, open("standby").await);
+    active.number("invoice", pay(1)).unwrap().send().await.unwrap();
+    _ = standby.number("another", pay(1)).unwrap();
+    let mut sent = Vec::new();
+    for nth in 0..4400 {
+        _ = standby.number(&nth.to_string(), pay(0)).unwrap();
+        let numbered = active.number(&nth.to_string(), pay(0)).unwrap();
+        sent.extend((nth % 2 == 1).then(|| numbered.send()));
+    }
+    for answer in sent {
+        answer.await.unwrap();
+    }
+    let floor = bank.submit(8, Seq(1), pay(0)).await.unwrap().place.height;
+    cluster.raise_floor(floor).await.unwrap();
+
+    let again = standby.number("invoice", pay(1)).unwrap().send().await;
+    assert_eq!(again, Err(LogbookError::Behind.into()));
+    for name in ["0", "new"] {
+        let paid = active.number(name, pay(1)).unwrap().send().await.unwrap();
+        assert_eq!(paid.outcome, Outcome::Settled);
+    }
 }

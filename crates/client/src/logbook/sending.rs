@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_api::pb::{GetClientResponse, SeqRange};
-use kestrel_types::{Operation, Seq, TimelineId};
+use kestrel_types::{MemberId, Operation, Seq, TimelineId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -131,7 +131,7 @@ impl Book {
     async fn check(&self) -> Result<Option<GetClientResponse>, LogbookError> {
         self.file.lock().sync()?;
         loop {
-            let reply = self.client.used(self.number, true).await?;
+            let reply = self.client.all_used(self.number).await?;
             let old = {
                 let file = self.file.lock();
                 match &file.old {
@@ -195,7 +195,7 @@ impl Book {
             && payment.seq.0 > self.file.lock().names_checked;
         let checked = checked.filter(|_| !is_unknown);
         let (book, seq, is_current) = (Arc::clone(self), payment.seq, checked.is_some());
-        let filled = checked.filter(|it| self.has_lost_refusal(seq, it)).map(|checked| {
+        let filled = checked.filter(|it| self.needs_filler(seq, it)).map(|checked| {
             let id = self.file.lock().payment_id(seq);
             self.client.submit_from(
                 self.origin(checked),
@@ -243,8 +243,10 @@ impl Book {
         });
     }
 
-    fn has_lost_refusal(&self, seq: Seq, checked: &GetClientResponse) -> bool {
+    /// The operator has no limit on gaps, and its key may be unable to send a transfer.
+    fn needs_filler(&self, seq: Seq, checked: &GetClientResponse) -> bool {
         self.file.lock().refusals.contains_key(&seq)
+            && self.client.identity().member != MemberId::OPERATOR
             && !checked.retired()
             && !checked.used.iter().any(|it| (it.first..=it.last).contains(&seq.0))
     }

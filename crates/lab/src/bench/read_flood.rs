@@ -98,6 +98,7 @@ async fn read(line: &Direct, subject: Subject) -> bool {
                 member,
                 token,
                 even_if_retired: None,
+                below: None,
             };
             ledger.get_client(line.sign(request)).await.is_ok()
         }

@@ -53,7 +53,7 @@ public final class Member {
             client.setBearerToken(signer.bearer);
             replicas.add(new DefaultApi(client));
         }
-        timeline = call(api -> api.getClient("0", null, null, /* evenIfRetired= */ true)).getTimeline();
+        timeline = call(api -> api.getClient("0", null, null, /* evenIfRetired= */ true, null)).getTimeline();
     }
 
     /** Repeats an attempt at one replica after another, until one gives an answer. */

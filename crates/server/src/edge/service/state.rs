@@ -151,7 +151,7 @@ impl Service {
                               look each up, or send it again under the same number";
                 return Err(Problem::new(ProblemCode::Retired, detail));
             }
-            let ranges = view.state.used_with_id_sums(client, USED_RANGES_MAX + 1);
+            let ranges = view.state.used_with_id_sums(client, request.below, USED_RANGES_MAX + 1);
             let is_truncated = ranges.len() > USED_RANGES_MAX;
             let used: Vec<_> = (ranges.iter().skip(is_truncated.into()))
                 .map(|(range, id_sum)| pb::SeqRange {
