@@ -60,7 +60,8 @@ async fn a_logbook_with_many_gaps_goes_on_and_its_copy_is_stopped() {
     let bank = cluster.client(BANK).unwrap();
     let open = async |name| Logbook::open(&bank, 7, cluster.dir().join(name)).await.unwrap();
     let (mut active, mut standby) = (open("active").await, open("standby").await);
-    active.number("invoice", pay(1)).unwrap().send().await.unwrap();
+    let first = active.number("invoice", pay(1)).unwrap().send().await.unwrap();
+    assert_eq!(first.outcome, Outcome::Settled);
     _ = standby.number("another", pay(1)).unwrap();
     let mut sent = Vec::new();
     for nth in 0..4400 {
@@ -69,7 +70,7 @@ async fn a_logbook_with_many_gaps_goes_on_and_its_copy_is_stopped() {
         sent.extend((nth % 2 == 1).then(|| numbered.send()));
     }
     for answer in sent {
-        answer.await.unwrap();
+        _ = answer.await.unwrap();
     }
     let floor = bank.submit(8, Seq(1), pay(0)).await.unwrap().place.height;
     cluster.raise_floor(floor).await.unwrap();
