@@ -1,6 +1,6 @@
 //! What the writer and the readers have in common.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io};
 
 use kestrel_types::Height;
 use parking_lot::{Mutex, RwLock};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     HistoryOptions,
     catalog::Catalog,
-    files::Serial,
+    files::{Serial, is_damage},
     index::id_filter::IdFilter,
     query::{
         by_member::FeedBlock,
@@ -58,6 +58,11 @@ impl<D> Shared<D> {
             cache,
             copy_progress,
         }
+    }
+
+    /// Tells the writer that a read of this file has failed, so that it repairs the file or tries it again.
+    pub(super) fn report(&self, serial: Serial, error: &io::Error) {
+        if is_damage(error) { &self.damaged } else { &self.unreadable }.lock().insert(serial);
     }
 
     /// Has the next repair drop a block that passes its checksum.

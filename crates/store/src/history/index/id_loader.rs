@@ -78,8 +78,10 @@ impl IdLoader {
             match rest {
                 Ok(Some(next)) => self.next = Some((serial, next)),
                 Ok(None) => filter.cover(first.0..=last.0),
-                // A lookup that needs the segment will report it.
-                Err(_) => self.passed = Some(first),
+                Err(error) => {
+                    shared.report(serial, &error);
+                    self.passed = Some(first);
+                }
             }
         }
         true

@@ -410,11 +410,10 @@ impl<'a, D: Disk> Visit<'a, D> {
     }
 
     fn report(&self, serial: Serial, height: Height, error: &io::Error) -> Unavailable {
+        self.shared.report(serial, error);
         if !is_damage(error) {
-            self.shared.unreadable.lock().insert(serial);
             return Unavailable::Unreadable(error.to_string());
         }
-        self.shared.damaged.lock().insert(serial);
         Unavailable::Missing(height)
     }
 }

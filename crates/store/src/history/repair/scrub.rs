@@ -172,6 +172,7 @@ impl<D: Disk> History<D> {
             self.shared.damaged.lock().insert(serial);
             while self.repair()? {}
         }
+        self.is_planned = false;
         self.scrub.retries.remove(&serial);
         self.shared.unreadable.lock().remove(&serial);
         Ok(())
