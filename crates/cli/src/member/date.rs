@@ -38,8 +38,12 @@ enum Command {
 
 pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let session = args.connection.open(MemberId::OPERATOR, json)?;
-    let status = session.wait("the ledger's date", session.client.date()).await?;
-    let Command::Confirm { date } = args.command else { return show(&session, status) };
+    let status = session.wait("the ledger's date", session.client.date()).await;
+    let Command::Confirm { date } = args.command else { return show(&session, status?) };
+    let status = match status {
+        Ok(status) => status,
+        Err(error) => return args.numbering.give_up(&session, error),
+    };
     check_against_clocks(date, status).context("nothing was sent")?;
     let confirm = Operation::Admin(Admin::ConfirmDate { date }.into());
     args.numbering.submit(&session, confirm).await?.report(&session, &[])

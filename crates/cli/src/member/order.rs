@@ -118,9 +118,18 @@ async fn submit(
     }
     ensure!(file.cluster == session.client.cluster(), "the order is for another cluster");
 
-    // The ledger takes no order that has a signature which does not count.
-    let operator = operator(session).await?;
     let OrderFile { timeline, client, requests, mut approval, .. } = file;
+    let report = |nth: usize, result, earlier| {
+        let key = Key { client, seq: requests[nth].seq, id: requests[nth].operation.payment_id() };
+        Submitted { key, timeline, result, unanswered: None }.report_order(session, earlier)
+    };
+    // If a read fails, an earlier submission may have settled, so the outcome is not known.
+    let operator = match operator(session).await {
+        Ok(operator) => operator,
+        Err(error) => return report(0, Err(error), None),
+    };
+
+    // The ledger takes no order that has a signature which does not count.
     approval.signatures.retain(|(id, signature)| {
         let key = operator.key_details.iter().find(|it| (it.key, it.role) == (*id, Role::Approver));
         let key = key.filter(|_| operator.keys.contains(id)).and_then(|it| it.public_key);
@@ -144,7 +153,6 @@ async fn submit(
         }
         Ok(decisions)
     };
-    // If this fails, an earlier submission may have settled, so the outcome is not known.
     let (mut result, mut earlier) = (session.wait("the order", look_up()).await, None);
     if result.as_ref().is_ok_and(|known| known.len() < requests.len()) {
         let (has, needs) = (approval.signatures.len(), operator.policy.approvals);
@@ -184,7 +192,5 @@ async fn submit(
     }
     let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
-    let result = result.map(|all| all[nth]);
-    let key = Key { client, seq: requests[nth].seq, id: requests[nth].operation.payment_id() };
-    Submitted { key, timeline, result, unanswered: None }.report_order(session, earlier)
+    report(nth, result.map(|all| all[nth]), earlier)
 }

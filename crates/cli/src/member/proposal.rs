@@ -38,7 +38,7 @@ pub(super) async fn earlier_funding(
     Some(("note", text))
 }
 
-pub(super) async fn operator(session: &Session) -> Result<Member> {
+pub(super) async fn operator(session: &Session) -> Result<Member, Error> {
     let operator = session.client.member(MemberId::OPERATOR, Freshness::Linearizable);
     Ok(session.wait("the policy", operator).await?.value)
 }
