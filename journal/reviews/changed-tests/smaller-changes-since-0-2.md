@@ -12,6 +12,7 @@
 | `ids_with_since_are_paid_past_retention` | It waits for its metric, and allows labels on it. | It demands the same value. |
 | `restored_sender_is_told_settled_for_a_payment_never_made`, `rust_fails_sound_commands_beside_a_bad_one` | Their Rust programs are built as examples. | The programs are the same. |
 | `the_exit_code_tells_of_the_request_even_if_no_output_can_be_written` | It asks for rules 4 in place of 3. | It needs rules that do not exist. |
+| The unit test of a bearer key where signatures are required | It demands a limit on history, in place of a denial at the gateway. | It is newer than 0.2.0, and follows its fix: a gateway's policy may be stale. Its case is unchanged. |
 | The reference model | Under rules 3 an order needs numbers, and only requests that are sure to be recorded may join two ranges. | Under rules 2 it is unchanged. |
 | Unit tests of quotas, meters, crowded offers and gaps in time | They follow new signatures. | The values are the same. That of gaps also pins the span. |
 | `docs/receipts.vectors.json` | It was made again under rules 3. | Its tests are unchanged. |
