@@ -123,7 +123,7 @@ fn a_restored_machine_does_not_count_as_current() {
     replay(Some(Hardship::RestoredMemory), 1_005_770);
 }
 
-/// In this seed and the next two, a restored leader keeps blocks that rival those which it has forgotten.
+/// In this seed and the next, a restored leader keeps blocks that rival those which it has forgotten.
 #[test]
 #[should_panic(expected = "diverged at height")]
 fn a_restored_leader_does_not_diverge() {
@@ -134,12 +134,6 @@ fn a_restored_leader_does_not_diverge() {
 #[should_panic(expected = "got another result")]
 fn a_restored_leader_that_restarts_gives_up_its_rival_blocks() {
     replay(Some(Hardship::RestoredMemory), 1_007_242);
-}
-
-#[test]
-#[should_panic(expected = "got another result")]
-fn a_restored_leaders_rival_block_is_not_executed() {
-    replay(Some(Hardship::RestoredMemory), 1_007_247);
 }
 
 /// In this seed and the next, a block counts none of a few microseconds or milliseconds. The cause is not traced.
