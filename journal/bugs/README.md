@@ -24,7 +24,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
+| [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | open |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
+| [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | open |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
@@ -300,11 +302,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
-| [A bad sector in a pack stopped the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
+| [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | open |
 | [K13: An id without `since` was paid again past retention](retention/bare-id-paid-again.md) | fixed |
 | [A damaged record of an old alarm made the archive unreadable](retention/damaged-alarm-record.md) | fixed |
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
+| [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
@@ -313,12 +316,15 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
+| [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
 | [A search called a retained payment too old](retention/retained-payment-too-old.md) | fixed |
 | [K38: A return of a payment past retention was refused as unknown](retention/return-past-retention.md) | fixed |
 | [`archive scrub` succeeded although a write had failed](retention/scrub-hides-a-failed-write.md) | fixed |
-| [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
+| [A scrub hid the loss of the last pack](retention/scrub-hides-a-lost-last-pack.md) | fixed |
+| [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | open |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
+| [A scrub stopped at a pack that it could not move](retention/scrub-stops-at-an-unmovable-pack.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |

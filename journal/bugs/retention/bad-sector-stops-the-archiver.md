@@ -1,23 +1,24 @@
-# A bad sector in a pack stopped the archiver for good
+# A bad sector stops the archiver for good
 
-**Status:** fixed.
+**Status:** open. A fix was tried and undone.
 
 ## How it showed
 
 An independent test of the operator's tools made reads of the only copy of a pack fail. Every start failed, although the replicas kept those blocks.
+A later test showed the same for the newest snapshot. An unreadable pack below that snapshot lets the archiver run, but is never replaced, so the floor never rises.
 
 ## Cause
 
-Only absent or wrong bytes led to fetching the blocks again. A read error was taken for a passing fault.
+Only absent or wrong bytes count as a loss. A read error is taken for a passing fault.
 
-## Fix
+## The attempt that failed
 
-A start that cannot read a pack fetches its blocks again, and only then sets the pack aside. A read error alone still raises no alarm.
+A start that could not read a pack fetched its blocks again, and then set the pack aside. The guess was that a fresh copy is harmless. It is not if the cluster has forked:
+one failed read [let the fork into the archive](failed-read-lets-a-fork-in.md). The attempt also did nothing for snapshots or older packs.
+
+A fix must prove that the fetched blocks are those of the pack before it writes any, for example by the hash in the pack's name.
 
 ## Test
 
-`check/cases/bad_sector_in_a_pack_stops_the_archiver_for_good.py`.
-
-## Cost
-
-A passing fault may leave a spare pack. An unreadable pack below the newest snapshot is reported and holds up the floor, but is fetched again only once it is removed.
+These are in `check/cases`, and are expected to fail: `bad_sector_in_a_pack_stops_the_archiver_for_good.py`, `bad_sector_in_a_snapshot_stops_the_archiver_for_good.py`
+and `unreadable_old_pack_freezes_the_floor_for_good.py`.

@@ -1,6 +1,6 @@
 # A decayed pack that a scrub had found raised no alarm
 
-**Status:** fixed.
+**Status:** open for the archive's last pack. That part of the fix was undone.
 
 ## How it showed
 
@@ -12,11 +12,16 @@ The command left the pack in place, and `--once` compares only names.
 
 ## Fix
 
-The command sets the pack aside, so the archiver sees the hole, and fills it or raises the alarm. A pack at the archive's very end stays, since nothing else would show that it existed. The archiver reads that one at its start.
+The command sets the pack aside, so the archiver sees the hole, and fills it or raises the alarm. It does so only if a later pack shows the hole, or other packs hold the blocks.
+
+## The attempt that failed
+
+The last pack was set aside too, if a snapshot at its end showed the hole. That [hid the loss](scrub-hides-a-lost-last-pack.md) once the snapshot was lost as well.
+So the last pack stays. Every scrub names it and exits with 1, but `archive --once` does not notice it.
 
 ## Test
 
-`check/cases/decayed_pack_that_a_scrub_found_raises_no_alarm.py`.
+`check/cases/decayed_pack_that_a_scrub_found_raises_no_alarm.py` damages the last pack, and is expected to fail.
 
 ## Cost
 

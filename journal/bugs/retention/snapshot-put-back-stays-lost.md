@@ -12,7 +12,7 @@ The scrub had moved the snapshot's sound head to `damaged/`, and nothing brought
 
 ## Fix
 
-`archive resolve` without `--accept` lists that head again. If a part is still lost, the next check raises a new alarm.
+`archive resolve` without `--accept` lists that head again, [if every part can be read](resolve-lists-a-broken-snapshot.md).
 
 ## Test
 

@@ -124,15 +124,7 @@ pub(super) fn read_or_replace(
         Err(error) if error.is::<Lost>() => {
             replace(session, pack.first..=pack.last.height, Some(&pack.name)).map(|()| None)
         }
-        // This may be a bad sector or a passing fault. So it is no loss, but a fresh copy settles both.
-        Err(error) => {
-            fetch_again(session, &(pack.first..=pack.last.height)).map_err(|_| error)?;
-            match session.archive.copies.repair(&pack.name) {
-                Ok(_) => session.archive.read_pack(pack).map(Some),
-                Err(_) => session.archive.copies.set_aside(&pack.name).map(|()| None),
-            }
-        }
-        Ok(blocks) => Ok(Some(blocks)),
+        read => read.map(Some),
     }
 }
 

@@ -68,13 +68,15 @@ impl Archive {
         let mut on_loss = |heights: RangeInclusive<Height>, pack: Option<&str>| {
             let lost = archive.held_by_no_other(&heights, pack)?;
             // Once the pack is gone, the listings show any hole, also to an archiver that can fill it. But
-            // without its last packs the archive would merely look shorter.
+            // without its last packs the archive would merely look shorter. A snapshot at their end does not
+            // prevent that, since it may be lost too.
             if let Some(pack) = pack
-                && (lost.is_empty()
-                    || archive.end_of_loss(*heights.end())?.is_some()
-                    || archive.snapshots()?.iter().any(|it| it.height >= *heights.end()))
+                && (lost.is_empty() || archive.end_of_loss(*heights.end())?.is_some())
             {
-                return archive.copies.set_aside(pack);
+                match archive.copies.set_aside(pack) {
+                    Ok(()) => return Ok(()),
+                    Err(error) => problems.push(format!("cannot set {pack} aside: {error:#}")),
+                }
             }
             problems.extend(lost.into_iter().map(|it| Loss::Blocks(it).alarm().summary));
             Ok(())

@@ -91,14 +91,24 @@ impl Archive {
         self.copies.set_aside(&snapshot.name)
     }
 
-    /// Lists a snapshot that was given up again, if its head is sound. Its parts may have been put back.
+    /// Lists a snapshot that was given up again, if its head is sound and its lost parts have been put back.
     pub(super) fn take_back_snapshot(&self, height: Height) -> Result<()> {
         for head in self.read_records::<Head>(&format!("damaged/{SNAPSHOTS}"))?.values().flatten() {
-            if head.summary.anchor.header().height == height {
+            if head.summary.anchor.header().height == height && self.has_parts(head)? {
                 self.write_head(head)?;
             }
         }
         Ok(())
+    }
+
+    /// Whether every part of a snapshot has a sound copy.
+    fn has_parts(&self, head: &Head) -> Result<bool> {
+        for name in &head.parts {
+            if self.read_record::<Vec<Bytes>>(name)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn write_head(&self, head: &Head) -> Result<String> {

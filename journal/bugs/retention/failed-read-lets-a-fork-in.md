@@ -1,0 +1,23 @@
+# A failed read let a fork into the archive
+
+**Status:** fixed.
+
+## How it showed
+
+An independent test of the archive's fixes forked a cluster, and made one read of the last pack fail. `restore` then gave the fork, without an archived payment. No release had this bug.
+
+## Cause
+
+The [fix for bad sectors](bad-sector-stops-the-archiver.md) fetched a pack's blocks again after any read error. It looked for a fork only in the block above, which the last pack lacks. Readers preferred the forked pack, since it was longer.
+
+## Fix
+
+That fix is undone. A read error fails the start, and nothing is fetched.
+
+## Test
+
+`check/cases/failed_read_lets_a_fork_into_the_archive.py`.
+
+## Cost
+
+A bad sector stops the archiver again, as in 0.2.0.
