@@ -21,3 +21,8 @@ That fix is undone. A read error fails the start, and nothing is fetched.
 ## Cost
 
 A bad sector stops the archiver again, as in 0.2.0.
+
+## Still open
+
+A last pack that has really decayed is fetched again with the same gap, so a fork takes its place and no alarm is raised.
+`check/cases/decayed_last_pack_is_replaced_from_a_fork.py` is expected to fail.
