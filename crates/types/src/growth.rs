@@ -14,7 +14,7 @@ pub enum UnsafeChange {
         "that would keep all the voters of one epoch ({}) as a minority of the next. On old copies of their \
          disks they would be a whole cluster again, and fork the ledger. Promote one more replica and \
          --release one of those in the same change, and then --drop it",
-        Vec::from_iter(.0.iter().map(|id| id.to_string())).join(", ")
+        listed(*.0)
     )]
     Growth(ReplicaSet),
     /// It shuts out a majority of the present voters.
@@ -25,12 +25,21 @@ pub enum UnsafeChange {
     MajorityDropped,
 }
 
-/// A growth that is safe only while this many of the present voters are ready.
+/// A growth that is safe only while enough of one epoch's voters are ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "a growth that drops no voter needs {0} of them to be ready, or a minority of old disks could undo it"
+    "a growth that drops none of an epoch's voters ({}) needs {needed} of them to be ready, or a minority of \
+     old disks could undo it",
+    listed(*.voters)
 )]
-pub struct TooFewAwake(pub usize);
+pub struct TooFewAwake {
+    voters: ReplicaSet,
+    needed: usize,
+}
+
+fn listed(ids: ReplicaSet) -> String {
+    Vec::from_iter(ids.iter().map(|id| id.to_string())).join(", ")
+}
 
 impl ClusterKeys {
     /// The voters of an epoch that `roster` still lists in full, although they are fewer than its majority.
@@ -52,31 +61,40 @@ impl ClusterKeys {
 
     /// A voter that sleeps through a growth is as good as a disk that has gone back, even if it is released.
     pub fn check_awake(&self, next: &Roster, ready: ReplicaSet) -> Result<(), TooFewAwake> {
-        let (old, new) = (self.roster().voters(), next.voters());
-        let keeps_all = old.iter().all(|id| is_same_replica(id, self.roster(), next));
-        let needed = new.quorum().min(old.len());
-        let awake = old.iter().filter(|id| ready.contains(*id)).count();
-        if keeps_all && new.len() > old.len() && awake < needed {
-            Err(TooFewAwake(needed))
-        } else {
-            Ok(())
+        let new = next.voters();
+        if new.len() <= self.roster().voters().len() {
+            return Ok(());
         }
+        self.intact(next, next.replicas.ids()).try_for_each(|old| {
+            let needed = new.quorum().min(old.len());
+            let awake = old.iter().filter(|id| ready.contains(*id)).count();
+            if awake < needed { Err(TooFewAwake { voters: old, needed }) } else { Ok(()) }
+        })
     }
 
-    /// Each epoch's voters, if they are fewer than a majority in `last`, and all among its replicas `kept`.
+    /// The [intact](Self::intact) sets of voters that are fewer than a majority in `last`.
     fn outgrown<'a>(
+        &'a self,
+        last: &'a Roster,
+        kept: ReplicaSet,
+    ) -> impl Iterator<Item = ReplicaSet> + 'a {
+        self.intact(last, kept).filter(|voters| voters.len() < last.voters().quorum())
+    }
+
+    /// Each epoch's voters, if they are all among the replicas `kept` of `last`.
+    fn intact<'a>(
         &'a self,
         last: &'a Roster,
         mut kept: ReplicaSet,
     ) -> impl Iterator<Item = ReplicaSet> + 'a {
-        let (mut later, majority) = (last, last.voters().quorum());
+        let mut later = last;
         let epochs = (0..=self.roster().epoch.0).rev().map(Epoch);
         epochs.filter_map(move |epoch| {
             let roster = self.roster_of(epoch)?;
             kept = kept.iter().filter(|id| is_same_replica(*id, roster, later)).collect();
             later = roster;
             let voters = roster.voters();
-            (voters.len() < majority && voters.iter().all(|id| kept.contains(id))).then_some(voters)
+            voters.iter().all(|id| kept.contains(id)).then_some(voters)
         })
     }
 }
