@@ -220,6 +220,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |
 | [A statement named an IBAN that was not paid](files/statement-iban.md) | fixed |
 | [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
+| [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |

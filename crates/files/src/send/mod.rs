@@ -118,14 +118,10 @@ impl Run<'_> {
             IdSource::Transaction => Status::Withheld(Doubt::UsedTransactionId, None),
             _ => Status::Withheld(Doubt::OtherCustomer, None),
         }));
-        let (mut conflicts, mut unclaimed) = (Vec::new(), Vec::new());
-        for ((at, claimed), answer) in rows.into_iter().zip(answers) {
+        let mut conflicts = Vec::new();
+        for (&(at, _), answer) in rows.iter().zip(answers) {
             statuses[at] = match answer {
-                Ok(decision) => {
-                    unclaimed
-                        .extend((Some(decision.place) < claimed).then_some((at, decision.place)));
-                    Status::of(&items[at].action, decision)
-                }
+                Ok(decision) => Status::of(&items[at].action, decision),
                 Err(Error::Conflict) => {
                     conflicts.push((at, items[at].id));
                     Status::Conflict
@@ -139,8 +135,12 @@ impl Run<'_> {
                 conflicts.iter().for_each(|(at, _)| statuses[*at] = Status::Unknown(error.clone()))
             }
         }
+        let unclaimed = rows.into_iter().filter_map(|(at, claimed)| match &statuses[at] {
+            Status::Withheld(..) => None,
+            status => status.place().filter(|it| Some(*it) < claimed).map(|it| (at, it)),
+        });
         // Another customer's equal row has the same id, so there a date without an offset must not hide the doubt.
-        let (pooled, others): (Vec<_>, Vec<_>) = unclaimed.into_iter().partition(|(at, _)| {
+        let (pooled, others): (Vec<_>, Vec<_>) = unclaimed.partition(|(at, _)| {
             items[*at].origin.is_payer_pooled && items[*at].origin.source.is_made()
         });
         // What was recorded before both its claim and the file's date may be the row of another file.
