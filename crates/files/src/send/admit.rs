@@ -108,15 +108,24 @@ impl Run<'_> {
         let (Some(old), Some(new)) = (&self.file.message_id, &self.file.new_name) else {
             return Ok(None);
         };
-        if last.is_none() {
-            let claims = self.claims(old).await?;
-            if claims.is_empty() || claims.iter().any(|(version, _)| version.has_payer_of(items)) {
-                return Ok(Some(Doubt::WrongName));
-            }
-        }
-        let added = last.map_or(0, |it| it.count)..items.len();
-        if !self.find_rows(added.filter(|at| items[*at].origin.source.is_made())).await?.is_empty()
+        let claims = self.claims(old).await?;
+        if last.is_none()
+            && (claims.is_empty() || claims.iter().any(|(it, _)| it.has_payer_of(items)))
         {
+            return Ok(Some(Doubt::WrongName));
+        }
+        // Release 0.2.0 began this message if it paid from the customer's own account before the other was claimed.
+        let is_own = |(at, recorded): &(usize, Recorded)| {
+            let origin = &items[*at].origin;
+            let from = self.operations[*at].transfers().first().map(|it| it.from);
+            !origin.is_payer_pooled
+                && matches!(origin.source, IdSource::Payment { payer, .. } if Some(payer) == from)
+                && claims.first().is_some_and(|(_, claimed)| recorded.decision.place < *claimed)
+                && self.is_same(*at, &recorded.operation)
+        };
+        let added = last.map_or(0, |it| it.count)..items.len();
+        let found = self.find_rows(added.filter(|at| items[*at].origin.source.is_made())).await?;
+        if !found.iter().all(is_own) {
             return Ok(Some(Doubt::SharedId));
         }
         let is_claimed = self.try_claim(content.renaming(old, new)).await?
