@@ -198,6 +198,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
 | [A run of 0.2.0 under a shared MsgId could not be finished](files/old-run-under-a-shared-message-id.md) | fixed |
+| [A run of 0.2.0 with like rows and a listed number could not be finished](files/old-run-with-a-listed-number.md) | fixed |
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |

@@ -7,7 +7,7 @@ use std::{
 
 use jiff::Timestamp;
 use kestrel_sheet::SheetError;
-use kestrel_types::{Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
+use kestrel_types::{AccountId, Amount, Currency, MemberId, PaymentId, Reason, ReturnOf, Transfer};
 
 use crate::ids::IdSource;
 
@@ -59,6 +59,8 @@ pub(crate) struct Origin {
     pub(crate) sender: Option<MemberId>,
     /// Whether the directory chose either account.
     pub(crate) uses_directory: bool,
+    /// Its payer's and payee's accounts by release 0.2.0, which takes any number beside a BIC for a bank's customer.
+    pub(crate) former_accounts: Option<(AccountId, AccountId)>,
     /// Whether a settlement account stands for its payer.
     pub(crate) is_payer_pooled: bool,
     /// Likewise for its payee.

@@ -241,6 +241,7 @@ impl<'a> Reader<'a> {
             written,
             sender: from.member,
             uses_directory,
+            former_accounts: Some((from.account_in_id, to.account_in_id)),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             is_reference_structured: structured.is_some(),

@@ -226,6 +226,7 @@ fn payment(
             source,
             written: [&from.written, &to.written, reference].join("\0"),
             uses_directory,
+            former_accounts: Some((from.account_in_id, to.account_in_id)),
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             ..Origin::default()

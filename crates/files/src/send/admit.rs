@@ -121,7 +121,7 @@ impl Run<'_> {
             !origin.is_payer_pooled
                 && matches!(origin.source, IdSource::Payment { payer, .. } if Some(payer) == from)
                 && claims.first().is_some_and(|(_, claimed)| recorded.decision.place < *claimed)
-                && self.is_same(*at, &recorded.operation)
+                && self.is_unchanged(*at, &recorded.operation)
         };
         let added = last.map_or(0, |it| it.count)..items.len();
         let found = self.find_rows(added.filter(|at| items[*at].origin.source.is_made())).await?;
@@ -227,7 +227,7 @@ impl Run<'_> {
         let found = self.find_rows(made.filter(|at| *at >= first)).await?;
         Ok(found.iter().any(|(at, recorded)| {
             match series.contains_key(&items[*at].id) || heads.contains(&items[*at].id) {
-                true => !self.is_same(*at, &recorded.operation),
+                true => !self.is_unchanged(*at, &recorded.operation),
                 false => self.status_by(*at, recorded) == Status::Conflict,
             }
         }))

@@ -57,14 +57,31 @@ impl Run<'_> {
 
     /// Whether `recorded` is the payment of the row at this position. An offer's lifetime is no part of a file.
     pub(super) fn is_same(&self, at: usize, recorded: &Operation) -> bool {
+        self.transfers_of_one_kind(at, recorded)
+            .is_some_and(|(was, is)| (was.from, was.to) == (is.from, is.to))
+    }
+
+    /// Whether `recorded` is what this release or 0.2.0 makes of the row at this position.
+    pub(super) fn is_unchanged(&self, at: usize, recorded: &Operation) -> bool {
+        let former = self.file.items[at].origin.former_accounts;
+        self.is_same(at, recorded)
+            || self
+                .transfers_of_one_kind(at, recorded)
+                .is_some_and(|(was, _)| Some((was.from, was.to)) == former)
+    }
+
+    /// The recorded transfer and the row's, if only their accounts can differ.
+    fn transfers_of_one_kind<'a>(
+        &'a self,
+        at: usize,
+        recorded: &'a Operation,
+    ) -> Option<(&'a Transfer, &'a Transfer)> {
         let is_same_kind = match (recorded.inner(), self.operations[at].inner()) {
             (Operation::Transfer(_), Operation::Transfer(_))
             | (Operation::Offer { .. }, Operation::Offer { .. }) => true,
             (was, is) => was == is,
         };
-        is_same_kind
-            && (self.of_equal_sums(at, recorded))
-                .is_some_and(|(was, is)| (was.from, was.to) == (is.from, is.to))
+        self.of_equal_sums(at, recorded).filter(|_| is_same_kind)
     }
 
     /// The recorded transfer and the row's, if they have the same amount, currency and reference.
