@@ -214,6 +214,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Rows above the header were dropped](files/rows-above-the-header.md) | fixed |
 | [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
 | [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
+| [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |

@@ -188,11 +188,15 @@ impl Run<'_> {
         let mut found = self.find_all(former).await?;
         let repeated = self.find_rows(found.iter().map(|(at, _)| *at)).await?;
         let repeated: HashSet<_> = repeated.into_iter().map(|(at, _)| at).collect();
-        // `07` and `7` are the ids of two payments if those have two payees, or if both are recorded.
+        // `07` and `7` are the ids of two payments if those have two payees, if they differ in both payer and amount,
+        // or if both are recorded.
         found.retain(|(at, recorded)| {
             let [was, is] = [&recorded.operation, &self.operations[*at]]
-                .map(|operation| operation.transfers().first().map(|it| it.to));
-            items[*at].origin.source.is_made() || was == is && !repeated.contains(at)
+                .map(|operation| operation.transfers().first());
+            let is_alike = was.zip(is).is_some_and(|(was, is)| {
+                was.to == is.to && (was.from == is.from || was.amount == is.amount)
+            });
+            items[*at].origin.source.is_made() || is_alike && !repeated.contains(at)
         });
         // With another payer, a renamed message's rows would have had the ids of the message that claimed its MsgId.
         if let Some(old_name) = self.file.new_name.as_ref().and(self.file.message_id.as_ref())
