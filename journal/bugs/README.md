@@ -176,6 +176,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
