@@ -183,6 +183,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [A point between thousands paid a thousandth](files/dinars.md) | fixed |
 | [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
+| [An edited list refused an added row with an accent](files/edited-list-refused-an-accent.md) | fixed |
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |

@@ -43,8 +43,15 @@ impl Content {
 
     /// Whether `items` are safe to send after this version: they begin with it, or each has its own id anyway.
     pub(super) fn allows(&self, items: &[Item]) -> bool {
-        self.has_stable_ids && items.iter().all(|item| item.origin.source.is_stable())
-            || self.begins(items)
+        let is_safe = |(at, item): (usize, &Item)| match &item.origin.source {
+            source if source.is_stable() => true,
+            // No plain id gains an accent when its file is saved, so such a row below the others is new.
+            IdSource::Column(id) => {
+                at >= self.count && id.contains(|it: char| it.is_alphabetic() && !it.is_ascii())
+            }
+            _ => false,
+        };
+        self.has_stable_ids && items.iter().enumerate().all(is_safe) || self.begins(items)
     }
 
     /// Whether `items` begin with this version.
