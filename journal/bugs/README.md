@@ -205,6 +205,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
+| [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |

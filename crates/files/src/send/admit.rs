@@ -243,24 +243,51 @@ impl Run<'_> {
         let items = &self.file.items;
         let rows =
             (0..items.len()).filter(|at| matches!(items[*at].origin.source, IdSource::Column(_)));
-        let differs = |(at, recorded): &(usize, Recorded)| !self.is_same(*at, &recorded.operation);
-        let sample = rows.clone().filter(|at| is_sampled(self.file, *at));
-        if !is_edited && !self.find_rows(sample).await?.iter().any(differs) {
-            return Ok(false);
+        if !is_edited {
+            let mut sample =
+                self.find_rows(rows.clone().filter(|at| is_sampled(self.file, *at))).await?;
+            // A row that is put in displaces at least the last that was paid.
+            if let Some(&(last, _)) = sample.last() {
+                let below = rows.clone().skip_while(|at| *at <= last);
+                let found =
+                    self.find_rows(below.take_while(|at| !is_sampled(self.file, *at))).await?;
+                sample.extend(found);
+            }
+            if self.displaced(&sample).await?.is_empty() {
+                return Ok(false);
+            }
         }
         let found = self.find_rows(rows.clone()).await?;
-        let terms = |operation: &Operation| {
-            operation
-                .transfers()
-                .first()
-                .map(|it| (it.from, it.to, it.amount.0, it.reference.clone()))
-        };
-        let displaced: HashSet<_> =
-            found.iter().filter(|it| differs(it)).map(|(_, it)| terms(&it.operation)).collect();
+        let displaced = self.displaced(&found).await?;
         let used: HashSet<_> = found.iter().map(|(at, _)| *at).collect();
-        Ok(rows
-            .filter(|at| !used.contains(at))
-            .any(|at| displaced.contains(&terms(&self.operations[at]))))
+        Ok(rows.filter(|at| !used.contains(at)).any(|at| {
+            let claims = [None, gist(&claim::of_transaction(&items[at]))];
+            claims.into_iter().any(|claim| displaced.contains(&[gist(&self.operations[at]), claim]))
+        }))
+    }
+
+    /// Those of these payments that are not their rows', each with its claim if only that shows the difference.
+    async fn displaced(
+        &self,
+        found: &[(usize, Recorded)],
+    ) -> Result<HashSet<[Option<Gist>; 2]>, Error> {
+        let items = &self.file.items;
+        let (mut displaced, mut claims) = (HashSet::new(), Vec::new());
+        for (at, recorded) in found {
+            let item = &items[*at];
+            if !self.is_same(*at, &recorded.operation) {
+                displaced.insert([gist(&recorded.operation), None]);
+            } else if item.origin.is_payer_pooled || item.origin.is_payee_pooled {
+                claims.extend(claim::of_transaction(item).payment_id().map(|id| (*at, id)));
+            }
+        }
+        for (at, recorded) in self.find_all(claims).await? {
+            let claimed = gist(&recorded.operation);
+            if claimed != gist(&claim::of_transaction(&items[at])) {
+                displaced.insert([gist(&self.operations[at]), claimed]);
+            }
+        }
+        Ok(displaced)
     }
 
     /// Looks each row up, and sends none. The first `own` rows are known to be this file's and not another's.
@@ -296,4 +323,12 @@ impl Run<'_> {
         let accounts: Vec<_> = pages.take(1).map_ok(|page| page.items).try_concat().await?;
         Ok(accounts.iter().take(ACCOUNTS_MAX).map(|account| account.id).collect())
     }
+}
+
+/// A transfer's accounts, amount and reference.
+type Gist = (AccountId, AccountId, u128, Option<String>);
+
+fn gist(operation: &Operation) -> Option<Gist> {
+    let it = operation.transfers().first()?;
+    Some((it.from, it.to, it.amount.0.into(), it.reference.as_deref().map(String::from)))
 }
