@@ -18,10 +18,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
+| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
+| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
@@ -178,6 +181,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
@@ -216,6 +220,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K16: A file was paid again while the floor rose](files/rising-floor.md) | fixed |
 | [Rows above the header were dropped](files/rows-above-the-header.md) | fixed |
 | [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
+| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
 | [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
@@ -230,6 +235,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
+| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 
 ## Recovery
 
