@@ -18,10 +18,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
+| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
+| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
@@ -176,12 +179,15 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [A point between thousands paid a thousandth](files/dinars.md) | fixed |
 | [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
+| [An edited list refused an added row with an accent](files/edited-list-refused-an-accent.md) | fixed |
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
@@ -197,10 +203,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
+| [A run of 0.2.0 under a shared MsgId could not be finished](files/old-run-under-a-shared-message-id.md) | fixed |
+| [A run of 0.2.0 with like rows and a listed number could not be finished](files/old-run-with-a-listed-number.md) | fixed |
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
+| [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
@@ -211,7 +220,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K16: A file was paid again while the floor rose](files/rising-floor.md) | fixed |
 | [Rows above the header were dropped](files/rows-above-the-header.md) | fixed |
 | [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
+| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
 | [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
+| [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
@@ -220,9 +231,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |
 | [A statement named an IBAN that was not paid](files/statement-iban.md) | fixed |
 | [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
+| [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
+| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 
 ## Recovery
 
