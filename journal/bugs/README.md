@@ -25,6 +25,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
@@ -123,7 +124,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
 | [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
 | [A command spoke of a settled payment as if nothing had been sent](command-line/command-invites-a-second-payment.md) | fixed |
+| [A confirmation with a retained `since` was too old](command-line/confirmation-ignores-its-since.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
+| [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
 | [A released voter's certificate could not be renewed](command-line/released-voter-has-no-certificate.md) | fixed |
@@ -310,6 +313,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
 | [A search called a retained payment too old](retention/retained-payment-too-old.md) | fixed |
@@ -320,6 +324,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |
+| [A payment that a restore lost could not be sent again with its `since`](retention/since-of-a-lost-block.md) | fixed |
 | [A day that was never closed was called too old](retention/skipped-day-is-too-old.md) | fixed |
 | [A snapshot that was put back stayed lost](retention/snapshot-put-back-stays-lost.md) | fixed |
 | [Blocks that another pack held were called lost](retention/spare-pack-raises-an-alarm.md) | fixed |
@@ -456,6 +461,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V7: The upgrade guide spared the other replicas after a check that had only hashed](upgrades/V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
 | [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |
 | [A cursor from a lost block passed after a backup of 0.1.0 was restored](upgrades/cursor-passes-an-old-backup.md) | fixed |
+| [An emptied replica of a restored migration called new ids too old](upgrades/emptied-replica-calls-new-ids-too-old.md) | fixed |
 | [The migrated log misdated the holds of old blocks](upgrades/migrated-log-misdates-holds.md) | fixed |
 | [The migration believed no boot marker of 0.1.0](upgrades/migration-ignores-old-boot-markers.md) | fixed |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |

@@ -130,10 +130,18 @@ fn replicas(layout: &Layout, profile: &Profile) -> Result<ReplicaMap<ReplicaProf
 fn ensure_renewed(layout: &Layout, profile: &Profile) -> Result<()> {
     for id in replicas(layout, profile)?.ids().iter() {
         let certificate = fs::read_to_string(layout.replica(id).join("tls.pem"));
+        // Release 0.2.0 kept no list of the voters that it dropped.
+        let if_dropped = match profile.all_replicas().get(id) {
+            Some(_) => String::new(),
+            None => format!(
+                ". If this released voter has been dropped, run `kestrel roster change --drop {id}` \
+                 again instead, where authority/ is kept"
+            ),
+        };
         ensure!(
             certificate.is_ok_and(|it| is_certified_by(&profile.ca_certificate, &it)),
             "the newest authority has not certified replica {id}: run `kestrel certificate renew \
-             --replica {id}` first, and restart the replica with what that writes"
+             --replica {id}` first, and restart the replica with what that writes{if_dropped}"
         );
     }
     ensure_members_renewed(layout, profile)

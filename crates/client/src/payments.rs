@@ -4,7 +4,7 @@ use kestrel_api::pb;
 use kestrel_types::{Height, MemberId, Operation, PaymentId, Seq, TimelineId};
 
 use crate::{
-    Client, Decision, Error, FeedEntry, FeedEvent, Freshness, Recorded, call::ledger, feed,
+    Client, Decision, Error, FeedEntry, FeedEvent, Freshness, Recorded, Since, call::ledger, feed,
     protocol::Origin,
 };
 
@@ -82,7 +82,27 @@ impl Client {
         id: PaymentId,
         freshness: Freshness,
     ) -> Result<Option<Recorded>, Error> {
-        let search = PaymentSearch::by_id(id).sent_by(self.identity().member);
+        self.own_payment(id, PaymentSearch::by_id(id), freshness).await
+    }
+
+    /// As [`payment`](Self::payment), for an id that was first sent after `since`.
+    pub async fn payment_since(
+        &self,
+        since: Since,
+        id: PaymentId,
+        freshness: Freshness,
+    ) -> Result<Option<Recorded>, Error> {
+        let search = |height| PaymentSearch::by_id(id).since(height);
+        self.attempt_since(since, |height| self.own_payment(id, search(height), freshness)).await
+    }
+
+    async fn own_payment(
+        &self,
+        id: PaymentId,
+        search: PaymentSearch,
+        freshness: Freshness,
+    ) -> Result<Option<Recorded>, Error> {
+        let search = search.sent_by(self.identity().member);
         let found = self.find_payments(&search, freshness).await?;
         let first = found.entries.into_iter().find_map(|FeedEntry { sent, place, .. }| {
             let sent = sent.filter(|sent| sent.request.operation.payment_id() == Some(id))?;

@@ -14,11 +14,12 @@ A request with an id and a `seq` of 0 has no number, so its client's retirement 
 
 Every `kestrel order` command refuses a file that has a `seq` of 0, a `created_s` or a `since`. The description shows the client number and each command's number.
 
-The ledger's rule is unchanged. So the protection lies with the approvers, and holds once they use this release.
+A gateway also refuses an order that has a payment id and a `seq` of 0 as `invalid`, and under rules 3 execution denies it.
 
 ## Test
 
-[`withdrawn_order_issues_money.py`](../../../check/cases/withdrawn_order_issues_money.py).
+[`withdrawn_order_issues_money.py`](../../../check/cases/withdrawn_order_issues_money.py) tests the command line, and [`gateway_takes_an_order_without_a_number`](../../../check/cases/gateway_takes_an_order_without_a_number.py) the gateway.
+The ledger's test is `from_rules_3_an_order_with_a_payment_id_needs_a_number`.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use kestrel_client::{Decision, Error, Freshness, Recorded, Since};
-use kestrel_types::{Operation, TimelineId};
+use kestrel_types::{Operation, PaymentId, TimelineId};
 
 use super::{history::parse_time, request_key::Key, session::Session};
 
@@ -61,8 +61,8 @@ pub(super) async fn send_again(
     };
     let chosen = Key { id: key.id.filter(|id| *id != key.id_of_number()), ..*key };
     let first = match error {
-        Error::Conflict => first_use(session, Key { id: None, ..chosen }).await,
-        _ => first_use(session, chosen).await,
+        Error::Conflict => first_use(session, Key { id: None, ..chosen }, None).await,
+        _ => first_use(session, chosen, scope.since).await,
     };
     match first {
         Ok(Some(first))
@@ -79,10 +79,14 @@ pub(super) async fn send_again(
 }
 
 /// What the ledger has recorded under a key. As in the ledger, the id comes before the number.
-pub(super) async fn first_use(session: &Session, key: Key) -> Result<Option<Recorded>, Error> {
+pub(super) async fn first_use(
+    session: &Session,
+    key: Key,
+    since: Option<Since>,
+) -> Result<Option<Recorded>, Error> {
     let look_up = async {
         let by_id = match key.id {
-            Some(id) => session.client.payment(id, Freshness::Linearizable).await,
+            Some(id) => payment(session, id, since).await,
             None => Ok(None),
         };
         if !key.has_number() || !matches!(by_id, Ok(None) | Err(Error::TooOld)) {
@@ -92,4 +96,19 @@ pub(super) async fn first_use(session: &Session, key: Key) -> Result<Option<Reco
         by_number.map_or(by_id, |first| Ok(Some(first)))
     };
     session.wait("the request", look_up).await
+}
+
+/// Searches all the retained history for an id, and relies on `since` only for the rest.
+async fn payment(
+    session: &Session,
+    id: PaymentId,
+    since: Option<Since>,
+) -> Result<Option<Recorded>, Error> {
+    let retained = session.client.payment(id, Freshness::Linearizable).await;
+    let (Err(Error::TooOld), Some(since)) = (&retained, since) else { return retained };
+    match session.client.payment_since(since, id, Freshness::Linearizable).await {
+        // A `since` that the ledger has not reached rules nothing out.
+        Err(Error::Invalid(_)) => retained,
+        found => found,
+    }
 }

@@ -81,7 +81,7 @@ impl Numbering {
     /// fills in from the ledger must come from here then, since the ledger has moved on.
     pub(super) async fn first_use(&self, session: &Session) -> Result<Option<Recorded>, Error> {
         let Some(key) = self.given() else { return Ok(None) };
-        let first = first_use(session, key).await?;
+        let first = first_use(session, key, self.since).await?;
         Ok(first.map(|it| Recorded { operation: it.operation.without_id().clone(), ..it }))
     }
 

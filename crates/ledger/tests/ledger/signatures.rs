@@ -3,10 +3,11 @@
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Options};
 use kestrel_model::{Model, block, signing_key};
 use kestrel_types::{
-    AccountId, Admin, Amount, Annex, Authorisation, Batch, Certificate, Claim, ClientId, ClusterId,
-    ClusterKeys, Denial, Digest, Effect, Expiry, Finality, Height, Identified, Invalid, KeyId,
-    MemberId, MemberKey, Operation, Outcome, PaymentId, Policy, Receipt, Refusal, ReplicaId,
-    Request, Role, Roster, RulesSet, Seq, SigningKey, TimelineId, Timestamp, Transfer,
+    AccountId, Admin, Amount, Annex, Approval, Authorisation, Batch, Certificate, Claim, ClientId,
+    ClusterId, ClusterKeys, Denial, Digest, Effect, Expiry, Finality, Height, Identified, Invalid,
+    KeyId, MemberId, MemberKey, Operation, Order, Outcome, PaymentId, Policy, Receipt, Refusal,
+    ReplicaId, Request, Role, Roster, RulesSet, RulesVersion, Seq, SigningKey, TimelineId,
+    Timestamp, Transfer,
 };
 
 const CLUSTER: ClusterId = ClusterId(Digest([1; 32]));
@@ -138,6 +139,27 @@ fn a_key_that_was_rolled_back_signs_nothing_for_the_next_key_of_its_id() {
     );
     ledger.rollback(Height(0));
     assert_eq!(ledger.execute(&[registration(&kept), payments])[1].effects, [FORGED, SETTLED]);
+}
+
+#[test]
+fn from_rules_3_an_order_with_a_payment_id_needs_a_number() {
+    let effect = |rules, seq| {
+        let (mut genesis, approver) = (genesis(), signing_key(MemberId::OPERATOR, 2));
+        genesis.credentials.push((approver.identity, approver.credential(Role::Approver)));
+        genesis.policy.approvals = 1;
+        let operation =
+            Operation::Admin(Admin::Issue { account: AccountId(1), amount: Amount(5) }.into());
+        let named = Identified { id: PaymentId([7; 16]), created_s: 100, operation };
+        let mut order = unsigned(&key(0), seq, vec![Operation::Identified(named.into())]);
+        let signatures = Vec::from_iter(approver.approve(Order::of(&order, CLUSTER, EXPIRES)));
+        order.annex.approval = Some(Approval { expires: EXPIRES, signatures }.into());
+        let blocks = [block(Height(1), NOW, &[key(0).signed(order, CLUSTER, EXPIRES)])];
+        let mut ledger = Ledger::genesis_under(rules, genesis, Options { threads: 1 }).unwrap();
+        ledger.execute(&blocks)[0].effects[0]
+    };
+    assert_eq!(effect(RulesVersion::V2, 0), SETTLED);
+    assert_eq!(effect(RulesVersion::V3, 0), Effect::Denied(Denial::NotPermitted));
+    assert_eq!(effect(RulesVersion::V3, 1), SETTLED);
 }
 
 #[test]

@@ -22,7 +22,7 @@ use kestrel_store::{
     Disk, History, HistoryOptions,
     history::{StoredBlock, Unavailable},
 };
-use kestrel_types::{Height, ReplicaId, TokenBucket, Verifier, codec};
+use kestrel_types::{Height, ReplicaId, RulesVersion, TokenBucket, Verifier, codec};
 use serde::{Deserialize, Serialize};
 
 use self::{meter::Meter, sources::Sources, window::Window};
@@ -173,6 +173,9 @@ impl Backfill {
         let Some(window) = &mut self.window else { return Ok(()) };
         let Some((peer, blocks)) = window.take_top() else { return Ok(()) };
         let filled = history.fill(&blocks)?;
+        if let Some(old) = blocks[..filled].iter().find(|it| it.header.rules == RulesVersion::V1) {
+            history.note_no_ids_through(old.header.height);
+        }
         self.meter.record(filled, blocks[..filled].iter().map(StoredBlock::size).sum());
         if filled < blocks.len() {
             self.sources.penalize(peer);
