@@ -29,7 +29,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
-| [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | partly fixed |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
@@ -90,8 +89,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
 | [Clients used replicas of an epoch that they knew to have ended](clients/ended-epoch-is-used.md) | fixed |
+| [After a recovery, the logbook of a daily key had sound commands forbidden](clients/filler-forbids-a-daily-key.md) | fixed |
 | [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
 | [A logbook dropped a damaged refusal, and paid the name](clients/logbook-drops-a-damaged-refusal.md) | fixed |
+| [A logbook with over 1,024 ranges never paid again](clients/logbook-with-many-gaps-stops.md) | fixed |
 | [A logbook with over 1,024 ranges paid a name that its copy had paid](clients/logbook-with-many-gaps.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
@@ -133,6 +134,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A released voter could not be promoted again](command-line/released-voter-is-not-promoted.md) | fixed |
 | [A removed observer's key was admitted again](command-line/removed-key-is-admitted-again.md) | fixed |
 | [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
+| [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 | [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
@@ -413,7 +415,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [L14: A skip index was finished from blocks that had been given up](storage/L14-skip-index-of-blocks-given-up.md) | fixed |
 | [R8: A replica still forgot its newest final blocks for a passing read error](storage/R8-bad-sector-in-a-file-filled-downwards.md) | fixed |
 | [V1: A replica forgot its newest final blocks for a passing read error](storage/V1-read-error-hides-the-newest-blocks.md) | fixed |
-| [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | partly fixed |
+| [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
+| [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
 
 ## Tests

@@ -1,6 +1,6 @@
 //! What the writer and the readers have in common.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io};
 
 use kestrel_types::Height;
 use parking_lot::{Mutex, RwLock};
@@ -9,12 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::{
     HistoryOptions,
     catalog::Catalog,
-    files::Serial,
+    files::{Serial, is_damage},
     index::id_filter::IdFilter,
     query::{
         by_member::FeedBlock,
         cache::{Cache, Decoded},
         live::Live,
+        old_fundings::OldFundings,
     },
 };
 
@@ -29,6 +30,7 @@ pub(super) struct Shared<D> {
     /// Files in which the operating system has refused a read, for the writer to try again.
     pub(super) unreadable: Mutex<BTreeSet<Serial>>,
     pub(super) id_filter: RwLock<IdFilter>,
+    pub(super) old_fundings: Mutex<OldFundings>,
     pub(super) cache: RwLock<Cache<Decoded>>,
     /// For the feeds that are catching up.
     pub(super) feed_cache: RwLock<Cache<FeedBlock>>,
@@ -46,6 +48,7 @@ impl<D> Shared<D> {
         Self {
             disk,
             id_filter: RwLock::default(),
+            old_fundings: Mutex::default(),
             feed_cache: RwLock::default(),
             skims: Mutex::default(),
             options,
@@ -58,6 +61,11 @@ impl<D> Shared<D> {
             cache,
             copy_progress,
         }
+    }
+
+    /// Tells the writer that a read of this file has failed, so that it repairs the file or tries it again.
+    pub(super) fn report(&self, serial: Serial, error: &io::Error) {
+        if is_damage(error) { &self.damaged } else { &self.unreadable }.lock().insert(serial);
     }
 
     /// Has the next repair drop a block that passes its checksum.
