@@ -18,14 +18,18 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
+| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
+| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | open |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
 | [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | open |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -126,7 +130,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
 | [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
 | [A command spoke of a settled payment as if nothing had been sent](command-line/command-invites-a-second-payment.md) | fixed |
+| [A confirmation with a retained `since` was too old](command-line/confirmation-ignores-its-since.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
+| [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
 | [A released voter's certificate could not be renewed](command-line/released-voter-has-no-certificate.md) | fixed |
@@ -178,12 +184,15 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
+| [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [A point between thousands paid a thousandth](files/dinars.md) | fixed |
 | [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
+| [An edited list refused an added row with an accent](files/edited-list-refused-an-accent.md) | fixed |
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
@@ -199,10 +208,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
+| [A run of 0.2.0 under a shared MsgId could not be finished](files/old-run-under-a-shared-message-id.md) | fixed |
+| [A run of 0.2.0 with like rows and a listed number could not be finished](files/old-run-with-a-listed-number.md) | fixed |
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
+| [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
@@ -213,7 +225,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K16: A file was paid again while the floor rose](files/rising-floor.md) | fixed |
 | [Rows above the header were dropped](files/rows-above-the-header.md) | fixed |
 | [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
+| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
 | [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
+| [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
@@ -222,9 +236,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |
 | [A statement named an IBAN that was not paid](files/statement-iban.md) | fixed |
 | [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
+| [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
+| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 
 ## Recovery
 
@@ -315,6 +331,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
@@ -328,6 +345,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |
+| [A payment that a restore lost could not be sent again with its `since`](retention/since-of-a-lost-block.md) | fixed |
 | [A day that was never closed was called too old](retention/skipped-day-is-too-old.md) | fixed |
 | [A snapshot that was put back stayed lost](retention/snapshot-put-back-stays-lost.md) | fixed |
 | [Blocks that another pack held were called lost](retention/spare-pack-raises-an-alarm.md) | fixed |
@@ -465,6 +483,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V7: The upgrade guide spared the other replicas after a check that had only hashed](upgrades/V7-upgrade-guide-trusts-a-partial-check.md) | fixed |
 | [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |
 | [A cursor from a lost block passed after a backup of 0.1.0 was restored](upgrades/cursor-passes-an-old-backup.md) | fixed |
+| [An emptied replica of a restored migration called new ids too old](upgrades/emptied-replica-calls-new-ids-too-old.md) | fixed |
 | [The migrated log misdated the holds of old blocks](upgrades/migrated-log-misdates-holds.md) | fixed |
 | [The migration believed no boot marker of 0.1.0](upgrades/migration-ignores-old-boot-markers.md) | fixed |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |

@@ -108,15 +108,24 @@ impl Run<'_> {
         let (Some(old), Some(new)) = (&self.file.message_id, &self.file.new_name) else {
             return Ok(None);
         };
-        if last.is_none() {
-            let claims = self.claims(old).await?;
-            if claims.is_empty() || claims.iter().any(|(version, _)| version.has_payer_of(items)) {
-                return Ok(Some(Doubt::WrongName));
-            }
-        }
-        let added = last.map_or(0, |it| it.count)..items.len();
-        if !self.find_rows(added.filter(|at| items[*at].origin.source.is_made())).await?.is_empty()
+        let claims = self.claims(old).await?;
+        if last.is_none()
+            && (claims.is_empty() || claims.iter().any(|(it, _)| it.has_payer_of(items)))
         {
+            return Ok(Some(Doubt::WrongName));
+        }
+        // Release 0.2.0 began this message if it paid from the customer's own account before the other was claimed.
+        let is_own = |(at, recorded): &(usize, Recorded)| {
+            let origin = &items[*at].origin;
+            let from = self.operations[*at].transfers().first().map(|it| it.from);
+            !origin.is_payer_pooled
+                && matches!(origin.source, IdSource::Payment { payer, .. } if Some(payer) == from)
+                && claims.first().is_some_and(|(_, claimed)| recorded.decision.place < *claimed)
+                && self.is_unchanged(*at, &recorded.operation)
+        };
+        let added = last.map_or(0, |it| it.count)..items.len();
+        let found = self.find_rows(added.filter(|at| items[*at].origin.source.is_made())).await?;
+        if !found.iter().all(is_own) {
             return Ok(Some(Doubt::SharedId));
         }
         let is_claimed = self.try_claim(content.renaming(old, new)).await?
@@ -179,11 +188,15 @@ impl Run<'_> {
         let mut found = self.find_all(former).await?;
         let repeated = self.find_rows(found.iter().map(|(at, _)| *at)).await?;
         let repeated: HashSet<_> = repeated.into_iter().map(|(at, _)| at).collect();
-        // `07` and `7` are the ids of two payments if those have two payees, or if both are recorded.
+        // `07` and `7` are the ids of two payments if those have two payees, if they differ in both payer and amount,
+        // or if both are recorded.
         found.retain(|(at, recorded)| {
             let [was, is] = [&recorded.operation, &self.operations[*at]]
-                .map(|operation| operation.transfers().first().map(|it| it.to));
-            items[*at].origin.source.is_made() || was == is && !repeated.contains(at)
+                .map(|operation| operation.transfers().first());
+            let is_alike = was.zip(is).is_some_and(|(was, is)| {
+                was.to == is.to && (was.from == is.from || was.amount == is.amount)
+            });
+            items[*at].origin.source.is_made() || is_alike && !repeated.contains(at)
         });
         // With another payer, a renamed message's rows would have had the ids of the message that claimed its MsgId.
         if let Some(old_name) = self.file.new_name.as_ref().and(self.file.message_id.as_ref())
@@ -218,7 +231,7 @@ impl Run<'_> {
         let found = self.find_rows(made.filter(|at| *at >= first)).await?;
         Ok(found.iter().any(|(at, recorded)| {
             match series.contains_key(&items[*at].id) || heads.contains(&items[*at].id) {
-                true => !self.is_same(*at, &recorded.operation),
+                true => !self.is_unchanged(*at, &recorded.operation),
                 false => self.status_by(*at, recorded) == Status::Conflict,
             }
         }))
@@ -230,24 +243,51 @@ impl Run<'_> {
         let items = &self.file.items;
         let rows =
             (0..items.len()).filter(|at| matches!(items[*at].origin.source, IdSource::Column(_)));
-        let differs = |(at, recorded): &(usize, Recorded)| !self.is_same(*at, &recorded.operation);
-        let sample = rows.clone().filter(|at| is_sampled(self.file, *at));
-        if !is_edited && !self.find_rows(sample).await?.iter().any(differs) {
-            return Ok(false);
+        if !is_edited {
+            let mut sample =
+                self.find_rows(rows.clone().filter(|at| is_sampled(self.file, *at))).await?;
+            // A row that is put in displaces at least the last that was paid.
+            if let Some(&(last, _)) = sample.last() {
+                let below = rows.clone().skip_while(|at| *at <= last);
+                let found =
+                    self.find_rows(below.take_while(|at| !is_sampled(self.file, *at))).await?;
+                sample.extend(found);
+            }
+            if self.displaced(&sample).await?.is_empty() {
+                return Ok(false);
+            }
         }
         let found = self.find_rows(rows.clone()).await?;
-        let terms = |operation: &Operation| {
-            operation
-                .transfers()
-                .first()
-                .map(|it| (it.from, it.to, it.amount.0, it.reference.clone()))
-        };
-        let displaced: HashSet<_> =
-            found.iter().filter(|it| differs(it)).map(|(_, it)| terms(&it.operation)).collect();
+        let displaced = self.displaced(&found).await?;
         let used: HashSet<_> = found.iter().map(|(at, _)| *at).collect();
-        Ok(rows
-            .filter(|at| !used.contains(at))
-            .any(|at| displaced.contains(&terms(&self.operations[at]))))
+        Ok(rows.filter(|at| !used.contains(at)).any(|at| {
+            let claims = [None, gist(&claim::of_transaction(&items[at]))];
+            claims.into_iter().any(|claim| displaced.contains(&[gist(&self.operations[at]), claim]))
+        }))
+    }
+
+    /// Those of these payments that are not their rows', each with its claim if only that shows the difference.
+    async fn displaced(
+        &self,
+        found: &[(usize, Recorded)],
+    ) -> Result<HashSet<[Option<Gist>; 2]>, Error> {
+        let items = &self.file.items;
+        let (mut displaced, mut claims) = (HashSet::new(), Vec::new());
+        for (at, recorded) in found {
+            let item = &items[*at];
+            if !self.is_same(*at, &recorded.operation) {
+                displaced.insert([gist(&recorded.operation), None]);
+            } else if item.origin.is_payer_pooled || item.origin.is_payee_pooled {
+                claims.extend(claim::of_transaction(item).payment_id().map(|id| (*at, id)));
+            }
+        }
+        for (at, recorded) in self.find_all(claims).await? {
+            let claimed = gist(&recorded.operation);
+            if claimed != gist(&claim::of_transaction(&items[at])) {
+                displaced.insert([gist(&self.operations[at]), claimed]);
+            }
+        }
+        Ok(displaced)
     }
 
     /// Looks each row up, and sends none. The first `own` rows are known to be this file's and not another's.
@@ -283,4 +323,12 @@ impl Run<'_> {
         let accounts: Vec<_> = pages.take(1).map_ok(|page| page.items).try_concat().await?;
         Ok(accounts.iter().take(ACCOUNTS_MAX).map(|account| account.id).collect())
     }
+}
+
+/// A transfer's accounts, amount and reference.
+type Gist = (AccountId, AccountId, u128, Option<String>);
+
+fn gist(operation: &Operation) -> Option<Gist> {
+    let it = operation.transfers().first()?;
+    Some((it.from, it.to, it.amount.0.into(), it.reference.as_deref().map(String::from)))
 }
