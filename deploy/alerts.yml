@@ -232,4 +232,4 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "Members send payment ids without `since`, which retention may make too old. `kestrel status` names them."
+          summary: "Members send payment ids without `since`, which retention may make too old. `kestrel floor show` names them."

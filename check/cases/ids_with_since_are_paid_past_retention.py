@@ -31,8 +31,8 @@ def is_counted(replica):
 
 assert bank.pay(*old, since=start if IS_CONTROL else None).settled
 site.ask("transfer --from 301 --to 401 --amount 1", 3)  # Its id comes with a number.
-named = [] if IS_CONTROL else [1]
-until("status to name the members", lambda: site.status()["members_without_since"] == named)
+until("status to warn", lambda: site.status()["ids_lack_since"] != IS_CONTROL)
+assert not any("members_without_since" in it for it in site.status()["replicas"] if it), "a page with no key names them"
 until("the metric", lambda: any(map(is_counted, range(3))) != IS_CONTROL)
 line = f"floor raise --to {site.next_height()}"
 until("the warning", lambda: ("without `since`: 1." in site.run(line, exits=1)) != IS_CONTROL)

@@ -17,6 +17,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | open |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
@@ -184,7 +185,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
-| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | fixed |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | open |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
@@ -388,6 +389,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
+| [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
 
 ## Server
 

@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     path::PathBuf,
     process::ExitCode,
     thread,
@@ -12,11 +12,9 @@ use std::{
 use anyhow::{Result, anyhow};
 use kestrel_replica::Standing;
 use kestrel_server::{
-    Config, Diagnosis, Health, ObserverReport, Report, Reports, Versions, members_without_since,
-    name_replicas,
+    Config, Diagnosis, Health, ObserverReport, Report, Reports, Versions, name_replicas,
     usage::{Party, Rate, Summary},
 };
-use kestrel_types::MemberId;
 use serde_json::json;
 
 use crate::{
@@ -58,7 +56,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         .filter(|it| it.policy.is_some())
         .max_by_key(|it| it.final_height);
     let policy = newest.and_then(|it| it.policy);
-    let without_since = members_without_since(&reports);
+    let ids_lack_since = reports.values().flatten().any(|it| it.ids_lack_since);
     let status = json!({
         "cluster": cluster,
         "health": health,
@@ -67,7 +65,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "replaceable": replaceable,
         "lost_blocks": lost_blocks,
         "policy": policy,
-        "members_without_since": without_since,
+        "ids_lack_since": ids_lack_since,
         "epoch": epoch,
         "erasable": erasable,
         "voters": Vec::from_iter(reports.ids().iter()),
@@ -91,7 +89,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     });
     paragraphs.extend(ranking("Heaviest", &reports, |usage| &usage.heaviest));
     paragraphs.extend(ranking("Most refused", &reports, |usage| &usage.most_refused));
-    paragraphs.extend(warn_of_bare_ids(&without_since));
+    paragraphs.extend(ids_lack_since.then(|| warn_of_bare_ids("`kestrel floor show` names them")));
     paragraphs.extend(advice);
     show(json, &status, paragraphs.join("\n\n"))?;
     Ok(exit)
@@ -169,15 +167,12 @@ fn table(reports: &Reports, observers: &[ObserverReport]) -> String {
     format!("{heading}\n{}", Vec::from_iter(rows).join("\n"))
 }
 
-/// What raising the floor would do to these members, if there are any.
-pub(crate) fn warn_of_bare_ids(members: &BTreeSet<MemberId>) -> Option<String> {
-    let named = Vec::from_iter(members.iter().map(MemberId::to_string)).join(", ");
-    (!members.is_empty()).then(|| {
-        format!(
-            "These members have lately sent payment ids without `since`: {named}. Once any history is past \
-             retention, such payments may be answered `too_old`, and not be paid. Have them send `since`."
-        )
-    })
+/// What raising the floor would do to these members.
+pub(crate) fn warn_of_bare_ids(members: &str) -> String {
+    format!(
+        "Members have lately sent payment ids without `since`: {members}. Once any history is past \
+         retention, such payments may be answered `too_old`, and not be paid. Have them send `since`."
+    )
 }
 
 /// The first few parties for each resource or reason, with their rates summed over the replicas.

@@ -78,6 +78,7 @@ fn report(id: u8) -> Report {
         history_gaps: vec![Height(2)..=Height(3)],
         history_floor: Height(1),
         members_without_since: Vec::new(),
+        ids_lack_since: false,
         room: Default::default(),
         refuses_members: false,
         history_copy: Default::default(),

@@ -8,9 +8,6 @@ const CURRENCY_NAMES: [&str; 12] = [
     "dollar", "euro", "pound", "franc", "yen", "yuan", "dinar", "rupee", "peso", "krona", "krone",
     "sterling",
 ];
-/// Words that may end the name of a unit.
-const MEASURES: [&str; 9] =
-    ["unit", "amount", "value", "currency", "only", "cent", "pence", "thousand", "million"];
 const SYMBOLS: [char; 5] = ['$', '€', '£', '¥', '₹'];
 
 /// The lines above the header, each with its number.
@@ -43,8 +40,13 @@ impl Title {
 
     /// The first of `units` that is named as a unit, and its line.
     pub(crate) fn unit_among(&self, units: &[&str]) -> Option<(u64, &str)> {
+        let is_currency = |word: &str| {
+            let code = word.to_uppercase();
+            CURRENCY_NAMES.contains(&word.trim_end_matches('s'))
+                || Currency::from_code(&code).is_some() && !WORDS.contains(&&*code)
+        };
         self.find_word(|previous, word, is_unit| {
-            (is_unit || names_currency(previous)) && units.contains(&&*word.to_lowercase())
+            (is_unit || is_currency(previous)) && units.contains(&&*word.to_lowercase())
         })
     }
 
@@ -55,36 +57,14 @@ impl Title {
             let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
             let mut previous = String::new();
             let found = words.find(|word| {
-                let rest = text.split_once(*word).map_or("", |(_, rest)| rest);
-                let is_unit = ["in", "currency", "ccy", "us", "units"].contains(&&*previous)
-                    || previous == "unit" && !begins_name(word, rest)
+                let is_unit = ["in", "currency", "ccy", "us", "unit", "units"]
+                    .contains(&&*previous)
                     || text.contains(&format!("({word})"));
                 is_sought(&std::mem::replace(&mut previous, word.to_lowercase()), word, is_unit)
-                    && (is_unit || *word != "cents" || !rest.starts_with(" as decimals"))
             });
             Some((*line, found?))
         })
     }
-}
-
-/// Whether a word in lower case is a currency's name or code.
-fn names_currency(word: &str) -> bool {
-    let code = word.to_uppercase();
-    CURRENCY_NAMES.contains(&word.trim_end_matches('s'))
-        || Currency::from_code(&code).is_some() && !WORDS.contains(&&*code)
-}
-
-/// Whether a word and the rest of its line are a name such as `Thousand Oaks`, and no unit such as `Thousand Euros`.
-fn begins_name(word: &str, rest: &str) -> bool {
-    let is_capitalised = |word: &str| {
-        word.strip_prefix(char::is_uppercase).is_some_and(|it| it.chars().all(char::is_lowercase))
-    };
-    let next = rest.trim().to_lowercase();
-    is_capitalised(word)
-        && is_capitalised(rest.trim())
-        && !word.ends_with('s')
-        && !names_currency(&next)
-        && !MEASURES.contains(&next.trim_end_matches('s'))
 }
 
 /// Whether a cell could be an account, an IBAN or an amount with its currency.

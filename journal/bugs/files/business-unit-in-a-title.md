@@ -1,6 +1,8 @@
 # A business unit in a title refused a file
 
-**Status:** fixed.
+**Status:** open.
+
+The fix below was undone. An independent test showed that it paid `2,150.00/month` as 2.00, and a file under `Unit: Thousand Kronor` in plain euros. A refusal is the lesser harm.
 
 ## How it showed
 

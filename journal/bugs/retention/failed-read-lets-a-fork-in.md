@@ -22,7 +22,8 @@ That fix is undone. A read error fails the start, and nothing is fetched.
 
 A bad sector stops the archiver again, as in 0.2.0.
 
-## Still open
+## The same mistake elsewhere
 
-A last pack that has really decayed is fetched again with the same gap, so a fork takes its place and no alarm is raised.
-`check/cases/decayed_last_pack_is_replaced_from_a_fork.py` is expected to fail.
+A last pack that had really decayed was fetched again with the same gap, so a fork took its place with no alarm. Release 0.2.0 stopped there instead.
+A pack's name gives the height, term and time of its last block. The archiver now raises the alarm of a fork unless the cluster's block has those.
+The test is `check/cases/decayed_last_pack_is_replaced_from_a_fork.py`.

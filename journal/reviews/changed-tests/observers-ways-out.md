@@ -12,3 +12,5 @@ Each keeps all its demands.
 ## The second reading
 
 All four only add demands or name an observer. A second reading ran both cases on 0.2.0, where they show their bugs.
+
+After that reading, `voters_are_copying_the_history_that_only_a_released_voter_holds` was changed to expect the advice that names the observer.

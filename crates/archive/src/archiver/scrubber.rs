@@ -122,10 +122,27 @@ pub(super) fn read_or_replace(
 ) -> Result<Option<Vec<StoredBlock>>> {
     match session.archive.read_pack(pack) {
         Err(error) if error.is::<Lost>() => {
+            require_same_end(session, pack)?;
             replace(session, pack.first..=pack.last.height, Some(&pack.name)).map(|()| None)
         }
         read => read.map(Some),
     }
+}
+
+/// Fails with the alarm of a fork if the cluster's block is not the one that a lost pack's name ends with.
+fn require_same_end(session: &Session<'_>, pack: &Pack) -> Result<()> {
+    let theirs = match session.source.fetch(pack.last.height.previous()) {
+        Err(error) if error.is::<Unsuitable>() => return Ok(()),
+        theirs => theirs?,
+    };
+    ensure!(!theirs.is_empty(), "the replica is behind");
+    let theirs = session.source.check(theirs)?.stored;
+    let header = &theirs[0].header;
+    if (header.id(), header.time) != (pack.last, pack.time) {
+        session.source.require_reached(None, &session.head.header)?;
+        return Err(fork(header, finality_of(&theirs)?).into());
+    }
+    Ok(())
 }
 
 /// Replaces lost blocks from the cluster, or else raises an alarm. `pack` should have held them.

@@ -50,14 +50,14 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     let Retention { floor, history_bytes, .. } =
         session.wait("the floor", session.client.retention()).await?;
     let newest = newest.height;
+    let members = session.wait("the status", session.client.members_without_since()).await?;
+    if !members.is_empty() {
+        let named = Vec::from_iter(members.iter().map(MemberId::to_string)).join(", ");
+        note(format_args!("{}", warn_of_bare_ids(&named)));
+    }
     match args.command {
         Command::Raise { to, kept_in, yes } if to > floor => {
             ensure!(to <= newest, "there is no block {to} yet: the newest is {newest}");
-            let members =
-                session.wait("the status", session.client.members_without_since()).await?;
-            if let Some(warning) = warn_of_bare_ids(&members) {
-                note(format_args!("{warning}"));
-            }
             let last = to.previous();
             ensure!(
                 yes || !kept_in.is_empty(),

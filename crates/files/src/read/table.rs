@@ -90,10 +90,7 @@ fn check_unsplit(row: &Row<'_>, amount: &str) -> Result<(), FileError> {
                     && !cell.contains(char::is_alphabetic)
             }
         };
-        let suffix = cell[number.len()..].strip_prefix(['/', '-']);
-        let is_reference =
-            suffix.is_some_and(|it| it.starts_with(char::is_alphabetic) && it.len() != "EUR".len());
-        if is_end && !is_reference {
+        if is_end {
             let why = format!(
                 "the amount may be `{whole}`: put that in quotation marks, or write {amount} with its decimals"
             );

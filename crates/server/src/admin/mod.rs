@@ -218,6 +218,7 @@ impl Admin {
             history_gaps.splice(GAPS_REPORTED_MAX.., [rest]);
         }
         let first_to_end = self.tls.members.first_to_end();
+        let members_without_since = self.gateway.members_without_since();
         let membership = self.gateway.identity().membership();
         let outgrown = membership.keys.outgrown_voters(&membership.roster);
         Report {
@@ -261,7 +262,8 @@ impl Admin {
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
             history_gaps,
             history_floor: self.gateway.history().extent().oldest,
-            members_without_since: self.gateway.members_without_since(),
+            ids_lack_since: !members_without_since.is_empty(),
+            members_without_since,
             room: status.storage.room,
             refuses_members: status.storage.refuses_members,
             history_copy: self.gateway.history().copy_progress(),
@@ -368,7 +370,11 @@ async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
-    let reports = admin.reports();
+    let (mut reports, mut observers) = (admin.reports(), admin.dispatcher.peers.observer_reports());
+    // This page needs no key, so it names no member.
+    let all =
+        reports.iter_mut().map(|(_, it)| it).chain(observers.iter_mut().map(|it| &mut it.report));
+    all.flatten().for_each(|report| report.members_without_since.clear());
     Json(json!({
         "cluster": admin.gateway.cluster().0.to_string(),
         "replica": admin.status(),
@@ -377,7 +383,7 @@ async fn status(State(admin): State<Arc<Admin>>) -> Json<serde_json::Value> {
         "is_dropped": admin.gateway.identity().is_dropped(),
         "voters": Vec::from_iter(reports.ids().iter()),
         "reports": Vec::from_iter(reports.values()),
-        "observers": admin.dispatcher.peers.observer_reports(),
+        "observers": observers,
     }))
 }
 

@@ -127,6 +127,9 @@ pub struct Report {
     /// The members that have lately sent it payment ids without `since`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub members_without_since: Vec<MemberId>,
+    /// Whether there are any. A page that needs no key shows only this.
+    #[serde(default)]
+    pub ids_lack_since: bool,
     /// The room on its disk.
     #[serde(default)]
     pub room: Room,

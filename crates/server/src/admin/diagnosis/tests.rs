@@ -58,6 +58,7 @@ fn cluster(sketch: &str) -> Reports {
             history_gaps: Vec::new(),
             history_floor: Height(1),
             members_without_since: Vec::new(),
+            ids_lack_since: false,
             room: Default::default(),
             refuses_members: false,
             waiting_for: Vec::new(),
@@ -273,7 +274,7 @@ fn voters_are_copying_the_history_that_only_a_released_voter_holds() {
         report.history_gaps = vec![Height(501)..=Height(600)];
     }
     // Voters ask no other observer.
-    for (is_released, says) in [(true, "is still copying"), (false, "no replica in reach")] {
+    for (is_released, says) in [(true, "is still copying"), (false, "only observer 7 can supply")] {
         let report = cluster("F")[ReplicaId(0)].clone();
         let other =
             ObserverReport { id: ReplicaId(7), address: "there".into(), is_released, report };
