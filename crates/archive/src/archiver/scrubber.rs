@@ -140,7 +140,12 @@ fn require_same_end(session: &Session<'_>, pack: &Pack) -> Result<()> {
     let header = &theirs[0].header;
     if (header.id(), header.time) != (pack.last, pack.time) {
         session.source.require_reached(None, &session.head.header)?;
-        return Err(fork(header, finality_of(&theirs)?).into());
+        let mut alarm = fork(header, finality_of(&theirs)?);
+        alarm.summary = format!(
+            "the cluster has forked: its block {} is not the one that the archive held",
+            header.height
+        );
+        return Err(alarm.into());
     }
     Ok(())
 }

@@ -33,7 +33,7 @@ use std::cell::Cell;
 use kestrel_ledger::Ledger;
 use kestrel_replica::{Clock, Config, Event, Recovered, Replica, Room, StoredEpochs};
 use kestrel_store::{Disk, LogContents};
-use kestrel_types::{BlockId, Globals, Height, Term};
+use kestrel_types::{BlockId, DiskState, Globals, Height, Term};
 
 pub(crate) use self::inspect::{require_own, require_own_genesis};
 use self::{
@@ -88,7 +88,11 @@ pub fn boot<D: Disk>(
     let verdict =
         Verdict::of(&replayed, &files.contents, files.log.disk_state(), config.id, &options);
     let Globals { floor, payment_ids, .. } = execution.final_state().globals();
-    if verdict.history_end.is_some() {
+    let is_stale = verdict.disk_state == DiskState::Stale;
+    if verdict
+        .history_end
+        .is_some_and(|end| is_stale || files.history.reader().newest() > end.height)
+    {
         // The floor up to which this disk has deleted may be among what is given up.
         files.history.retain_again_from(floor)?;
     }
