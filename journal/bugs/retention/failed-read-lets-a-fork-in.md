@@ -27,3 +27,6 @@ A bad sector stops the archiver again, as in 0.2.0.
 A last pack that had really decayed was fetched again with the same gap, so a fork took its place with no alarm. Release 0.2.0 stopped there instead.
 A pack's name gives the height, term and time of its last block. The archiver now raises the alarm of a fork unless the cluster's block has those.
 The test is `check/cases/decayed_last_pack_is_replaced_from_a_fork.py`.
+
+An independent test of that check got a false alarm from it, since a pack of blocks that a restore inherited is named with term 0. Only its time is now compared.
+The test is `check/cases/decayed_inherited_pack_is_called_a_fork.py`.

@@ -16,7 +16,7 @@ A run reached the new alarm, and the control restored the payment. The opening c
 
 ## A little less
 
-`a_title_is_passed_over_only_if_it_changes_nothing` lost `Unit: Thousand Euros` and `Unit: Minor Units` with the fix that was undone. It is again as it was before that fix, but the two lines need not have gone: a run showed that both titles are still refused. They would guard the next attempt, and should come back.
+`a_title_is_passed_over_only_if_it_changes_nothing` lost `Unit: Thousand Euros` and `Unit: Minor Units` with the fix that was undone. It is again as it was before that fix, but the two lines need not have gone: a run showed that both titles are still refused. They would guard the next attempt, and should come back. They were put back after this reading.
 `business_unit_in_a_title_refuses_a_file.py` is unchanged, shows its bug again, and holds with its control.
 
 The storm has the same workload, kills and random draws, so it reaches the same trigger. It was read, and not run. Its old dating was wrong, because one thread can repeat the other's killed command.

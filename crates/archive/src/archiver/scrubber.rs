@@ -138,7 +138,9 @@ fn require_same_end(session: &Session<'_>, pack: &Pack) -> Result<()> {
     ensure!(!theirs.is_empty(), "the replica is behind");
     let theirs = session.source.check(theirs)?.stored;
     let header = &theirs[0].header;
-    if (header.id(), header.time) != (pack.last, pack.time) {
+    // The name of a pack of inherited blocks has no term.
+    let is_inherited = header.cluster != session.archive.cluster;
+    if header.time != pack.time || !is_inherited && header.id() != pack.last {
         session.source.require_reached(None, &session.head.header)?;
         let mut alarm = fork(header, finality_of(&theirs)?);
         alarm.summary = format!(

@@ -194,6 +194,8 @@ fn a_title_is_passed_over_only_if_it_changes_nothing() {
         (",,£", "line 1 says `£`"),
         ("Amounts in cents", "line 1 says that amounts are in cents"),
         ("Wages (EUR cents)", "line 1 says that amounts are in cents"),
+        ("Unit: Thousand Euros", "line 1 says that amounts are in Thousand"),
+        ("Unit: Minor Units", "line 1 says that amounts are in Minor"),
         ("EUR (thousands)", "line 1 says that amounts are in thousands"),
     ] {
         assert_refused(below(title), error);
