@@ -51,7 +51,8 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         session.wait("the floor", session.client.retention()).await?;
     let newest = newest.height;
     let members = session.wait("the status", session.client.members_without_since()).await?;
-    if !members.is_empty() {
+    let is_for_a_program = json && matches!(args.command, Command::Show);
+    if !members.is_empty() && !is_for_a_program {
         let named = Vec::from_iter(members.iter().map(MemberId::to_string)).join(", ");
         note(format_args!("{}", warn_of_bare_ids(&named)));
     }
