@@ -44,12 +44,13 @@ def find_leader():
 
 
 # Any of the four may be elected. Short pauses of the others cause elections until it is this one.
-for _ in range(40):
+# The pauses grow, since one of a second often causes none on a busy machine.
+for nth in range(40):
     cluster.balance(0)
     if (leader := find_leader()) == 0:
         break
     cluster.running[leader].send_signal(signal.SIGSTOP)
-    time.sleep(1)
+    time.sleep(min(1 + nth, 5))
     cluster.running[leader].send_signal(signal.SIGCONT)
     time.sleep(2)
 assert leader == 0

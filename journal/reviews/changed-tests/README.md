@@ -35,6 +35,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the command line's JSON](one-json-form.md). Tests that read `--json` follow its new names and its numbers in strings. The migration test translates the answers that release 0.1.0 recorded.
 - [Schemathesis and the open schemas of answers](open-answers.md).
 - [Changed tests: other tests](other-early-tests.md).
+- [The set-up of a case paused leaders too briefly to cause elections](pauses-that-cause-no-election.md).
 - [Seeds and stored bytes that were pinned under rules 2 stay under them](pinned-under-rules-2.md).
 - [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
 - [Tests that changed when renaming stopped changing ids](renamed-messages.md). One case expected a renamed message to pay rows whose ids were in use. It now expects a refusal.
