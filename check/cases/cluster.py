@@ -26,6 +26,7 @@ from pathlib import Path
 KESTREL = Path("target/release/kestrel").resolve()
 HERE = Path(__file__).parent
 PORT = int(os.environ.get("PORT", 11000))
+RULES = os.environ.get("RULES")  # Those of a new ledger, if they are not to be the newest.
 PATIENCE_S = 60
 PASSING = ("overloaded", "catching_up", "stalled")
 signal.signal(signal.SIGTERM, lambda *_: exit(143))
@@ -43,6 +44,7 @@ class Cluster:
         (self.home / "accounts.csv").write_text("account,member,balance\n" + rows)
         init = ["init", "--dir", self.dir, "--genesis", self.home / "accounts.csv", *init]
         init += [] if signed else ["--bearer-only"]
+        init += ["--rules", RULES] if RULES else []
         subprocess.run(
             [KESTREL, *init, "--base-port", str(port), "--replicas", str(replicas)], check=True, capture_output=True
         )

@@ -30,7 +30,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | open |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
-| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | open |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
@@ -332,7 +332,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
-| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |

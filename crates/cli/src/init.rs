@@ -15,8 +15,8 @@ use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
 use kestrel_server::{Authority, CLUSTER_SIZES, first_header_file, write_approvers, write_secret};
 use kestrel_store::{Disk, RealDisk};
 use kestrel_types::{
-    ClusterId, Digest, MemberId, MemberLimits, PublicKey, ReplicaId, SigningKey, Timestamp,
-    VerifyingKey,
+    ClusterId, Digest, MemberId, MemberLimits, PublicKey, ReplicaId, RulesVersion, SigningKey,
+    Timestamp, VerifyingKey,
 };
 use serde_json::json;
 
@@ -60,6 +60,9 @@ pub(crate) struct Args {
     limits: LimitOptions,
     #[command(flatten)]
     keys: KeyOptions,
+    /// The rules that the ledger begins with. Tests use it to get a ledger like an earlier release's.
+    #[arg(long, hide = true, default_value_t = RulesVersion::NEWEST)]
+    rules: RulesVersion,
 }
 
 /// Where a cluster's replicas will run.
@@ -92,6 +95,8 @@ pub(crate) struct Site {
 }
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
+    let (oldest, newest) = (RulesVersion::V2, RulesVersion::NEWEST);
+    ensure!((oldest..=newest).contains(&args.rules), "--rules must be from {oldest} to {newest}");
     let (layout, sites) = (Layout(args.dir.clone()), args.sites.resolve()?);
     let accounts = args.genesis.as_deref().map(read_accounts).transpose()?.unwrap_or_default();
     let totals = Totals::of(&accounts);
@@ -119,7 +124,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         &sites,
         members.collect(),
         accounts,
-        limits,
+        (args.rules, limits),
         (&args.keys, &args.replica_keys),
     )?;
 
@@ -165,7 +170,7 @@ pub(crate) fn create(
     sites: &[Site],
     members: Vec<(MemberId, String)>,
     accounts: Vec<GenesisAccount>,
-    limits: MemberLimits,
+    (rules, limits): (RulesVersion, MemberLimits),
     (key_options, replica_keys): (&KeyOptions, &[PublicKey]),
 ) -> Result<Profile> {
     ensure_empty(&layout.0)?;
@@ -188,7 +193,7 @@ pub(crate) fn create(
         accounts,
     };
     let threads = std::thread::available_parallelism()?.get().min(8);
-    let mut ledger = Ledger::genesis(genesis, kestrel_ledger::Options { threads })?;
+    let mut ledger = Ledger::genesis_under(rules, genesis, kestrel_ledger::Options { threads })?;
     keys.write()?;
     found(layout, sites, &replica_keys, &mut ledger)
 }

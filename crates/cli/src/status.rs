@@ -57,6 +57,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         .max_by_key(|it| it.final_height);
     let policy = newest.and_then(|it| it.policy);
     let ids_lack_since = reports.values().flatten().any(|it| it.ids_lack_since);
+    let id_table_is_filling_up = reports.values().flatten().any(|it| it.id_table_is_filling_up);
     let status = json!({
         "cluster": cluster,
         "health": health,
@@ -66,6 +67,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "lost_blocks": lost_blocks,
         "policy": policy,
         "ids_lack_since": ids_lack_since,
+        "id_table_is_filling_up": id_table_is_filling_up,
         "epoch": epoch,
         "erasable": erasable,
         "voters": Vec::from_iter(reports.ids().iter()),
@@ -90,6 +92,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     paragraphs.extend(ranking("Heaviest", &reports, |usage| &usage.heaviest));
     paragraphs.extend(ranking("Most refused", &reports, |usage| &usage.most_refused));
     paragraphs.extend(ids_lack_since.then(|| warn_of_bare_ids("`kestrel floor show` names them")));
+    paragraphs.extend(id_table_is_filling_up.then(|| ID_TABLE_IS_FILLING_UP.into()));
     paragraphs.extend(advice);
     show(json, &status, paragraphs.join("\n\n"))?;
     Ok(exit)
@@ -166,6 +169,9 @@ fn table(reports: &Reports, observers: &[ObserverReport]) -> String {
     });
     format!("{heading}\n{}", Vec::from_iter(rows).join("\n"))
 }
+
+const ID_TABLE_IS_FILLING_UP: &str = "The ledger's table of payment ids is over half full. Once it is full and any \
+    history is past retention, an id without `since` is answered `too_old`. Have every member send `since`.";
 
 /// What raising the floor would do to these members.
 pub(crate) fn warn_of_bare_ids(members: &str) -> String {

@@ -79,6 +79,7 @@ fn report(id: u8) -> Report {
         history_floor: Height(1),
         members_without_since: Vec::new(),
         ids_lack_since: false,
+        id_table_is_filling_up: false,
         room: Default::default(),
         refuses_members: false,
         history_copy: Default::default(),

@@ -1,24 +1,24 @@
-//! The payment ids of the last minute: a first-in, first-out queue inside a table, and its index.
+//! The newest payment ids: a first-in, first-out queue inside a table, and its index.
 //!
 //! The rows form a circular list in the order in which they were written, and each block's ids follow
-//! a *marker* row that has its height and date. A new row overwrites the oldest if that one's block is
-//! old enough, and is otherwise linked in before it. So no block has to sweep, whatever the date does,
-//! and the table grows only to the size of the busiest minute.
+//! a *marker* row that has its height and date. A new row overwrites the oldest if that one may be
+//! forgotten, and is otherwise linked in before it. So no block has to sweep, whatever the date does.
+//!
+//! From rules 3 on, only a full table forgets. Under rules 2 it also forgets whatever is a minute old.
 
 use std::hash::BuildHasher;
 
 use hashbrown::DefaultHashBuilder;
-use kestrel_types::{Height, IdWindow, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId, Timestamp};
+use kestrel_types::{
+    Height, ID_ROWS_MAX, IdWindow, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, PaymentId, RulesVersion,
+    Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     rows::leaf,
     storage::{Index, Row, Slot, Table, prefetch},
 };
-
-/// The most rows: a minute of 560,000 ids a second, in about 1.2 GB. A full table forgets sooner, so
-/// nobody is refused for what others have sent.
-pub(crate) const ID_ROWS_MAX: usize = 1 << 25;
 
 /// By this long after a block, every creation time in it is too old to be accepted again.
 const KEPT_US: u64 = (PAYMENT_AGE_MAX.as_micros() + PAYMENT_LEAD_MAX.as_micros()) as u64;
@@ -75,6 +75,7 @@ pub(crate) struct IdQueue<'a> {
     pub(crate) table: &'a mut Table<IdRow>,
     pub(crate) window: &'a mut IdWindow,
     pub(crate) rows_max: usize,
+    pub(crate) rules: RulesVersion,
 }
 
 impl IdQueue<'_> {
@@ -108,8 +109,8 @@ impl IdQueue<'_> {
     #[inline]
     fn forget(&mut self, oldest: Slot, now: Timestamp) -> bool {
         let Some((height, date)) = self.table[oldest].marked_block() else { return true };
-        let may_go =
-            now.0.saturating_sub(date.0) > KEPT_US || self.table.rows().len() >= self.rows_max;
+        let may_go = self.table.rows().len() >= self.rows_max
+            || self.rules < RulesVersion::V3 && now.0.saturating_sub(date.0) > KEPT_US;
         if may_go {
             (self.window.forgotten_through, self.window.forgotten_date) = (height, date);
         }
@@ -297,9 +298,13 @@ mod tests {
     }
 
     /// Writes a block each second with these many ids, and gives the table's size after each.
-    fn sizes(rows_max: usize, counts: impl IntoIterator<Item = u64>) -> Vec<usize> {
+    fn sizes(
+        rules: RulesVersion,
+        rows_max: usize,
+        counts: impl IntoIterator<Item = u64>,
+    ) -> Vec<usize> {
         let (table, window) = (&mut Table::default(), &mut IdWindow::default());
-        let (mut queue, mut heights) = (IdQueue { table, window, rows_max }, Vec::new());
+        let (mut queue, mut heights) = (IdQueue { table, window, rows_max, rules }, Vec::new());
         let write_block = |(second, count): (u64, u64)| {
             for _ in 0..count {
                 queue.remember(
@@ -320,14 +325,24 @@ mod tests {
     }
 
     #[test]
-    fn the_table_grows_only_to_its_busiest_minute() {
-        let sizes = sizes(ID_ROWS_MAX, [[9; 100], [299; 100], [2; 100], [299; 100]].concat());
+    fn under_rules_2_the_table_grows_only_to_its_busiest_minute() {
+        let sizes = sizes(
+            RulesVersion::V2,
+            ID_ROWS_MAX,
+            [[9; 100], [299; 100], [2; 100], [299; 100]].concat(),
+        );
         assert_eq!([sizes[99], sizes[199], sizes[399]], [61 * 10, 61 * 300, 61 * 300]);
         assert_eq!(size_of::<IdRow>(), 24);
     }
 
     #[test]
     fn a_full_table_forgets_sooner_and_says_so() {
-        assert_eq!(sizes(1000, [99; 100]).into_iter().max(), Some(1000));
+        assert_eq!(sizes(RulesVersion::V2, 1000, [99; 100]).into_iter().max(), Some(1000));
+    }
+
+    #[test]
+    fn under_rules_3_the_table_forgets_only_when_it_is_full() {
+        let expected = Vec::from_iter((1..=300).map(|second| (10 * second).min(2000)));
+        assert_eq!(sizes(RulesVersion::V3, 2000, [9; 300]), expected);
     }
 }

@@ -1,6 +1,8 @@
 //! The payment ids that the ledger remembers, as a plain queue.
 
-use kestrel_types::{Batch, ClientId, Effect, Height, Identified, MemberId, PaymentId, Timestamp};
+use kestrel_types::{
+    Batch, ClientId, Effect, Height, Identified, MemberId, PaymentId, RulesVersion, Timestamp,
+};
 
 use crate::Model;
 
@@ -54,7 +56,11 @@ impl Model {
         let (queue, window) = (&mut self.payment_ids, &mut self.globals.payment_ids);
         let is_full = queue.len() >= 1 << 25;
         let gone = queue.pop_front_if(|(_, oldest)| match oldest {
-            Remembered::Block(_, date) => self.header.time.0 - date.0 > 60 * SECOND || is_full,
+            Remembered::Block(_, date) => {
+                is_full
+                    || self.header.rules == RulesVersion::V2
+                        && self.header.time.0 - date.0 > 60 * SECOND
+            }
             Remembered::Id(..) => true,
         });
         if let Some((_, Remembered::Block(height, date))) = gone {

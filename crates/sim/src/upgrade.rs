@@ -29,6 +29,8 @@ pub(crate) struct Upgrade {
     is_planned: bool,
     /// The newest rules of the old release.
     first: RulesVersion,
+    /// The rules that the operator activates, which only the new release runs.
+    pub(crate) activates: RulesVersion,
     /// The newest rules of the release that is installed on each machine.
     installed: Vec<RulesVersion>,
     /// Those of the release that each last started,
@@ -52,6 +54,7 @@ impl Upgrade {
             rng,
             is_planned,
             first,
+            activates: NEW,
             installed,
             running,
             ever_ran,
@@ -98,7 +101,8 @@ impl World {
             step => {
                 let without = if step < 8 { old } else { Vec::new() };
                 self.upgrade.activation_was_sent = true;
-                let activate = Admin::ActivateRules { rules: NEW, without: without.into() };
+                let activate =
+                    Admin::ActivateRules { rules: self.upgrade.activates, without: without.into() };
                 self.command(any, Operation::Admin(activate.into()));
             }
         }
@@ -162,7 +166,8 @@ impl World {
     /// a stop is judged once the block at its height is certified.
     pub(crate) fn check_stops(&self) -> Checked {
         for (replica, height) in &self.upgrade.stops {
-            let is_active = self.chain.header(*height).is_none_or(|it| it.next_rules == NEW);
+            let is_active =
+                self.chain.header(*height).is_none_or(|it| it.next_rules == self.upgrade.activates);
             ensure!(
                 is_active,
                 KeepsRunning,

@@ -1,7 +1,7 @@
 //! The simulator's share of the test suite. `kestrel-lab sim --from S --seeds 1 --trace` shows what
 //! happened in a seed that fails.
 
-use kestrel_sim::{run_seed, run_seeds};
+use kestrel_sim::{Mark, run_each, run_seed, run_seed_from_rules_2, run_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -10,6 +10,19 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn two_thousand_seeds_keep_every_promise() {
     let tally = run_seeds(0..2000, |_| {});
     assert_eq!(tally.failures, []);
+}
+
+/// Only under rules 2 does the ledger's table forget ids in so short a run.
+#[test]
+fn a_thousand_seeds_that_begin_under_rules_2_keep_every_promise() {
+    let tally = run_each(0..1000, |seed| run_seed_from_rules_2(seed, false), |_| {});
+    assert_eq!(tally.failures, []);
+    for wanted in [Mark::RulesActivated, Mark::PaymentIdTooOld] {
+        assert!(
+            tally.marks.counts().any(|(mark, count)| mark == wanted && count > 0),
+            "{wanted:?}"
+        );
+    }
 }
 
 #[test]

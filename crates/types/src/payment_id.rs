@@ -1,6 +1,6 @@
 //! Payment ids, which make a request safe to send again without a sequence number.
 //!
-//! The ledger remembers about a minute of ids, and the history has the rest. A gateway searches its
+//! The ledger remembers the newest ids, and the history has the rest. A gateway searches its
 //! history and names the height through which an id was absent. Execution accepts that only if the
 //! ledger still remembers every later block. `docs/payment-ids.md` says what this guarantees.
 
@@ -129,6 +129,10 @@ pub enum Dedup {
     None,
 }
 
+/// The most rows of the ledger's table of ids, which then takes about 1.2 GB. Each id takes one, and so does each
+/// block that has any. A full table forgets its oldest.
+pub const ID_ROWS_MAX: usize = 1 << 25;
+
 /// Which payment ids the ledger remembers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdWindow {
@@ -146,6 +150,11 @@ impl IdWindow {
     /// Whether the table lacks any id that was ever recorded.
     pub fn has_forgotten(&self) -> bool {
         self.forgotten_through > Height(0)
+    }
+
+    /// Whether the table still has every id, but has used half of its rows. Until it forgets, they fill in order.
+    pub fn is_filling_up(&self) -> bool {
+        !self.has_forgotten() && self.newest_slot as usize >= ID_ROWS_MAX / 2
     }
 }
 

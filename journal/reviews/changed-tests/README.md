@@ -44,6 +44,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [A return that is ordered before its payment](return-before-its-payment.md). For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.
 - [The test of a revoked key's payment in a recovered log](revoked-keys.md).
 - [Changed tests: round two](round-two.md).
+- [Tests changed for the verdicts of rules 3](rules-3.md).
 - [Tests that changed with the checks of a change of the voters](safe-growth.md). Five tests made a change that is now refused. Each does as the refusal says, and keeps its faults and its checks.
 - [Tests changed for the scrub's alarm and the survey's runs](scrub-raises-an-alarm.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).

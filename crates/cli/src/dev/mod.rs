@@ -68,7 +68,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             &sites,
             demo::members(),
             demo::accounts(),
-            limits,
+            (kestrel_types::RulesVersion::NEWEST, limits),
             (&KeyOptions::usual(!args.signed), &[]),
         )?;
     }

@@ -8,7 +8,7 @@ use kestrel_types::{
     *,
 };
 
-use crate::{BANK, FUNDS, PAYER, commands::kestrel, events::events, launch};
+use crate::{BANK, FUNDS, PAYER, commands::kestrel, events::events, launch, spec};
 
 const PAYEE: MemberId = MemberId(2);
 const LONG_MS: u32 = 600_000;
@@ -168,7 +168,7 @@ async fn commands_make_and_answer_offers_and_move_money_out() {
 /// The payer would take a refusal for "unpaid", and the payee would be told of the wrong offer's end.
 #[tokio::test]
 async fn an_offer_past_retention_keeps_its_id_while_it_is_open_or_its_end_is_retained() {
-    let cluster = launch(1).await;
+    let cluster = Cluster::launch(Spec { rules: Some(RulesVersion::V2), ..spec(1) }).await.unwrap();
     let [bank, payee] = [BANK, PAYEE].map(|it| cluster.client(it).unwrap());
     let offer = |nth| bank.offer(id(nth), transfer(), LONG_MS);
     try_join_all([0, 1].map(offer)).await.unwrap();

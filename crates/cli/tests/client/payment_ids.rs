@@ -10,7 +10,7 @@ use kestrel_types::*;
 use crate::{
     BANK, FUNDS, PAYER,
     commands::{command, kestrel},
-    launch, pay,
+    launch, pay, spec,
 };
 
 const UETR: &str = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
@@ -23,10 +23,10 @@ async fn paid(bank: &Client) -> i64 {
     FUNDS - bank.balance(PAYER, Linearizable).await.unwrap().balance.0
 }
 
-/// After a minute the ledger forgets, and only the gateways' searches stop a second payment.
+/// After a minute a ledger of rules 2 forgets, and only the gateways' searches stop a second payment.
 #[tokio::test]
 async fn an_id_is_paid_once_after_the_ledger_has_forgotten_it() {
-    let cluster = launch(3).await;
+    let cluster = Cluster::launch(Spec { rules: Some(RulesVersion::V2), ..spec(3) }).await.unwrap();
     let clients = [(); 3].map(|()| cluster.client(BANK).unwrap());
     let payroll = |bank: &Client, first| {
         try_join_all((first..first + 300).map(|nth| bank.pay(id(nth), pay(1))))

@@ -49,6 +49,7 @@ impl Venue {
             genesis,
             members: args.attack.as_ref().map_or(1, |_| args.load.members + Attack::MEMBERS),
             is_unlimited: args.trace.is_some() || !args.load.fits_default_limits(),
+            rules: None,
             policy: Policy { requires_signatures: args.load.signed, approvals: 0 },
             settings: args.cluster.settings(),
             cores: args.cluster.cores,

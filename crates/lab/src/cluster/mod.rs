@@ -117,7 +117,15 @@ impl Cluster {
         let ports = Ports::claim()?;
         let addresses: Vec<_> = ids(spec.replicas).map(|id| ports.addresses(id)).collect();
         let dir = sandbox.dir().join("cluster");
-        run_init(&dir, spec.genesis, spec.members, spec.is_unlimited, spec.policy, &addresses)?;
+        run_init(
+            &dir,
+            spec.genesis,
+            spec.members,
+            spec.is_unlimited,
+            spec.policy,
+            spec.rules,
+            &addresses,
+        )?;
 
         let network = Network::lay(spec.network, spec.packets.as_ref(), &addresses)?;
         let replica = |id| {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kestrel_types::Policy;
+use kestrel_types::{Policy, RulesVersion};
 use kestrel_wan::{Conditions, Delays, Packets};
 
 use super::{Addresses, kestrel_binary};
@@ -38,6 +38,8 @@ pub struct Spec {
     pub is_unlimited: bool,
     /// Which signatures and approvals it requires. The default has bearer keys alone.
     pub policy: Policy,
+    /// The rules of a new ledger, if they are not to be the newest.
+    pub rules: Option<RulesVersion>,
     /// `KEY=VALUE` overrides of every replica's configuration.
     pub settings: Vec<String>,
     /// Confines all replicas together to this many cores.
@@ -74,6 +76,7 @@ impl Spec {
             members: 1,
             is_unlimited: false,
             policy: Policy::default(),
+            rules: None,
             settings: vec!["execution.threads=2".into()],
             cores: None,
             parent_dir: std::env::temp_dir(),
@@ -94,6 +97,7 @@ pub(super) fn run_init(
     members: u64,
     is_unlimited: bool,
     policy: Policy,
+    rules: Option<RulesVersion>,
     addresses: &[Addresses],
 ) -> Result<()> {
     let written = dir.with_file_name("genesis.csv");
@@ -123,6 +127,7 @@ pub(super) fn run_init(
                 .arg(old.join("cluster.toml"))
         }
     };
+    command.args(rules.map(|rules| format!("--rules={rules}")));
     let ports = addresses.iter().flat_map(|at| [at.peers, at.clients, at.admin]);
     let ports: Vec<_> = ports.map(|address: SocketAddr| address.port().to_string()).collect();
     command.args(["--replicas", &addresses.len().to_string(), "--ports", &ports.join(",")]);

@@ -7,12 +7,12 @@
 //! payment that the table can have forgotten.
 
 use kestrel_types::{
-    Batch, Effect, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request,
+    Batch, Effect, ID_ROWS_MAX, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request,
 };
 
 use super::Rules;
 use crate::{
-    id_table::{ID_ROWS_MAX, IdQueue},
+    id_table::IdQueue,
     storage::{BURST, Slot},
 };
 
@@ -70,7 +70,11 @@ impl Rules<'_> {
             range.id_sum = range.id_sum.wrapping_add(payment.id.checksum(seq));
         }
         let (table, window) = (&mut self.state.payment_ids, &mut self.globals.payment_ids);
-        IdQueue { table, window, rows_max: ID_ROWS_MAX }.remember(key, self.height, self.now);
+        IdQueue { table, window, rows_max: ID_ROWS_MAX, rules: self.version }.remember(
+            key,
+            self.height,
+            self.now,
+        );
         Ok(())
     }
 

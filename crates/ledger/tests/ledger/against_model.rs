@@ -6,11 +6,11 @@ use kestrel_ledger::{FinalState, OpenHold};
 use kestrel_model::{Model, key};
 use kestrel_types::{
     AccountId, ClientId, Credential, Denial, Effect, Height, HoldId, KeyId, MemberId, Outcome,
-    Refusal, Seq, Timestamp,
+    Refusal, RulesVersion, Seq, Timestamp,
 };
 use proptest::prelude::*;
 
-use crate::{LARGE, SMALL, extend, next_blocks, restore, start};
+use crate::{LARGE, SMALL, extend, next_blocks, restore, start, start_under};
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -63,6 +63,13 @@ proptest! {
             assert_eq!(ledger.tip(), models.back().unwrap().header);
             assert_reads_agree(&ledger.final_state(), &models[0]);
         }
+    }
+
+    /// The traffic activates rules 3 in some of these histories.
+    #[test]
+    fn a_ledger_that_begins_under_rules_2_agrees_with_the_model(seed: u64) {
+        let (mut traffic, mut ledger, mut model) = start_under(RulesVersion::V2, seed, SMALL, 1);
+        extend(&mut traffic, &mut ledger, 60).iter().for_each(|executed| model.check(executed));
     }
 }
 

@@ -26,7 +26,8 @@ use std::sync::Arc;
 use kestrel_ledger::{Checkpoint, Ledger, Options, Restore};
 use kestrel_model::{Model, Shape, Traffic, block};
 use kestrel_types::{
-    AccountId, BalanceProof, Batch, Block, Executed, Height, MemberId, Query, TimelineId, Timestamp,
+    AccountId, BalanceProof, Batch, Block, Executed, Height, MemberId, Query, RulesVersion,
+    TimelineId, Timestamp,
 };
 
 /// So few accounts that nearly every request depends on the last.
@@ -36,10 +37,20 @@ const SMALL: Shape = Shape { accounts: 14, batches_max: 8, others_share: 0.4 };
 const LARGE: Shape = Shape { accounts: 5000, batches_max: 4000, others_share: 0.05 };
 
 fn start(seed: u64, shape: Shape, threads: usize) -> (Traffic, Ledger, Model) {
+    start_under(RulesVersion::NEWEST, seed, shape, threads)
+}
+
+fn start_under(
+    rules: RulesVersion,
+    seed: u64,
+    shape: Shape,
+    threads: usize,
+) -> (Traffic, Ledger, Model) {
     let mut traffic = Traffic::new(seed, shape);
     let genesis = traffic.genesis();
-    let model = Model::new(&genesis);
-    let ledger = Ledger::genesis(genesis, Options { threads }).unwrap();
+    let mut model = Model::new(&genesis);
+    (model.header.rules, model.header.next_rules) = (rules, rules);
+    let ledger = Ledger::genesis_under(rules, genesis, Options { threads }).unwrap();
     assert_eq!(ledger.tip(), model.header);
     (traffic, ledger, model)
 }

@@ -7,11 +7,11 @@ use kestrel_types::{
     Annex, Batch, ClientId,
     Effect::{self, Duplicate, Mistimed, OverBound},
     Height, HoldId, Identified, KeyId, MemberId, Operation, Outcome, PaymentId, Refusal, Request,
-    Seq, TimelineId, Timestamp,
+    RulesVersion, Seq, TimelineId, Timestamp,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{SMALL, restore, start};
+use crate::{SMALL, restore, start_under};
 
 const RECORDED: Effect = Effect::Recorded(Outcome::Refused(Refusal::UnknownHold));
 
@@ -25,8 +25,6 @@ fn date(seconds: u32) -> Timestamp {
 
 #[test]
 fn an_id_is_recorded_only_if_the_table_and_the_gateway_cover_every_height() {
-    let (_, mut ledger, mut model) = start(0, SMALL, 1);
-    // The date, the member, the id, its creation time, the number, absent through, and the effect.
     let blocks = [
         (100, 1, 1, 115, 0, 0, RECORDED),
         (100, 1, 1, 0, 0, 1, Duplicate),
@@ -43,7 +41,27 @@ fn an_id_is_recorded_only_if_the_table_and_the_gateway_cover_every_height() {
         (161, 1, 1, 115, 0, 9, Mistimed),
         (161, 1, 4, 0, 0, 1, RECORDED),
     ];
-    for (height, (now, member, id, created_s, seq, absent, effect)) in (1..).zip(blocks) {
+    play(RulesVersion::V2, &blocks);
+}
+
+#[test]
+fn under_rules_3_an_id_is_remembered_whatever_its_age_and_its_number() {
+    let blocks = [
+        (100, 1, 1, 0, 1, 0, RECORDED),
+        (9_000_000, 1, 2, 0, 0, 0, RECORDED),
+        (9_000_000, 1, 3, 0, 0, 0, RECORDED),
+        (9_000_000, 1, 1, 0, 0, 3, Duplicate),
+        (9_000_000, 1, 1, 0, 2, 4, Duplicate),
+    ];
+    play(RulesVersion::V3, &blocks);
+}
+
+/// A block of one request: the date, the member, the id, its creation time, the number, absent through, and the effect.
+type Step = (u32, u64, u8, u32, u64, u64, Effect);
+
+fn play(rules: RulesVersion, blocks: &[Step]) {
+    let (_, mut ledger, mut model) = start_under(rules, 0, SMALL, 1);
+    for (height, &(now, member, id, created_s, seq, absent, effect)) in (1..).zip(blocks) {
         let operation = identified(id, created_s, Operation::Release(HoldId(1)));
         let batch = Batch {
             client: ClientId { member: MemberId(member), number: 0 },
@@ -60,9 +78,15 @@ fn an_id_is_recorded_only_if_the_table_and_the_gateway_cover_every_height() {
 
 #[test]
 fn ids_agree_with_the_model_through_jumps_rollbacks_and_restores() {
+    assert!(seeds_that_forget(RulesVersion::V2) > 30);
+    assert_eq!(seeds_that_forget(RulesVersion::V3), 0);
+}
+
+/// Compares the ledger with the model on 40 seeds, and counts those in which the table forgets an id.
+fn seeds_that_forget(rules: RulesVersion) -> u32 {
     let (mut seen, mut forgetful) = (hashbrown::HashSet::new(), 0);
     for seed in 0..40 {
-        let (mut traffic, mut ledger, mut model) = start(seed, SMALL, 1);
+        let (mut traffic, mut ledger, mut model) = start_under(rules, seed, SMALL, 1);
         let (mut random, mut now, mut dated) = (StdRng::seed_from_u64(seed), 100, BTreeSet::new());
         for _ in 0..60 {
             let height = ledger.tip().height.next();
@@ -103,10 +127,10 @@ fn ids_agree_with_the_model_through_jumps_rollbacks_and_restores() {
         }
         forgetful += u32::from(model.globals.payment_ids.forgotten_through > Height(0));
     }
-    assert!(forgetful > 30);
     for effect in
         [Effect::Recorded(Outcome::Settled), Duplicate, Mistimed, OverBound, Effect::Retired]
     {
         assert!(seen.contains(&effect), "{effect:?} never happened");
     }
+    forgetful
 }

@@ -8,11 +8,13 @@ use kestrel_types::{
     PaymentStage::*,
     RETURN_PERIOD,
     Refusal::{self, *},
-    Request, Return, ReturnOf, Seq, TimelineId, Timestamp, Transfer,
+    Request, Return, ReturnOf, RulesVersion, Seq, TimelineId, Timestamp, Transfer,
 };
 
 use crate::SMALL;
 
+const V2: RulesVersion = RulesVersion::V2;
+const V3: RulesVersion = RulesVersion::V3;
 const PAYMENT: PaymentId = PaymentId([99; 16]);
 const SETTLED: Effect = Effect::Recorded(Outcome::Settled);
 
@@ -24,14 +26,15 @@ struct Pair {
 }
 
 impl Pair {
-    fn new() -> Self {
+    fn new(rules: RulesVersion) -> Self {
         let mut genesis = Traffic::new(0, SMALL).genesis();
         for account in &mut genesis.accounts {
             (account.currency, account.balance) = (Currency::EUR, Amount(1000));
         }
-        let model = Model::new(&genesis);
+        let mut model = Model::new(&genesis);
+        (model.header.rules, model.header.next_rules) = (rules, rules);
         Self {
-            ledger: Ledger::genesis(genesis, Options::default()).unwrap(),
+            ledger: Ledger::genesis_under(rules, genesis, Options::default()).unwrap(),
             model,
             height: Height(0),
         }
@@ -89,12 +92,13 @@ fn a_search_counts_only_until_its_payment_settles() {
     let accept = Operation::Accept { payer: MemberId(2), id: PAYMENT };
     // The last offer outlives its id.
     let cases = [
-        (None, 5, pay.clone().with_id(PAYMENT), Unknown, Ended),
-        (Some(offer.clone()), 5, accept.clone(), Offered, Ended),
-        (Some(offer), 100_000_000, accept, Offered, Unknown),
+        (V3, None, 5, pay.clone().with_id(PAYMENT), Unknown, Ended),
+        (V3, Some(offer.clone()), 5, accept.clone(), Offered, Ended),
+        (V3, Some(offer.clone()), 100_000_000, accept.clone(), Offered, Ended),
+        (V2, Some(offer), 100_000_000, accept, Offered, Unknown),
     ];
-    for (offer, now, settle, before, after) in cases {
-        let mut pair = Pair::new();
+    for (rules, offer, now, settle, before, after) in cases {
+        let mut pair = Pair::new(rules);
         assert!(offer.is_none_or(|offer| pair.run(5, 2, offer, None) == SETTLED));
         assert_eq!(pair.run(now, 2, pay.clone().with_id(pair.new_id()), None), SETTLED);
         assert_eq!(pair.give_back(now, 1, None), Effect::HeldBack(before));
@@ -122,7 +126,7 @@ fn returns_add_up_to_their_payment_for_exactly_its_period() {
         // A later payment under the same id counts afresh.
         (last + 1, 10, Some(Some(last)), SETTLED),
     ];
-    let mut pair = Pair::new();
+    let mut pair = Pair::new(V3);
     for (now, amount, date, effect) in blocks {
         let found = |date| Evidence::Found(Original { amount: Amount(10), date: Timestamp(date) });
         let evidence = date.map(|it| it.map_or(Evidence::Absent(Unknown), found));

@@ -221,6 +221,7 @@ impl Admin {
         let members_without_since = self.gateway.members_without_since();
         let membership = self.gateway.identity().membership();
         let outgrown = membership.keys.outgrown_voters(&membership.roster);
+        let globals = *dispatcher.metrics.globals.lock();
         Report {
             id: status.id,
             at: dispatcher.process_clock.clock().wall,
@@ -230,7 +231,7 @@ impl Admin {
             timeline: status.timeline.first_term,
             awaits_bootstrap: dispatcher.awaits_bootstrap(),
             is_closed: dispatcher.lockout.is_closed(),
-            policy: *dispatcher.metrics.policy.lock(),
+            policy: globals.map(|it| it.policy),
             forgers: dispatcher.metrics.forgeries.gateways(),
             only_key: dispatcher.lockout.only_key(),
             lacks_boot_marker: !self.keeps_boot_marker,
@@ -264,6 +265,7 @@ impl Admin {
             history_floor: self.gateway.history().extent().oldest,
             ids_lack_since: !members_without_since.is_empty(),
             members_without_since,
+            id_table_is_filling_up: globals.is_some_and(|it| it.payment_ids.is_filling_up()),
             room: status.storage.room,
             refuses_members: status.storage.refuses_members,
             history_copy: self.gateway.history().copy_progress(),

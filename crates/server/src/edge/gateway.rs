@@ -12,7 +12,7 @@ use kestrel_node::{ExecutionWork, Work};
 use kestrel_replica::{CallId, Event, Freshness, Listener, Reply, Retry, Status, Submission};
 use kestrel_store::{HistoryReader, RealDisk};
 use kestrel_types::{
-    Batch, ClusterId, ClusterKeys, Finality, Height, MemberId, Policy, ReplicaRole,
+    Batch, ClusterId, ClusterKeys, Finality, Globals, Height, MemberId, ReplicaRole,
 };
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
@@ -288,9 +288,9 @@ impl Gateway {
         &self.dispatcher.metrics.usage
     }
 
-    /// Keeps the ledger's policy for the replica's report.
-    pub(crate) fn note_policy(&self, policy: Policy) {
-        *self.dispatcher.metrics.policy.lock() = Some(policy);
+    /// Keeps the ledger's globals for the replica's report.
+    pub(crate) fn note_globals(&self, globals: Globals) {
+        *self.dispatcher.metrics.globals.lock() = Some(globals);
     }
 
     pub(crate) fn lag(&self) -> &Lag {

@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kestrel_replica::{Notice, Retry, SpreadStep, TrustedBy};
-use kestrel_types::{Answer, MemberId, Outcome, Policy, Timestamp};
+use kestrel_types::{Answer, Globals, MemberId, Outcome, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -38,7 +38,7 @@ pub(crate) struct Metrics {
     pub(crate) usage: Usage,
     pub(crate) forgeries: Forgeries,
     /// That of a recent final state.
-    pub(crate) policy: Mutex<Option<Policy>>,
+    pub(crate) globals: Mutex<Option<Globals>>,
     answers: Family<Label, Counter>,
     refusals: Family<Label, Counter>,
     retries: Family<Label, Counter>,
@@ -70,7 +70,7 @@ impl Metrics {
             connections: Gauge::default(),
             usage: Usage::default(),
             forgeries: Forgeries::new(),
-            policy: Mutex::default(),
+            globals: Mutex::default(),
             answers: Family::default(),
             refusals: Family::default(),
             retries,

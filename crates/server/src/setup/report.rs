@@ -130,6 +130,9 @@ pub struct Report {
     /// Whether there are any. A page that needs no key shows only this.
     #[serde(default)]
     pub ids_lack_since: bool,
+    /// Whether the ledger's table still has every payment id, but is over half full.
+    #[serde(default)]
+    pub id_table_is_filling_up: bool,
     /// The room on its disk.
     #[serde(default)]
     pub room: Room,

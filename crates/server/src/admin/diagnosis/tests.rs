@@ -59,6 +59,7 @@ fn cluster(sketch: &str) -> Reports {
             history_floor: Height(1),
             members_without_since: Vec::new(),
             ids_lack_since: false,
+            id_table_is_filling_up: false,
             room: Default::default(),
             refuses_members: false,
             waiting_for: Vec::new(),

@@ -174,9 +174,9 @@ impl StreamWatcher {
         let keys = self.keys.clone();
         let look = gateway.inspect(move |state, _| {
             keys.sweep(state);
-            state.globals().policy
+            state.globals()
         });
-        look.await.ok().map(|policy| gateway.note_policy(policy))
+        look.await.ok().map(|globals| gateway.note_globals(globals))
     }
 
     async fn tick(self: Arc<Self>, gateway: Gateway, cleared: watch::Sender<Height>) {
