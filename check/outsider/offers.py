@@ -51,10 +51,12 @@ class LedgerWithOffers(Ledger):
         if not (name := answered(member, request)):
             return super().apply(member, request)
         t, movements = self.offers[name].transfer, []
+        is_suspended = name[0] and self["limits", name[0]].suspended
+        can_pay = self["account", payer(t)].state in CAN_PAY and not is_suspended
         if request.HasField("reject"):
             self.event = self._end_offer(name, pb.EVENT_KIND_REJECTED)
             self.event.reason = request.reject.reason
-        elif self["account", payer(t)].state in CAN_PAY and self["account", t.to].state in CAN_BE_PAID:
+        elif can_pay and self["account", t.to].state in CAN_BE_PAID:
             self.event, movements = self._end_offer(name, pb.EVENT_KIND_ACCEPTED), self._pay(t)
         else:
             self.event = self._end_offer(name, pb.EVENT_KIND_CANCELLED)

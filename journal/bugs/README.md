@@ -141,6 +141,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A removed observer's key was admitted again](command-line/removed-key-is-admitted-again.md) | fixed |
 | [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
+| [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 | [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
@@ -333,6 +334,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
+| [K22: An offer past retention could be made again as it ended](retention/offer-made-again-as-it-ends.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
@@ -382,6 +384,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
+| [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
 | [A gateway that lagged denied the retry of a settled payment](security/lagging-gateway-denies-a-payment.md) | fixed |
 | [A member wrote 140 times its limit on history](security/long-commands-pass-the-limit-on-history.md) | fixed |
 | [One member's feeds took gigabytes](security/long-commands-pass-the-memory-budget.md) | fixed |
@@ -390,6 +393,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
+| [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |
 
 ## Server
 
@@ -419,6 +423,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
+| [No feed showed that the operator had released a hold](server/released-hold-is-in-no-feed.md) | fixed |
 | [A released voter failed an empty feed as out of touch](server/released-voter-fails-a-feed.md) | fixed |
 | [A roster that skipped an epoch got no answer](server/roster-that-skips-an-epoch-gets-no-answer.md) | fixed |
 

@@ -104,13 +104,15 @@ impl Client {
     ) -> Result<Option<Recorded>, Error> {
         let search = search.sent_by(self.identity().member);
         let found = self.find_payments(&search, freshness).await?;
-        let first = found.entries.into_iter().find_map(|FeedEntry { sent, place, .. }| {
+        let uses = found.entries.into_iter().filter_map(|FeedEntry { sent, place, .. }| {
             let sent = sent.filter(|sent| sent.request.operation.payment_id() == Some(id))?;
             Some(Recorded {
                 operation: sent.request.operation,
                 decision: Decision { outcome: sent.outcome, place },
             })
         });
+        // An issue may share its id with an earlier request of the operator's, and is then the one that is meant.
+        let first = uses.min_by_key(|it| !it.operation.is_issue());
         if first.is_none() && found.truncated_before.is_some() {
             return Err(Error::TooOld);
         }

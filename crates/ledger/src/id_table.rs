@@ -26,6 +26,9 @@ const KEPT_US: u64 = (PAYMENT_AGE_MAX.as_micros() + PAYMENT_LEAD_MAX.as_micros()
 /// Stands for the payer in a marker.
 const MARKER: Slot = Slot::MAX;
 
+/// Stands for the operator in the ids of its requests that issue no money, from rules 3 on.
+pub(crate) const PAYING_OPERATOR: Slot = Slot::MAX - 1;
+
 /// The payer's slot among the members, which never move, and its id.
 pub(crate) type IdKey = (Slot, PaymentId);
 
@@ -79,7 +82,7 @@ pub(crate) struct IdQueue<'a> {
 }
 
 impl IdQueue<'_> {
-    /// Adds an id that the table lacks.
+    /// Adds an id as the newest, even if an older row has it too.
     #[inline]
     pub(crate) fn remember(&mut self, key: IdKey, height: Height, now: Timestamp) {
         if std::mem::replace(&mut self.window.newest_height, height) != height {

@@ -4,7 +4,7 @@ use kestrel_types::{
     AccountStatus::{CreditsBlocked, Open},
     EventKind, Height, LedgerEvent, MemberId, OfferEnd, Operation, PaymentId, Reference,
     Refusal::*,
-    Transfer,
+    RulesVersion, Transfer,
 };
 
 use crate::{
@@ -64,7 +64,9 @@ impl Model {
     pub(crate) fn answer(&mut self, sender: MemberId, answer: &Operation) -> Verdict {
         let nth = self.answered_offer(sender, answer).expect("any other answer is a repeat");
         let Offer { transfer, expires, .. } = self.offers[nth].clone();
-        let can_pay = matches!(self.edit(transfer.from).status, Open | CreditsBlocked);
+        let is_suspended = self.limits(self.offers[nth].payer).is_some_and(|it| it.suspended);
+        let can_pay = matches!(self.edit(transfer.from).status, Open | CreditsBlocked)
+            && (!is_suspended || self.header.rules == RulesVersion::V2);
         let (end, verdict) = match *answer {
             _ if expires <= self.globals.elapsed.0 => (OfferEnd::Expired, Err(OfferExpired)),
             Operation::Reject { reason, .. } => (OfferEnd::Rejected(reason), Ok(())),
@@ -114,6 +116,9 @@ impl Model {
     fn end_offer(&mut self, nth: usize, end: OfferEnd) -> LedgerEvent {
         let offer = self.offers.swap_remove(nth);
         self.edit(offer.transfer.from).held.0 -= offer.transfer.amount.0;
+        if self.header.rules != RulesVersion::V2 && offer.made_at < self.globals.floor {
+            self.remember(offer.payer, offer.id, false);
+        }
         self.event_of(&offer, EventKind::OfferEnded(offer.id, end))
     }
 

@@ -14,12 +14,27 @@ pub(crate) enum Remembered {
     /// The ids that follow are of this block.
     Block(Height, Timestamp),
     Id(MemberId, PaymentId),
+    /// An id of the operator's that bars no issue.
+    Apart(PaymentId),
 }
 
 impl Model {
     pub(crate) fn remembers(&self, payer: MemberId, id: PaymentId) -> bool {
-        self.payment_ids.iter().any(|(_, entry)| *entry == Remembered::Id(payer, id))
+        self.has(Remembered::Id(payer, id))
+            || payer.0 == 0 && self.has(Remembered::Apart(id))
             || self.offers.iter().any(|it| (it.payer, it.id) == (payer, id))
+    }
+
+    fn has(&self, wanted: Remembered) -> bool {
+        self.payment_ids.iter().any(|(_, entry)| *entry == wanted)
+    }
+
+    pub(crate) fn is_taken(&self, payer: MemberId, payment: &Identified) -> bool {
+        match payer.0 == 0 && payment.operation.is_issue() && self.header.rules != RulesVersion::V2
+        {
+            true => self.has(Remembered::Id(payer, payment.id)),
+            false => self.remembers(payer, payment.id),
+        }
     }
 
     /// Why a payment that is no known repeat cannot be recorded, if that is so.
@@ -42,13 +57,14 @@ impl Model {
         is_mistimed.then_some(Effect::Mistimed).or(is_stale.then_some(Effect::OverBound))
     }
 
-    pub(crate) fn remember(&mut self, payer: MemberId, id: PaymentId) {
+    pub(crate) fn remember(&mut self, payer: MemberId, id: PaymentId, is_issue: bool) {
         let height = self.header.height.next();
         if self.globals.payment_ids.newest_height != height {
             self.globals.payment_ids.newest_height = height;
             self.enqueue(Remembered::Block(height, self.header.time));
         }
-        self.enqueue(Remembered::Id(payer, id));
+        let is_apart = payer.0 == 0 && !is_issue && self.header.rules != RulesVersion::V2;
+        self.enqueue(if is_apart { Remembered::Apart(id) } else { Remembered::Id(payer, id) });
     }
 
     /// Takes the slot of the oldest entry if that may go, and otherwise a new one.
@@ -61,7 +77,7 @@ impl Model {
                     || self.header.rules == RulesVersion::V2
                         && self.header.time.0 - date.0 > 60 * SECOND
             }
-            Remembered::Id(..) => true,
+            Remembered::Id(..) | Remembered::Apart(_) => true,
         });
         if let Some((_, Remembered::Block(height, date))) = gone {
             (window.forgotten_through, window.forgotten_date) = (height, date);
@@ -90,6 +106,7 @@ impl Model {
                 Remembered::Block(height, date) => {
                     (u32::MAX.into(), [height.0, date.0].map(u64::to_le_bytes).concat())
                 }
+                Remembered::Apart(id) => ((u32::MAX - 1).into(), id.0.into()),
                 Remembered::Id(payer, id) => (
                     self.members.iter().take_while(|one| one.0 != payer).count() as u64,
                     id.0.into(),

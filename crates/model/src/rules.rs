@@ -354,10 +354,15 @@ impl Model {
         let to_date = i128::from(self.header.time.0) - i128::from(self.globals.elapsed.0);
         holds.retain(|hold| hold.member == member);
         holds.retain(|hold| i128::from(hold.expires) + to_date >= lasting_until.0.into());
+        let is_silent = self.header.rules == kestrel_types::RulesVersion::V2;
+        holds.retain(|hold| is_silent || hold.expires > self.globals.elapsed.0);
         holds.sort_by_key(|hold| (hold.expires, hold.id));
         refuse_if([(holds.is_empty(), UnknownHold)])?;
         for hold in holds.iter().rev().take(self.sweep_rows_max()) {
-            self.end_hold(self.hold(member, hold.id)?);
+            match self.hold(member, hold.id)? {
+                nth if is_silent => self.end_hold(nth),
+                nth => self.holds[nth].expires = self.globals.elapsed.0,
+            }
         }
         Ok(())
     }

@@ -148,7 +148,7 @@ refusals! {
     InvalidOffer "invalid_offer" None, "An offer needs a payment id.";
     TooManyOffers "too_many_offers" None, "The member has made too many offers that are still open.";
     OfferExpired "offer_expired" Some("AB05"), "The offer has expired, and nothing was paid.";
-    OfferCancelled "offer_cancelled" Some("AC06"), "An account of the offer was frozen, blocked or closed, so it has ended unpaid.";
+    OfferCancelled "offer_cancelled" Some("AC06"), "An account of the offer was frozen, blocked or closed, or its payer was suspended, so it has ended unpaid.";
     OfferAccepted "offer_accepted" None, "The offer has already been accepted, and was paid.";
     OfferRejected "offer_rejected" None, "The offer has already been rejected.";
     UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";

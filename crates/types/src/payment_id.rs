@@ -187,6 +187,11 @@ impl crate::Batch {
 }
 
 impl Operation {
+    /// Whether it issues money. From rules 3 on, no other operation of the operator's can take an id from one that does.
+    pub fn is_issue(&self) -> bool {
+        matches!(self.inner(), Self::Admin(admin) if admin.issue().is_some())
+    }
+
     /// This operation under `id`, undated.
     #[must_use]
     pub fn with_id(self, id: PaymentId) -> Self {

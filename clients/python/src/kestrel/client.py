@@ -384,7 +384,10 @@ class Client(Reports):
         found = self.find_payments(payment_id, payer=self.member, freshness=freshness)
         # The search also gives the payment's returns.
         id = str(uuid.UUID(str(payment_id)))
-        own = next((it.sent for it in found.entries if it.sent and it.sent.payment_id == id), None)
+        uses = (it.sent for it in found.entries if it.sent and it.sent.payment_id == id)
+        # An issue may share its id with an earlier request of the operator's, and is then meant.
+        command = operation_pb2.Admin
+        own = min(uses, key=lambda it: not isinstance(it.operation, command), default=None)
         if own is None and found.truncated_before:
             raise errors.TooOld(f"payment {id} may have settled, but is past retention")
         return own

@@ -36,6 +36,7 @@ mod roster_order;
 mod rules;
 pub(crate) mod session;
 mod state;
+mod twin_order;
 mod unanswered;
 mod withdraw;
 

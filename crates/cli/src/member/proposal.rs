@@ -9,7 +9,7 @@ use kestrel_types::{
 };
 use serde_json::json;
 
-use super::{number::Numbering, order_file::OrderFile, session::Session};
+use super::{number::Numbering, order_file::OrderFile, session::Session, twin_order};
 use crate::warrant::expiry;
 
 /// The options of a command that may need approvals.
@@ -30,7 +30,10 @@ pub(super) async fn earlier_funding(
     id: Option<PaymentId>,
 ) -> Option<(&'static str, String)> {
     let first = session.client.payment(id?, Freshness::Linearizable);
-    let Place { height, index } = session.wait("the funding", first).await.ok()??.decision.place;
+    let first = session.wait("the funding", first).await.ok()??;
+    let is_funding =
+        first.operation.is_issue() || matches!(first.operation.inner(), Operation::Withdraw(_));
+    let Place { height, index } = is_funding.then_some(first.decision.place)?;
     let text = format!(
         "this funding was already decided at {height}:{index}, so this moves no more money. \
  Another funding needs its own --reference or --id"
@@ -133,12 +136,13 @@ impl Proposal {
         let path = self.propose.as_ref().expect("a proposal is wanted");
         ensure!(!path.exists(), "{} exists: name a new file", path.display());
         let needed = operator(session).await?.policy.approvals;
+        let Seq(first) = twin_order::first_number(session, &commands).await?;
         let request = |(seq, operation)| Request { seq: Seq(seq), operation };
         let file = OrderFile {
             cluster: session.client.cluster(),
             timeline: session.client.timeline(),
             client: rand::random_range(ORDER_CLIENTS),
-            requests: (1..).zip(commands).map(request).collect(),
+            requests: (first..).zip(commands).map(request).collect(),
             approval: Approval { expires: expiry(self.valid_hours), signatures: Vec::new() },
         };
         file.write(path)?;

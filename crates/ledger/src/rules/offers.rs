@@ -10,7 +10,7 @@
 use kestrel_types::{
     Amount, BLOCK_OFFER_EXPIRIES_MAX, Elapsed, EventKind, LedgerEvent, MemberId,
     OFFER_LIFETIME_MS_MAX, OFFERS_MAX_DEFAULT, OfferEnd, Operation, Outcome, PaymentId, Reference,
-    Refusal, Request, Transfer,
+    Refusal, Request, RulesVersion, Transfer,
 };
 
 use super::{Guess, Rules, Verdict, payments::Payment, require, require_room};
@@ -70,8 +70,11 @@ impl Rules<'_> {
             .answered_offer(sender, answer)
             .zip(answer.answer())
             .ok_or(Refusal::UnknownOffer)?;
-        let OfferRow { from, to, amount, expires, .. } = self.state.offers[slot];
-        let can_settle = self.state.accounts[from].status.can_pay()
+        let OfferRow { name: (payer, _), from, to, amount, expires, .. } = self.state.offers[slot];
+        let is_suspended =
+            self.version >= RulesVersion::V3 && self.state.members[payer].limits.suspended;
+        let can_settle = !is_suspended
+            && self.state.accounts[from].status.can_pay()
             && self.state.accounts[to].status.can_be_paid();
         let end = match asked {
             _ if expires <= self.globals.elapsed => OfferEnd::Expired,
@@ -143,10 +146,15 @@ impl Rules<'_> {
 
     #[inline]
     fn end_offer(&mut self, slot: Slot, end: OfferEnd) -> LedgerEvent {
-        let offer @ &OfferRow { name: (_, id), from, amount, .. } = &self.state.offers[slot];
+        let offer @ &OfferRow { name: name @ (_, id), from, amount, made_at, .. } =
+            &self.state.offers[slot];
         let event = self.event_of(offer, EventKind::OfferEnded(id, end));
         self.state.offers.swap_remove(slot);
         self.reserve(from, event.payer != event.payee, -amount);
+        // A repeat that is on its way has found neither the offer nor this end in the history.
+        if made_at < self.globals.floor && self.version >= RulesVersion::V3 {
+            self.remember_id(self.key_of_payment(name));
+        }
         event
     }
 

@@ -8,11 +8,12 @@
 
 use kestrel_types::{
     Batch, Effect, ID_ROWS_MAX, Identified, MemberId, PAYMENT_AGE_MAX, PAYMENT_LEAD_MAX, Request,
+    RulesVersion,
 };
 
 use super::Rules;
 use crate::{
-    id_table::IdQueue,
+    id_table::{IdKey, IdQueue, PAYING_OPERATOR},
     storage::{BURST, Slot},
 };
 
@@ -29,8 +30,15 @@ impl Rules<'_> {
         let payment = operation.identified().expect("the request has an id");
         let key = (self.state.member(batch.client.member).expect("it has a key"), payment.id);
         // An open offer may have outlived both the table and the retained history.
-        if self.state.payment_ids.holds(key)
-            || self.state.offers.find(key).is_some()
+        let is_taken = if batch.client.member == MemberId::OPERATOR
+            && self.version >= RulesVersion::V3
+            && operation.is_issue()
+        {
+            self.state.payment_ids.holds(key)
+        } else {
+            self.remembers_id(key) || self.state.offers.find(key).is_some()
+        };
+        if is_taken
             || batch.annex.repeats.contains(&(at as u16))
             || request.number().is_some_and(|seq| self.is_used(batch.client, seq))
         {
@@ -69,13 +77,34 @@ impl Rules<'_> {
                 ranges.edit(ranges.slots().at_or_below(batch.client, seq.0).expect("it is used"));
             range.id_sum = range.id_sum.wrapping_add(payment.id.checksum(seq));
         }
+        self.remember_id(if operation.is_issue() { key } else { self.key_of_payment(key) });
+        Ok(())
+    }
+
+    /// Where the table keeps the id of a request that issues no money. The operator's are kept apart, or one key
+    /// could take the id of a funding that approvers have yet to sign.
+    #[inline]
+    pub(super) fn key_of_payment(&self, key @ (payer, id): IdKey) -> IdKey {
+        let is_apart =
+            self.state.members[payer].id == MemberId::OPERATOR && self.version >= RulesVersion::V3;
+        if is_apart { (PAYING_OPERATOR, id) } else { key }
+    }
+
+    /// Whether the table has this id, for a request of any kind.
+    #[inline]
+    pub(super) fn remembers_id(&self, key: IdKey) -> bool {
+        let (table, other) = (&self.state.payment_ids, self.key_of_payment(key));
+        table.holds(key) || other.0 != key.0 && table.holds(other)
+    }
+
+    #[inline]
+    pub(super) fn remember_id(&mut self, key: IdKey) {
         let (table, window) = (&mut self.state.payment_ids, &mut self.globals.payment_ids);
         IdQueue { table, window, rows_max: ID_ROWS_MAX, rules: self.version }.remember(
             key,
             self.height,
             self.now,
         );
-        Ok(())
     }
 
     /// A signed payment must be dated, or a gateway could replay it once the table had forgotten it.

@@ -20,7 +20,7 @@ impl Rules<'_> {
     fn stage_of_payment(&self, sent: &Return) -> PaymentStage {
         match self.state.member(sent.payer).map(|payer| (payer, sent.of.payment_id)) {
             Some(key) if self.state.offers.find(key).is_some() => PaymentStage::Offered,
-            Some(key) if self.state.payment_ids.holds(key) => PaymentStage::Ended,
+            Some(key) if self.remembers_id(key) => PaymentStage::Ended,
             _ => PaymentStage::Unknown,
         }
     }

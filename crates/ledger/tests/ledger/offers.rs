@@ -212,3 +212,67 @@ fn a_scan_misses_no_offer_that_stays_open_while_others_end() {
     let found = scan.result().unwrap().map(|it| it.id).filter(|id| !ended.contains(id));
     assert!(ended.len() > 30 && found.eq((1..=100).map(id).filter(|id| !ended.contains(id))));
 }
+
+#[test]
+fn an_offer_is_cancelled_if_it_is_accepted_while_its_payer_is_suspended() {
+    let suspend = |suspended| {
+        let change = LimitsChange { suspended: Some(suspended), ..Default::default() };
+        admin(Admin::SetLimits { member: MemberId(1), change })
+    };
+    let mut banks = Banks::new();
+    banks.run(0, [(1, offer(1, 30, 10)), (1, offer(2, 40, 10)), (0, suspend(true))]);
+    assert_eq!(banks.send(2, accept(1)), (refused(OfferCancelled), Some(Cancelled)));
+    banks.run(0, [(0, suspend(false))]);
+    assert_eq!(banks.send(2, accept(2)), (SETTLED, Some(Accepted)));
+    assert_eq!([1, 2].map(|id| banks.account(id)), [(-40, 0), (40, 0)]);
+}
+
+#[test]
+fn the_id_of_an_offer_past_retention_is_remembered_from_its_end() {
+    let mut banks = Banks::new();
+    let newest_id = |banks: &Banks| banks.ledger.final_state().globals().payment_ids.newest_height;
+    banks.run(0, [(1, offer(1, 30, 10)), (1, offer(2, 30, 10))]);
+    banks.run(
+        0,
+        [
+            (1, offer(3, 30, 10)),
+            (0, admin(Admin::SetFloor { height: Height(2), parent: Digest::default() })),
+        ],
+    );
+    banks.run(0, [(2, accept(3))]);
+    assert_eq!(newest_id(&banks), Height(2));
+    banks.run(0, [(2, accept(1))]);
+    assert_eq!(newest_id(&banks), Height(4));
+    banks.run(10, []);
+    assert_eq!(newest_id(&banks), Height(5));
+    banks.ledger = crate::restore(&banks.ledger.checkpoint(), 1);
+    assert_eq!(banks.send(1, offer(1, 30, 10)), (Effect::Duplicate, None));
+}
+
+#[test]
+fn a_hold_that_the_operator_releases_cannot_be_paid_and_its_member_is_told() {
+    let (mut banks, id) = (Banks::new(), HoldId(7));
+    let transfer = Transfer::new(AccountId(1), AccountId(2), Amount(5));
+    let hold = Operation::Hold(Hold { id, lifetime_ms: 1000, transfer: transfer.clone() }.into());
+    let release = admin(Admin::ReleaseHolds { member: MemberId(1), lasting_until: Timestamp(0) });
+    let confirm = Operation::Confirm(Confirm { id, transfer }.into());
+    let first = banks.run(0, [(1, hold), (0, release.clone()), (0, release), (1, confirm.clone())]);
+    assert_eq!(first.effects, [SETTLED, SETTLED, refused(UnknownHold), Effect::OverBound]);
+    let next = banks.run(0, [(1, confirm)]);
+    assert_eq!(next.effects, [refused(UnknownHold)]);
+    assert_eq!(Vec::from_iter(next.events.iter().map(|it| it.kind)), [EventKind::HoldExpired(id)]);
+    assert_eq!(banks.account(1), (0, 0));
+}
+
+#[test]
+fn only_an_issue_takes_an_id_from_an_issue() {
+    let issue =
+        |nth| admin(Admin::Issue { account: AccountId(1), amount: Amount(5) }).with_id(id(nth));
+    let other = |nth| offer(nth, 1, 10);
+    let mut banks = Banks::new();
+    let sent = [other(1), other(1), issue(1), issue(1), other(1), issue(2), other(2)];
+    let (first, repeat) = (refused(NotOwner), Effect::Duplicate);
+    let effects = [first, repeat, SETTLED, repeat, repeat, SETTLED, repeat];
+    assert_eq!(banks.run(0, sent.map(|it| (0, it))).effects, effects);
+    assert_eq!(banks.account(1), (10, 0));
+}

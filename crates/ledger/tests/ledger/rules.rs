@@ -518,6 +518,8 @@ fn the_operator_releases_a_members_longest_holds() {
         1 hold 4 10>20:8 4000   => settled
         2 hold 4 20>10:8 4000   => settled
         0 unhold 1 2000         => settled
+        expiry 1 3              => none
+        after 0
         account 10              => 100 held 3 available 97
         0 unhold 1 2000         => settled
         0 unhold 1 2000         => refused:unknown_hold

@@ -12,7 +12,7 @@ use kestrel_store::{
     Disk, HistoryReader,
     history::{Finder, Unavailable},
 };
-use kestrel_types::{Batch, Evidence, Height, PaymentId, codec};
+use kestrel_types::{Batch, Evidence, Height, MemberId, PaymentId, codec};
 
 use super::ResolveWork;
 use crate::Work;
@@ -78,11 +78,15 @@ impl IdSearch {
         let Some((at, id)) = self.doubtful.pop_if(|_| !self.submission.is_abandoned()) else {
             return self.find_original(finder);
         };
-        match finder.is_id_used(
-            self.batch.client.member,
-            id,
-            self.submission.since.unwrap_or_default(),
-        ) {
+        let (member, since) = (self.batch.client.member, self.submission.since.unwrap_or_default());
+        let is_used = if member == MemberId::OPERATOR
+            && self.batch.requests[usize::from(at)].operation.is_issue()
+        {
+            finder.find_issue(id, since).map(|first| first.is_some())
+        } else {
+            finder.is_id_used(member, id, since)
+        };
+        match is_used {
             Ok(is_used) => self.found.extend(is_used.then_some(at)),
             // The sender has said that the id cannot be in that gap.
             Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}

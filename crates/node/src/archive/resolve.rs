@@ -232,10 +232,8 @@ fn look_up<D: Disk>(
         true => Answer::Final(first.outcome, first.place),
         false => Answer::Conflict,
     };
-    if let Some(id) = request.operation.payment_id()
-        && let Some(first) = finder.find_id(client.member, id)?
-    {
-        return Ok(compare(first));
+    if let Some(first) = finder.find_first_use(client.member, &request.operation)? {
+        return Ok(compare(&first));
     }
     let first = request.number().map_or(Ok(None), |seq| finder.find(client, seq))?;
     Ok(first

@@ -1,9 +1,11 @@
 //! Finding payments by id or by reference: for a gateway, which must know that an id is new, and for
 //! the parties.
 
-use std::{mem, ops::RangeInclusive};
+use std::{borrow::Cow, mem, ops::RangeInclusive};
 
-use kestrel_types::{EventKind, Height, MemberId, OfferEnd, PaymentId, Place};
+use kestrel_types::{
+    EventKind, Height, MemberId, OfferEnd, Operation, PaymentId, Place, RulesVersion,
+};
 use memchr::memmem;
 use rangemap::RangeInclusiveSet;
 
@@ -81,7 +83,8 @@ impl<D: Disk> Finder<'_, D> {
         id: PaymentId,
     ) -> Result<Option<&Attempt>, Unavailable> {
         self.lookups += 1;
-        if !self.by_id.contains_key(&(payer, id)) {
+        // An issue need not be the first request with its id.
+        if self.by_id.get(&(payer, id)).is_none_or(|it| it.operation.is_issue()) {
             let mut by_id = AttemptsById::new();
             self.search_payment(payer, id, |decoded| {
                 by_id = attempts_of(payer, decoded);
@@ -91,6 +94,48 @@ impl<D: Disk> Finder<'_, D> {
         }
         let oldest = self.visit.shared.catalog.read().oldest();
         Ok(self.by_id.get(&(payer, id)).filter(|attempt| attempt.place.height >= oldest))
+    }
+
+    /// The request whose id this operation would use again, if it has an id.
+    pub fn find_first_use(
+        &mut self,
+        sender: MemberId,
+        operation: &Operation,
+    ) -> Result<Option<Cow<'_, Attempt>>, Unavailable> {
+        let Some(id) = operation.payment_id() else { return Ok(None) };
+        Ok(if sender == MemberId::OPERATOR && operation.is_issue() {
+            self.find_issue(id, Height(0))?.map(Cow::Owned)
+        } else {
+            self.find_id(sender, id)?.map(Cow::Borrowed)
+        })
+    }
+
+    /// The request that keeps the operator from issuing money under this id. That is an issue, or any request of the
+    /// operator's from before rules 3. `since` is as for [`is_id_used`](Self::is_id_used).
+    pub fn find_issue(
+        &mut self,
+        id: PaymentId,
+        since: Height,
+    ) -> Result<Option<Attempt>, Unavailable> {
+        self.lookups += 1;
+        let mut found = None;
+        self.search_payment_since(MemberId::OPERATOR, id, since, |decoded| {
+            let header = &decoded.block.executed.header;
+            found = decoded.recorded().find_map(|it| {
+                let operation = &it.request.operation;
+                let bars = it.client.member == MemberId::OPERATOR
+                    && operation.payment_id() == Some(id)
+                    && (operation.is_issue() || header.rules < RulesVersion::V3);
+                bars.then(|| Attempt {
+                    place: it.place,
+                    time: header.time,
+                    outcome: it.outcome,
+                    operation: operation.clone(),
+                })
+            });
+            found.is_some()
+        })?;
+        Ok(found)
     }
 
     /// How and where this offer ended. `None` means that no offer of that id to that payee ever has.
@@ -204,7 +249,8 @@ fn attempts_of(payer: MemberId, decoded: &Decoded) -> AttemptsById {
         let (id, operation) = (it.request.operation.payment_id()?, it.request.operation.clone());
         Some(((payer, id), Attempt { place: it.place, time, outcome: it.outcome, operation }))
     });
-    own.collect()
+    // The first use of an id must replace an issue that follows it.
+    Vec::from_iter(own).into_iter().rev().collect()
 }
 
 impl<D: Disk> HistoryReader<D> {

@@ -1,0 +1,85 @@
+//! Two proposals of one change, of which only one may take effect.
+//!
+//! An order that changes settings is numbered from the first height after its proposal. So the file, as its approvers
+//! sign it, says from where on an equal change makes it needless. The number 1 says nothing, since older releases
+//! and other programs count from there.
+
+use anyhow::Result;
+use kestrel_client::{Client, Cursor, Error, Freshness};
+use kestrel_types::{Admin, Height, MemberId, Operation, Outcome, Place, Request, Seq};
+
+use super::session::Session;
+use crate::output::note;
+
+/// Whether a later command may take it back, so that a second copy could put it in force again.
+fn is_setting(operation: &Operation) -> bool {
+    matches!(operation, Operation::Admin(admin) if matches!(
+        **admin,
+        Admin::SetOverdraft { .. }
+            | Admin::SetDebitCap { .. }
+            | Admin::SetPolicy { .. }
+            | Admin::SetLimits { .. }
+            | Admin::SetOfferLimit { .. }
+            | Admin::SetFrozen { .. }
+            | Admin::SetBlocked { .. }
+            | Admin::ConfirmDate { .. }
+    ))
+}
+
+/// The number of the first of these commands, in an order that is proposed now.
+pub(super) async fn first_number(session: &Session, commands: &[Operation]) -> Result<Seq> {
+    if !commands.iter().all(is_setting) {
+        return Ok(Seq(1));
+    }
+    Ok(Seq(session.wait("the height", present_height(&session.client)).await?.next().0))
+}
+
+/// Where the last of this order's commands took effect, if all have under other client numbers since it was proposed.
+pub(super) async fn place(
+    session: &Session,
+    client: u64,
+    order: &[Request],
+) -> Result<Option<Place>, Error> {
+    if order[0].seq == Seq(1) || !order.iter().all(|it| is_setting(&it.operation)) {
+        return Ok(None);
+    }
+    session.wait("the operator's feed", find(&session.client, client, order)).await
+}
+
+async fn present_height(operator: &Client) -> Result<Height, Error> {
+    Ok(operator.member(MemberId::OPERATOR, Freshness::Linearizable).await?.height)
+}
+
+async fn find(operator: &Client, client: u64, order: &[Request]) -> Result<Option<Place>, Error> {
+    let end = present_height(operator).await?;
+    // A cursor at the start of a block has only its timeline's tag as its index.
+    let now = operator.feed_from_now().await?.cursor();
+    let mut feed = operator.feed(Cursor { height: Height(order[0].seq.0), ..now });
+    let mut unmatched = Vec::from_iter(order.iter().map(|it| &it.operation));
+    while feed.cursor().height <= end {
+        let entries = match feed.next().await {
+            Err(Error::TooOld) => {
+                let retained = operator.feed_from_earliest().await?;
+                if retained.cursor().height <= feed.cursor().height {
+                    return Err(Error::TooOld);
+                }
+                note(
+                    "the order is older than the retained history, and is compared only with that",
+                );
+                feed = retained;
+                continue;
+            }
+            entries => entries?,
+        };
+        for entry in entries {
+            let Some(sent) = entry.sent else { continue };
+            if sent.client != client && sent.outcome == Outcome::Settled {
+                unmatched.retain(|command| **command != sent.request.operation);
+            }
+            if unmatched.is_empty() {
+                return Ok(Some(entry.place));
+            }
+        }
+    }
+    Ok(None)
+}
