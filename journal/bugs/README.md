@@ -421,6 +421,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
+| [K83: A program could close tomorrow by a slip](server/program-closes-tomorrow.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
 | [No feed showed that the operator had released a hold](server/released-hold-is-in-no-feed.md) | fixed |

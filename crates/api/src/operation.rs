@@ -297,7 +297,9 @@ impl From<&Admin> for pb::Admin {
             Admin::SetBlocked { account, debits, credits } => {
                 Command::SetBlocked(pb::SetBlocked { account: account.0, debits, credits })
             }
-            Admin::CloseDay { date } => Command::CloseDay(pb::CloseDay { date: date.to_string() }),
+            Admin::CloseDay { date } => {
+                Command::CloseDay(pb::CloseDay { date: date.to_string(), ahead_of_utc: None })
+            }
             Admin::RecordSettlement { settlement: ref it } => {
                 Command::RecordSettlement(pb::RecordSettlement {
                     member: it.member.0,

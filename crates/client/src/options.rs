@@ -22,6 +22,9 @@ pub struct Options {
     /// How long each signature holds, by this machine's clock against the ledger's date. A replica that holds
     /// a batch back can have it recorded only for so long. Each retry is signed afresh.
     pub signature_lifetime: Duration,
+    /// Whether the operator may close a date that has begun in some time zone, but not yet in UTC. Otherwise that is
+    /// [`Error::Invalid`](crate::Error::Invalid), since no earlier day could be closed after it.
+    pub closes_ahead_of_utc: bool,
 }
 
 impl Options {
@@ -41,6 +44,7 @@ impl Default for Options {
             prefer_observers: false,
             queued_max: 1024 * 1024,
             signature_lifetime: Duration::from_mins(5),
+            closes_ahead_of_utc: false,
         }
     }
 }

@@ -43,7 +43,7 @@ impl Client {
         approval: &Approval,
     ) -> Result<Vec<Decision>, Error> {
         let begun = std::time::Instant::now();
-        let batch = pb::SubmitBatchRequest {
+        let mut batch = pb::SubmitBatchRequest {
             client,
             timeline: Some(timeline.0),
             requests: requests.iter().map(Into::into).collect(),
@@ -51,6 +51,9 @@ impl Client {
             approval: Some(approval.into()),
             since: since.map(|height| height.0),
         };
+        if self.0.shared.options.closes_ahead_of_utc {
+            kestrel_api::confirm_early_closes(&mut batch.requests);
+        }
         let copies = AtomicUsize::new(0);
         let sent = self.call(batch, |to, it| {
             copies.fetch_add(1, Ordering::Relaxed);

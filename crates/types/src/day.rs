@@ -32,6 +32,11 @@ impl BusinessDate {
     pub fn has_begun(self, time: Timestamp) -> bool {
         u128::from(self.0) * DAY_US <= u128::from(time.0) + ZONE_LEAD_US
     }
+
+    /// Whether it has begun in some time zone, but not yet in UTC.
+    pub fn is_ahead_of_utc(self, time: Timestamp) -> bool {
+        self.has_begun(time) && u128::from(self.0) * DAY_US > u128::from(time.0)
+    }
 }
 
 impl FromStr for BusinessDate {

@@ -93,9 +93,13 @@ class TrialBalance:
     positions: list[DayPosition]
 
 
-def close_day(date: datetime.date | str) -> operation_pb2.Admin:
-    """The command that ends the business day. A repeat is refused as `day_already_closed`."""
-    return operation_pb2.Admin(close_day=operation_pb2.CloseDay(date=str(date)))
+def close_day(date: datetime.date | str, *, ahead_of_utc: bool = False) -> operation_pb2.Admin:
+    """The command that ends the business day. A repeat is refused as `day_already_closed`.
+
+    A date that has begun where you are, but not yet in UTC, is `Invalid` without `ahead_of_utc`.
+    """
+    close = operation_pb2.CloseDay(date=str(date), ahead_of_utc=ahead_of_utc or None)
+    return operation_pb2.Admin(close_day=close)
 
 
 def record_settlement(

@@ -115,6 +115,8 @@ impl Connection {
         let options = Options {
             deadline,
             signature_lifetime,
+            // `day close` has checked the date, before it sent or proposed it.
+            closes_ahead_of_utc: true,
             prefer_observers: self.prefer_observers,
             ..Options::default()
         };

@@ -288,6 +288,11 @@ impl Gateway {
         &self.dispatcher.metrics.usage
     }
 
+    /// The date against which this member's closes of days are checked. Only the operator can close one.
+    pub(crate) fn date_for_closes(&self, member: MemberId) -> Option<kestrel_types::Timestamp> {
+        (member == MemberId::OPERATOR).then(|| self.dispatcher.process_clock.clock().wall)
+    }
+
     /// Keeps the ledger's globals for the replica's report.
     pub(crate) fn note_globals(&self, globals: Globals) {
         *self.dispatcher.metrics.globals.lock() = Some(globals);

@@ -119,6 +119,9 @@ impl Service {
         Identity { member, key }: Identity,
         request: pb::SubmitBatchRequest,
     ) -> Result<Batch, Problem> {
+        if let Some(now) = self.gateway.date_for_closes(member) {
+            kestrel_api::check_early_closes(&request.requests, now)?;
+        }
         let requests = kestrel_api::requests(request.requests)?;
         let timeline = self.timeline_for(request.timeline)?;
         Ok(kestrel_api::numbered_if_order(Batch {
@@ -303,6 +306,7 @@ impl<I: Stream<Item = Result<pb::SubmitRequest, Problem>> + Unpin> SubmitStream<
         let requests = message.batches.iter().map(|batch| batch.request_count() as u64).sum();
         gateway.usage().charge(Party::Member(self.sender.member), Resource::Requests, requests);
         self.arrived_at = arrival::current();
+        self.session.set_date(gateway.date_for_closes(self.sender.member));
         let received = self.session.receive(gateway.monotonic(), message, || gateway.next_call());
         self.ending = received.err().map(Err);
         // An observer answers pings, by which clients choose among observers.
