@@ -16,6 +16,9 @@ use crate::{
 /// The bits of [`PositionRow::sent`] that hold the sum. The other 40 count a day of 12 million payments a second.
 const SUM_BITS: u32 = 88;
 
+/// As many smaller payments as a day can count fill only a quarter of its sum.
+pub(crate) const HUGE_PAYMENT: i64 = 1 << (SUM_BITS - 2 - (u128::BITS - SUM_BITS));
+
 /// Where a member stands against all other members in one currency.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[repr(align(64))]
@@ -126,6 +129,12 @@ impl BookRow {
     pub(crate) fn balance(&self, position: &PositionRow) -> i64 {
         let funded = i128::from(self.opening.balance.0) + i128::from(self.issued - self.withdrawn);
         (funded - self.net_sent(position)) as i64
+    }
+
+    /// Whether the member has paid others less than half of what the open day's sum can hold.
+    #[cold]
+    pub(crate) fn has_room_for_huge_payments(&self, position: &PositionRow) -> bool {
+        self.day(position).sent.sum < 1 << (SUM_BITS - 1)
     }
 
     /// The open day so far.

@@ -61,6 +61,9 @@ impl Model {
         for (position, ended) in self.positions.iter_mut().zip(&positions) {
             position.today = new_day(ended.member, ended.currency, ended.closing);
         }
+        if self.header.rules != kestrel_types::RulesVersion::V2 {
+            self.recount_retired();
+        }
         let (previous_date, from_height) = (previous.date, previous.height.next());
         let day = Day {
             number,
@@ -74,6 +77,25 @@ impl Model {
         let closed = ClosedDay { day, positions, money: money.collect() };
         assert!(closed.totals().values().all(|it| it.is_balanced()), "the trial balance adds up");
         closed
+    }
+
+    fn recount_retired(&mut self) {
+        for (currency, money) in self.money.clone() {
+            let retired = self.retired(currency);
+            if self.would_overflow(currency, retired) {
+                let beyond_limits = self.total(currency, |it| {
+                    0.max(
+                        i128::from(it.held.0)
+                            - i128::from(it.balance.0)
+                            - i128::from(it.overdraft.0),
+                    )
+                });
+                let own = self.positions.iter().filter(|it| it.currency == currency);
+                let funded = own.map(|it| it.net_debit + self.balance_of(it.member, currency));
+                let drift = funded.map(|it| (it - it.clamp(0, money)).abs()).max().unwrap_or(0);
+                self.retired.insert(currency, retired.min(beyond_limits + drift));
+            }
+        }
     }
 
     pub(crate) fn record_settlement(&mut self, settlement: &Settlement) -> Verdict {

@@ -107,6 +107,7 @@ impl Model {
     }
 
     /// Looks at no other member's account.
+    /// No member here pays so much in one day that the bound on its sum applies.
     pub(crate) fn may_pay(&mut self, sender: MemberId, transfer: &Transfer) -> Verdict {
         let amount = i128::from(transfer.amount.0);
         let is_too_small = amount == 0 || (amount == 1 && self.header.rules == RulesVersion::TRIAL);

@@ -130,7 +130,7 @@ refusals! {
     UnknownAccount "unknown_account" Some("AC01"), "The account does not exist.";
     AccountExists "account_exists" None, "The account id is taken, or is zero.";
     AccountNotEmpty "account_not_empty" None, "The account has a balance or a hold.";
-    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow, or its money would go below zero.";
+    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit or a day's sum would overflow, or its money would go below zero.";
     OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that. Only the first rules refuse this.";
     InvalidName "invalid_name" None, "The member's name is too long.";
     LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys, or has the 100,000 positions that a day can be closed with. Each member has one for each currency.";

@@ -1,10 +1,11 @@
 //! Closing a business day, and settling the net positions that it leaves.
 //!
-//! A day is whole blocks, so that statements by height agree with it. The close reads no account. What it
-//! finds goes into the history with its block, and the state keeps only how the next day opens.
+//! A day is whole blocks, so that statements by height agree with it. The close reads no account, unless a currency
+//! is running out of room. What it finds goes into the history with its block, and the state keeps only how the next day opens.
 
 use kestrel_types::{
-    Amount, BusinessDate, ClosedDay, Currency, Day, LastClose, MemberId, Refusal, Settlement,
+    Amount, BusinessDate, ClosedDay, Currency, Day, LastClose, MemberId, Refusal, RulesVersion,
+    Settlement,
 };
 
 use super::{Rules, Verdict, require};
@@ -44,6 +45,9 @@ impl Rules<'_> {
     pub(crate) fn end_day(&mut self, previous: LastClose) -> Option<Box<ClosedDay>> {
         if !self.is_closing() {
             return None;
+        }
+        if self.version >= RulesVersion::V3 {
+            self.state.recount_retired();
         }
         let State { positions, books, supplies, .. } = &mut *self.state;
         let positions = positions.rows().iter().zip(0..).map(|(position, slot)| {

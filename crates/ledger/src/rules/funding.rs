@@ -75,6 +75,33 @@ impl State {
         Ok(())
     }
 
+    /// Lowers each currency's [`retired`](SupplyRow::retired) to what balances and positions still reflect, once it is
+    /// more than the room that is left. That reads every account. A day must be ending, since its sums rely on the bound too.
+    pub(super) fn recount_retired(&mut self) {
+        for slot in 0..self.supplies.rows().len() as Slot {
+            let SupplyRow { currency, money, credit, retired } = self.supplies[slot];
+            if retired <= i64::MAX - money - credit - retired {
+                continue;
+            }
+            let accounts = self.accounts.rows().iter().filter(|it| it.currency == currency);
+            let beyond_limits: i128 = accounts
+                .map(|it| {
+                    (i128::from(it.held) - i128::from(it.balance) - i128::from(it.overdraft)).max(0)
+                })
+                .sum();
+            // No payment changes the sum of a member's net debit and its balances.
+            let positions = self.positions.rows().iter().zip(self.books.rows());
+            let drifts =
+                positions.filter(|(it, _)| it.currency == currency).map(|(position, book)| {
+                    let funded =
+                        i128::from(position.net_debit) + i128::from(book.balance(position));
+                    (-funded).max(funded - i128::from(money))
+                });
+            let outstanding = beyond_limits + drifts.fold(0, i128::max);
+            self.supplies.edit(slot).retired = outstanding.min(retired.into()) as i64;
+        }
+    }
+
     fn supply_of(&mut self, account: Slot) -> &mut SupplyRow {
         let slot = self.supply(self.accounts[account].currency);
         self.supplies.edit(slot)

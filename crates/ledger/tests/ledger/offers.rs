@@ -25,7 +25,8 @@ fn genesis(members: u64) -> Genesis {
 struct Banks {
     ledger: Ledger,
     model: Option<Model>,
-    seq: u64,
+    /// Each member's last number.
+    numbers: Vec<u64>,
 }
 
 impl Banks {
@@ -37,7 +38,7 @@ impl Banks {
         Self {
             ledger: Ledger::genesis(genesis(members), Default::default()).unwrap(),
             model: None,
-            seq: 0,
+            numbers: vec![0; members as usize + 1],
         }
     }
 
@@ -48,8 +49,9 @@ impl Banks {
         sent: impl IntoIterator<Item = (u64, Operation)>,
     ) -> Arc<Executed> {
         let batches = Vec::from_iter(sent.into_iter().map(|(member, operation)| {
-            self.seq += 1;
-            let seq = Seq(if operation.dedup() == Dedup::Number { self.seq } else { 0 });
+            let last = &mut self.numbers[member as usize];
+            *last += 1;
+            let seq = Seq(if operation.dedup() == Dedup::Number { *last } else { 0 });
             Batch {
                 client: ClientId { member: MemberId(member), number: 0 },
                 key: KeyId(0),
@@ -275,4 +277,24 @@ fn only_an_issue_takes_an_id_from_an_issue() {
     let effects = [first, repeat, SETTLED, repeat, repeat, SETTLED, repeat];
     assert_eq!(banks.run(0, sent.map(|it| (0, it))).effects, effects);
     assert_eq!(banks.account(1), (10, 0));
+}
+
+#[test]
+fn huge_payments_stop_before_a_days_sum_wraps_around() {
+    const AMOUNT: Amount = Amount(7 << 60);
+    let pay = |from, to| Operation::Transfer(Transfer::new(AccountId(from), AccountId(to), AMOUNT));
+    let mut banks = Banks::without_model(2);
+    banks.run(0, [(0, admin(Admin::Issue { account: AccountId(1), amount: AMOUNT }))]);
+    let (mut left, round) =
+        ((1u128 << 87).div_ceil(AMOUNT.0.into()), [(1, pay(1, 2)), (2, pay(2, 1))]);
+    while left > 0 {
+        let rounds = left.min(4096);
+        let executed = banks.run(0, (0..rounds).flat_map(|_| round.clone()));
+        assert!(executed.effects.iter().all(|it| *it == SETTLED));
+        left -= rounds;
+    }
+    assert_eq!(banks.send(1, pay(1, 2)).0, refused(SupplyExceeded));
+    assert_eq!(banks.send(1, offer(1, 30, 10)).0, SETTLED);
+    assert_eq!(banks.send(0, admin(Admin::CloseDay { date: BusinessDate(0) })).0, SETTLED);
+    assert_eq!(banks.send(1, pay(1, 2)).0, SETTLED);
 }

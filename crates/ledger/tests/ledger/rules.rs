@@ -387,6 +387,28 @@ fn accounts_open_freeze_and_close() {
 }
 
 #[test]
+fn a_close_gives_back_the_room_of_money_that_has_left() {
+    run("
+        0 issue 10 9000000000000000000      => settled
+        1 withdraw 10 9000000000000000000   => settled
+        0 issue 10 9000000000000000000      => refused:supply_exceeded
+        0 end 1970-01-01                    => settled
+        0 issue 10 9000000000000000000      => settled
+    ");
+}
+
+#[test]
+fn a_close_keeps_the_room_that_a_position_still_needs() {
+    run("
+        0 issue 10 9000000000000000000      => settled
+        1 pay 10>20:9000000000000000000     => settled
+        2 withdraw 20 9000000000000000000   => settled
+        0 end 1970-01-01                    => settled
+        0 issue 10 300000000000000000       => refused:supply_exceeded
+    ");
+}
+
+#[test]
 fn money_and_credit_stop_short_of_overflow() {
     run("
         0 issue 1 0                     => refused:zero_amount
