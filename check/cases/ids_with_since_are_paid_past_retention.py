@@ -1,6 +1,7 @@
 """The operator is told beforehand who sends ids without `since`, and a caller with no state can pay past retention.
 
-`status`, the metrics and `floor raise` must name the member. Once the floor has risen, a new id with a time as its
+`status` must warn, and the metrics and `floor raise` must name the member.
+Once the floor has risen, a new id with a time as its
 `since` is paid once, and an old one is too old. With --control the first payment names its `since`, so nobody is named.
 """
 

@@ -466,6 +466,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [T20: a member's address became known only after its first answer](tests/T20-address-known-too-late.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
+| [A test lost its disks before its change of the voters was ordered](tests/change-not-yet-ordered.md) | fixed |
 
 ## Upgrades
 

@@ -13,6 +13,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests changed for the relaxed interval and for coalesced votes](batching.md).
 - [Two cases follow the advice of an error](cases-that-follow-an-error.md).
+- [A test of recovery waits for its own block](change-that-only-the-last-disk-holds.md).
 - [Tests that changed with the claims of files](claims-of-files.md). Four tests relied on a reused name or on advice that was unsafe. Each still reaches its trigger.
 - [Tests that demanded four copies](copies-become-parity.md).
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.

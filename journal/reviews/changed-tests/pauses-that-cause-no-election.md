@@ -6,3 +6,5 @@ On a busy machine, a pause of 1 s often stops causing elections. With a shorter 
 The pauses of the set-up now grow from 1 s to 5 s. In six trial runs, every pause of 2 s or more moved the lead.
 
 The pause of 40 s, the hold, its lifetime and the verdict are unchanged.
+
+A second reader, who did not write the change, found the case as strict as before, and found in `peers.rs` that an election timeout stretches to at most 3 s. The changed case was not run on the code that had its bug.

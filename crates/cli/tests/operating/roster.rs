@@ -505,12 +505,17 @@ async fn a_recovery_completes_a_change_that_only_the_last_disk_holds() -> Result
         entry.role = if lost.contains(&id) { ReplicaRole::Observer } else { ReplicaRole::Voter };
     }
     lost.iter().try_for_each(|id| cluster.jam_disk(*id))?;
+    // The empty block of an earlier read may not be final yet either.
+    let roster_bytes = kestrel_types::codec::encoded_len(&roster);
+    let holds_roster = |it: &kestrel_lab::cluster::Status| {
+        it.replica.window_bytes >= roster_bytes && it.replica.durable == it.replica.ordered
+    };
     let request =
         [Request { seq: Seq(1), operation: Operation::Admin(Admin::SetRoster { roster }.into()) }];
     let line = cluster.direct(leader, &cluster.key(MemberId::OPERATOR)?)?;
     tokio::select! {
         answer = line.submit(9, &request) => panic!("{answer:?} without a majority"),
-        ordered = cluster.status_until(leader, |it| it.replica.durable > it.replica.final_height()) => ordered?,
+        ordered = cluster.status_until(leader, holds_roster) => ordered?,
     };
     lost.iter().try_for_each(|id| cluster.cut_power(*id, |_| 0).map(drop))?;
     lost_majority::lose_disks(&cluster, &lost).await?;

@@ -94,6 +94,8 @@ pub struct ReplicaView {
     pub executed: Height,
     /// How far its blocks and their headers are synced.
     pub durable: Height,
+    /// The size of the blocks that are ordered but not final.
+    pub window_bytes: usize,
     final_header: FinalHeader,
 }
 
