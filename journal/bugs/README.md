@@ -28,10 +28,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | open |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
-| [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | open |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
@@ -319,7 +317,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
-| [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | open |
+| [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
 | [K13: An id without `since` was paid again past retention](retention/bare-id-paid-again.md) | fixed |
 | [A damaged record of an old alarm made the archive unreadable](retention/damaged-alarm-record.md) | fixed |
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
@@ -340,7 +338,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K38: A return of a payment past retention was refused as unknown](retention/return-past-retention.md) | fixed |
 | [`archive scrub` succeeded although a write had failed](retention/scrub-hides-a-failed-write.md) | fixed |
 | [A scrub hid the loss of the last pack](retention/scrub-hides-a-lost-last-pack.md) | fixed |
-| [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | open |
+| [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A scrub stopped at a pack that it could not move](retention/scrub-stops-at-an-unmovable-pack.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |

@@ -1,6 +1,6 @@
 # A decayed pack that a scrub had found raised no alarm
 
-**Status:** open for the archive's last pack. That part of the fix was undone.
+**Status:** fixed.
 
 ## How it showed
 
@@ -17,11 +17,11 @@ The command sets the pack aside, so the archiver sees the hole, and fills it or 
 ## The attempt that failed
 
 The last pack was set aside too, if a snapshot at its end showed the hole. That [hid the loss](scrub-hides-a-lost-last-pack.md) once the snapshot was lost as well.
-So the last pack stays. Every scrub names it and exits with 1, but `archive --once` does not notice it.
+So the last packs stay, and each start of the archiver reads those whose loss no later pack's name would show. That is at most five packs.
 
 ## Test
 
-`check/cases/decayed_pack_that_a_scrub_found_raises_no_alarm.py` damages the last pack, and is expected to fail.
+`check/cases/decayed_pack_that_a_scrub_found_raises_no_alarm.py` damages the last pack.
 
 ## Cost
 

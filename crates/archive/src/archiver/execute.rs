@@ -1,6 +1,8 @@
 //! The archiver's own ledger, on which it executes each block again.
 
-use anyhow::{Context, Result, ensure};
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, ensure};
 use kestrel_ledger::{Checkpoint, Ledger, WrongResult};
 use kestrel_store::{history::StoredBlock, snapshot::Anchor};
 use kestrel_types::{FinalBlock, Header, Height, RulesVersion, Timeline, Timestamp};
@@ -10,8 +12,8 @@ use super::{
     source::{Run, fork},
 };
 use crate::{
-    Alarm, AlarmKind, Archive,
-    storage::{Lost, finality_of},
+    Alarm, AlarmKind,
+    storage::{Damage, Lost, Unusable, finality_of},
     verify::sealed_height,
 };
 
@@ -76,15 +78,15 @@ impl Executor {
     pub(super) fn resume(session: &Session<'_>) -> Result<Self> {
         let (archive, mut executor) = (&session.archive, Self::default());
         let first = find_start(session)?;
-        let newest = newest_state(archive)?;
+        let newest = newest_state(session)?;
         let base = newest.as_ref().map(|(ledger, _)| *ledger.final_header());
         // A restore executes from the newest snapshot that is sealed, so no block above that may be lost.
         let sealed = newest.as_ref().and_then(|(ledger, _)| sealed_height(ledger));
         let proven = archive.sealed_snapshot(sealed)?.map_or(first.previous(), |it| it.height);
         let holes;
-        (holes, executor.height) = archive.holes_above(proven, base.unwrap_or_default().height)?;
+        (holes, executor.height) = find_end(session, proven, base.unwrap_or_default().height)?;
         executor.tip = match base.filter(|it| it.height == executor.height) {
-            None if executor.height >= first => Some(header_at(session, executor.height)?),
+            None if executor.height >= first => Some(archive.blocks_at(executor.height)?[0].header),
             base => base,
         };
         session.progress().resume(executor.tip);
@@ -92,7 +94,9 @@ impl Executor {
             session.progress().note_snapshot(ledger.final_header().height, *bytes);
         }
         session.source.require_reached(executor.tip, &session.head.header)?;
-        holes.into_iter().try_for_each(|hole| scrubber::replace(session, hole, None))?;
+        holes
+            .into_iter()
+            .try_for_each(|hole| scrubber::replace(session, Damage::Hole(hole)).map(drop))?;
 
         let Some(height_min) = start_min(session)? else { return Ok(executor) };
         match newest.filter(|(ledger, _)| ledger.final_header().height >= height_min) {
@@ -271,27 +275,54 @@ fn find_start(session: &Session<'_>) -> Result<Height> {
     Ok(first)
 }
 
-/// The header of the archive's last block, which is fetched again if its pack is lost.
-fn header_at(session: &Session<'_>, height: Height) -> Result<Header> {
-    loop {
-        let pack = session.archive.finder().holding(height)?;
-        let pack = pack.with_context(|| format!("the archive has lost block {height}"))?;
-        if let Some(blocks) = scrubber::read_or_replace(session, &pack)? {
-            return Ok(blocks[height.above(pack.first) as usize].header);
-        }
+/// As [`crate::Archive::holes_above`], once the last packs have been read. A scrub leaves those in place if they
+/// have decayed, since no later pack's name would show the hole.
+fn find_end(
+    session: &Session<'_>,
+    above: Height,
+    held: Height,
+) -> Result<(Vec<RangeInclusive<Height>>, Height)> {
+    'replaced: loop {
         session.pause(std::time::Duration::ZERO)?;
+        let (holes, end) = session.archive.holes_above(above, held)?;
+        let (mut finder, mut next) = (session.archive.finder(), end);
+        let whole_through = finder.holding(end)?.map_or(end, |it| it.after);
+        while next > whole_through
+            && let Some(pack) = finder.holding(next)?
+        {
+            match scrubber::read_or_replace(session, &pack) {
+                Ok(None) => continue 'replaced,
+                // It is read again if it is needed.
+                Err(error) if error.is::<Unusable>() => {}
+                read => drop(read?),
+            }
+            next = pack.first.previous();
+        }
+        return Ok((holes, end));
     }
 }
 
-/// The ledger in the archive's newest snapshot that is not lost, and that snapshot's size.
-fn newest_state(archive: &Archive) -> Result<Option<(Ledger, u64)>> {
+/// The ledger in the archive's newest snapshot that can be read, and that snapshot's size. One that is unreadable
+/// may be sound, so it is not given up. It is passed over only if packs lead from an older one up to it.
+fn newest_state(session: &Session<'_>) -> Result<Option<(Ledger, u64)>> {
+    let (archive, mut unreadable) = (&session.archive, None);
     for snapshot in archive.snapshots()?.iter().rev() {
+        if let Some((height, _)) = unreadable
+            && archive.reach(snapshot.height)? < height
+        {
+            break;
+        }
         match archive.head(snapshot).and_then(|head| Ok((archive.load(&head)?, head.bytes))) {
             Err(error) if error.is::<Lost>() => archive.give_up(snapshot)?,
+            Err(error) if error.is::<Unusable>() && unreadable.is_none() => {
+                tracing::warn!(height = %snapshot.height, "a snapshot cannot be read: {error:#}");
+                *session.lost_snapshot.lock() = Some(snapshot.height);
+                unreadable = Some((snapshot.height, error));
+            }
             loaded => return loaded.map(Some),
         }
     }
-    Ok(None)
+    unreadable.map_or(Ok(None), |(_, error)| Err(error))
 }
 
 /// The lowest state that execution may start from. It lies at or above every wrong result and every lost block.

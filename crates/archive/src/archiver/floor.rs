@@ -11,7 +11,7 @@ use kestrel_types::{Header, Height, Outcome, Refusal, Timestamp};
 use super::{Report, Session, scrubber};
 use crate::{
     RUNTIME,
-    storage::{Lost, Pack, Snapshot},
+    storage::{Pack, Snapshot},
 };
 
 /// The floor is reviewed once in this many flush intervals, since each rise adds a block.
@@ -242,12 +242,10 @@ fn secure_packs(session: &Session<'_>, packs: &[Pack]) -> Result<Header> {
     let mut tip = None::<Header>;
     for pack in packs {
         session.pause(Duration::ZERO)?;
-        let secured = session.archive.copies.secure(&pack.name);
-        if secured.as_ref().is_err_and(|error| error.is::<Lost>()) {
-            scrubber::replace(session, pack.first..=pack.last.height, Some(&pack.name))?;
-        }
-        secured?;
-        for header in session.archive.read_pack(pack)?.into_iter().map(|it| it.header) {
+        let blocks = scrubber::read_or_replace(session, pack)?;
+        let blocks = blocks.with_context(|| format!("{} was damaged", pack.name))?;
+        session.archive.copies.secure(&pack.name)?;
+        for header in blocks.into_iter().map(|it| it.header) {
             if tip.is_none_or(|tip| header.height > tip.height) {
                 let is_child = tip.is_none_or(|tip| header.parent == tip.hash());
                 ensure!(is_child, "the archive's chain of headers breaks at {}", header.height);

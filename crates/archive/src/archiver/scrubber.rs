@@ -14,7 +14,7 @@ use kestrel_types::Height;
 use super::{Session, source::fork};
 use crate::{
     Archive, Unsuitable,
-    storage::{Depth, Loss, Lost, Pack, finality_of},
+    storage::{Damage, Depth, Loss, Lost, Pack, Unusable, finality_of},
 };
 
 /// The rests between two passes, in flush intervals. By default they are ten minutes and a day.
@@ -91,8 +91,8 @@ pub(super) fn complete(session: &Session<'_>) {
 fn pass(session: &Session<'_>, from: Height, depth: Depth) -> Result<()> {
     let (archive, rate) = (&session.archive, session.options().scrub_bytes_per_second as f64);
     let pace = |bytes| session.pause(Duration::from_secs_f64(bytes as f64 / rate));
-    let mut on_loss = |heights, pack: Option<&str>| replace(session, heights, pack);
-    archive.scrub_from(from, Some(session.progress().archived()), depth, &pace, &mut on_loss)?;
+    let mut on_damage = |damage: Damage<'_>| replace(session, damage).map(drop);
+    archive.scrub_from(from, Some(session.progress().archived()), depth, &pace, &mut on_damage)?;
     keep_restorable(session)?;
     session.progress().set_alarms(&archive.alarms()?);
     Ok(())
@@ -115,18 +115,18 @@ fn keep_restorable(session: &Session<'_>) -> Result<()> {
     Ok(())
 }
 
-/// The blocks of a pack. If it is lost there are none, and it has been [replaced](replace).
+/// The blocks of a pack. If no location gives them there are none, and it has been [replaced](replace).
 pub(super) fn read_or_replace(
     session: &Session<'_>,
     pack: &Pack,
 ) -> Result<Option<Vec<StoredBlock>>> {
-    match session.archive.read_pack(pack) {
-        Err(error) if error.is::<Lost>() => {
-            require_same_end(session, pack)?;
-            replace(session, pack.first..=pack.last.height, Some(&pack.name)).map(|()| None)
-        }
-        read => read.map(Some),
-    }
+    let read = session.archive.read_pack(pack);
+    let is_replaced = match &read {
+        Err(error) if error.is::<Lost>() => replace(session, Damage::Lost(pack))?,
+        Err(error) if error.is::<Unusable>() => replace(session, Damage::Unreadable(pack))?,
+        _ => false,
+    };
+    if is_replaced { Ok(None) } else { read.map(Some) }
 }
 
 /// Fails with the alarm of a fork if the cluster's block is not the one that a lost pack's name ends with.
@@ -152,16 +152,35 @@ fn require_same_end(session: &Session<'_>, pack: &Pack) -> Result<()> {
     Ok(())
 }
 
-/// Replaces lost blocks from the cluster, or else raises an alarm. `pack` should have held them.
-pub(super) fn replace(
-    session: &Session<'_>,
-    heights: RangeInclusive<Height>,
-    pack: Option<&str>,
-) -> Result<()> {
-    for lost in session.archive.held_by_no_other(&heights, pack)? {
-        fetch_or_raise(session, lost)?;
+/// Replaces blocks from the cluster. If the replicas no longer keep them, a loss raises an alarm, and a pack that
+/// is only unreadable is left as it is. Returns `false` in that last case.
+pub(super) fn replace(session: &Session<'_>, damage: Damage<'_>) -> Result<bool> {
+    let (archive, copies) = (&session.archive, &session.archive.copies);
+    let pack = match damage {
+        Damage::Hole(heights) => {
+            let lost = archive.held_by_no_other(&heights, None)?;
+            return lost.into_iter().try_for_each(|it| fetch_or_raise(session, it)).map(|()| true);
+        }
+        Damage::Lost(pack) | Damage::Unreadable(pack) => pack,
+    };
+    require_same_end(session, pack)?;
+    let is_lost = matches!(damage, Damage::Lost(_));
+    if is_lost {
+        let lost = archive.held_by_no_other(&pack.heights(), Some(&pack.name))?;
+        lost.into_iter().try_for_each(|it| fetch_or_raise(session, it))?;
+    } else {
+        // It may be sound, so the mere name of another pack is no reason to set it aside.
+        match fetch_again(session, &pack.heights()) {
+            Err(error) if error.is::<Unsuitable>() => return Ok(false),
+            fetched => fetched?,
+        }
     }
-    pack.map_or(Ok(()), |it| retire(session, it))
+    // The blocks may have come out the same, and so have taken the pack's own name.
+    match copies.repair(&pack.name) {
+        Err(error) if !is_lost || error.is::<Lost>() => copies.set_aside(&pack.name)?,
+        repaired => drop(repaired?),
+    }
+    Ok(true)
 }
 
 fn fetch_or_raise(session: &Session<'_>, heights: RangeInclusive<Height>) -> Result<()> {
@@ -202,12 +221,4 @@ pub(super) fn fetch_again(session: &Session<'_>, heights: &RangeInclusive<Height
     }
     tracing::warn!("fetched blocks {} to {} again", heights.start(), heights.end());
     Ok(())
-}
-
-/// Sets a damaged pack aside, unless the blocks that were fetched again came out the same and replaced it.
-fn retire(session: &Session<'_>, pack: &str) -> Result<()> {
-    match session.archive.copies.repair(pack) {
-        Err(error) if error.is::<Lost>() => session.archive.copies.set_aside(pack),
-        result => result.map(drop),
-    }
 }

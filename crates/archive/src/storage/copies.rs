@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use kestrel_types::codec;
@@ -33,6 +33,11 @@ const RECENT_MAX: usize = 256;
 #[derive(Debug, thiserror::Error)]
 #[error("{0} is damaged or missing in every copy of the archive")]
 pub(crate) struct Lost(String);
+
+/// A call to a location failed. That may pass, or be a bad sector that never does.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {0}: {1}")]
+pub(crate) struct Unusable(String, String);
 
 /// The contents of one directory, in all locations together.
 #[derive(Default)]
@@ -71,7 +76,7 @@ async fn call<T>(
 ) -> Result<T> {
     let result = async { anyhow::Ok(tokio::time::timeout(CALL_TIMEOUT, call).await??) };
     // The library's errors already quote their causes.
-    result.await.map_err(|error| anyhow!("cannot use {location}: {error}"))
+    result.await.map_err(|error| Unusable(location.to_string(), error.to_string()).into())
 }
 
 /// Returns `None` if the object is absent or damaged.

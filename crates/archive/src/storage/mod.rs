@@ -38,9 +38,9 @@ pub use self::{
     scrub::Scrubbed,
 };
 pub(crate) use self::{
-    copies::{Copies, Listing, Lost},
+    copies::{Copies, Listing, Lost, Unusable},
     packs::{PACK_BLOCKS, Pack, finality_of},
-    scrub::{Depth, Loss},
+    scrub::{Damage, Depth, Loss},
     snapshots::{Snapshot, assemble},
 };
 

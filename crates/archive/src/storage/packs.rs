@@ -44,6 +44,10 @@ impl Pack {
         })
     }
 
+    pub(crate) fn heights(&self) -> RangeInclusive<Height> {
+        self.first..=self.last.height
+    }
+
     pub(crate) fn bytes(&self) -> u64 {
         self.sizes.iter().copied().max().unwrap_or_default()
     }
@@ -80,7 +84,7 @@ impl Finder<'_> {
                 self.listed.extend([(number, packs)]);
             }
         }
-        let holds = |it: &&Pack| (it.first..=it.last.height).contains(&height);
+        let holds = |it: &&Pack| it.heights().contains(&height);
         Ok(self.listed.values().flatten().filter(holds).max_by_key(|it| it.last.height).cloned())
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 use anyhow::{Result, ensure};
 use kestrel_types::{ClusterKeys, Height};
 
-use super::{Alarm, AlarmKind, Archive, Lost, Snapshot};
+use super::{Alarm, AlarmKind, Archive, Lost, Pack, Snapshot};
 
 /// A scrub ends once it has failed to repair this many objects.
 const FAILURES_MAX: usize = 100;
@@ -55,8 +55,17 @@ pub struct Scrubbed {
     pub problems: Vec<String>,
 }
 
-/// Is told of lost blocks of the archive's timeline, and of the pack that should hold them if its name is left.
-type OnLoss<'a> = &'a mut dyn FnMut(RangeInclusive<Height>, Option<&str>) -> Result<()>;
+/// Blocks of the archive's timeline that no location gives.
+pub(crate) enum Damage<'a> {
+    /// No pack's name covers them.
+    Hole(RangeInclusive<Height>),
+    /// Every copy of their pack is absent or wrong.
+    Lost(&'a Pack),
+    /// Some copy of their pack could not be read, and may yet be sound.
+    Unreadable(&'a Pack),
+}
+
+type OnDamage<'a> = &'a mut dyn FnMut(Damage<'_>) -> Result<()>;
 
 impl Archive {
     /// Reads every copy of every object at full speed, and replaces those that are damaged or missing.
@@ -65,7 +74,12 @@ impl Archive {
         let archive = self.clone().in_timeline_of_blocks(keys)?;
         archive.rewrite_lost_records(keys)?;
         let mut problems = Vec::new();
-        let mut on_loss = |heights: RangeInclusive<Height>, pack: Option<&str>| {
+        let mut on_damage = |damage: Damage<'_>| {
+            let (heights, pack) = match damage {
+                Damage::Hole(heights) => (heights, None),
+                Damage::Lost(pack) => (pack.heights(), Some(&*pack.name)),
+                Damage::Unreadable(_) => return Ok(()),
+            };
             let lost = archive.held_by_no_other(&heights, pack)?;
             // Once the pack is gone, the listings show any hole, also to an archiver that can fill it. But
             // without its last packs the archive would merely look shorter. A snapshot at their end does not
@@ -81,7 +95,8 @@ impl Archive {
             problems.extend(lost.into_iter().map(|it| Loss::Blocks(it).alarm().summary));
             Ok(())
         };
-        let ended = archive.scrub_from(Height(0), None, Depth::Contents, &|_| Ok(()), &mut on_loss);
+        let ended =
+            archive.scrub_from(Height(0), None, Depth::Contents, &|_| Ok(()), &mut on_damage);
         problems.extend(ended.err().map(|it| format!("the scrub was cut short: {it:#}")));
         let unrepaired = self.copies.unrepaired().into_iter();
         problems.extend(unrepaired.map(|(name, why)| format!("a copy lacks {name}: {why}")));
@@ -111,7 +126,7 @@ impl Archive {
         archived: Option<Height>,
         depth: Depth,
         pace: &dyn Fn(u64) -> Result<()>,
-        on_loss: OnLoss<'_>,
+        on_damage: OnDamage<'_>,
     ) -> Result<()> {
         // A location that does not answer may hold what seems lost.
         let archive = &Self { may_skip: false, ..self.clone() };
@@ -120,11 +135,11 @@ impl Archive {
         archive.repair_records()?;
         let first = archive.repair_start()?;
         let held = archive.snapshots()?.last().map(|it| it.height).max(archived);
-        pass.scrub_packs(from, archived, on_loss)?;
+        pass.scrub_packs(from, archived, on_damage)?;
         if let Some(first) = first {
             let below = first.max(from).previous();
             let (holes, _) = archive.holes_above(below, held.unwrap_or_default())?;
-            holes.into_iter().try_for_each(|hole| on_loss(hole, None))?;
+            holes.into_iter().try_for_each(|hole| on_damage(Damage::Hole(hole)))?;
         }
         for snapshot in archive.all_snapshots()?.iter().filter(|it| it.height >= from) {
             if pass.is_snapshot_lost(snapshot)? {
@@ -151,44 +166,51 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
-    /// Repairs an object that the locations list with these sizes, and says whether all of them have lost it.
     fn is_lost(&mut self, name: &str, sizes: &[u64]) -> Result<bool> {
+        Ok(self.repair(name, sizes)?.is_some_and(|why| why.is::<Lost>()))
+    }
+
+    /// Repairs an object that the locations list with these sizes. If none gives a sound copy, it says why.
+    fn repair(&mut self, name: &str, sizes: &[u64]) -> Result<Option<anyhow::Error>> {
         let (copies, is_slow) = (&self.archive.copies, self.depth == Depth::Contents);
         (self.pace)(sizes.iter().copied().max().filter(|_| is_slow).unwrap_or_default())?;
         let looks_whole = sizes.len() == copies.count() && sizes.iter().all(|it| *it == sizes[0]);
         if !self.suspects.remove(name) && looks_whole && !is_slow {
-            return Ok(false);
+            return Ok(None);
         }
-        match copies.repair(name) {
+        let repaired = copies.repair(name);
+        match &repaired {
             Ok(holders) if holders.len() == copies.count() => {}
-            Err(error) if error.is::<Lost>() => return Ok(true),
+            Err(error) if error.is::<Lost>() => {}
             _ => self.failures += 1,
         }
         ensure!(self.failures < FAILURES_MAX, "{FAILURES_MAX} objects could not be repaired");
-        Ok(false)
+        Ok(repaired.err())
     }
 
     fn scrub_packs(
         &mut self,
         from: Height,
         archived: Option<Height>,
-        on_loss: OnLoss<'_>,
+        on_damage: OnDamage<'_>,
     ) -> Result<()> {
         for directory in self.archive.directories_from(from)? {
             for pack in self.archive.all_packs_in(&directory)? {
                 let is_kept = self.archive.timeline.admits(pack.last);
                 let is_being_written = is_kept && archived.is_some_and(|it| pack.first > it);
-                if pack.last.height < from
-                    || is_being_written
-                    || !self.is_lost(&pack.name, &pack.sizes)?
-                {
+                if pack.last.height < from || is_being_written {
                     continue;
                 }
-                let heights = pack.first..=pack.last.height;
+                let Some(why) = self.repair(&pack.name, &pack.sizes)? else { continue };
+                let is_lost = why.is::<Lost>();
                 if is_kept {
-                    on_loss(heights, Some(&pack.name))?;
-                } else {
-                    self.archive.raise(&Loss::GivenUp(heights).alarm())?;
+                    on_damage(if is_lost {
+                        Damage::Lost(&pack)
+                    } else {
+                        Damage::Unreadable(&pack)
+                    })?;
+                } else if is_lost {
+                    self.archive.raise(&Loss::GivenUp(pack.heights()).alarm())?;
                     self.archive.copies.set_aside(&pack.name)?;
                 }
             }
