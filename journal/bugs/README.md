@@ -128,10 +128,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W13: `kestrel request` called the operator's number unused](command-line/W13-request-of-the-operator.md) | fixed |
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
 | [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
+| [A key that was added as an archiver's was a full key](command-line/archiver-key-from-a-file.md) | fixed |
 | [A command spoke of a settled payment as if nothing had been sent](command-line/command-invites-a-second-payment.md) | fixed |
 | [A confirmation with a retained `since` was too old](command-line/confirmation-ignores-its-since.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
+| [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
 | [A released voter's certificate could not be renewed](command-line/released-voter-has-no-certificate.md) | fixed |
@@ -313,6 +315,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | fixed |
 | [W13: `retention_mib = N` kept as little as N - 32](retention/W13-retention-kept-less.md) | fixed |
 | [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | fixed |
+| [Another cluster's archiver made a cluster healthy](retention/another-clusters-archiver.md) | fixed |
 | [An archive that lost the record of its start forgot its history](retention/archive-forgets-its-start.md) | fixed |
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
@@ -331,6 +334,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
+| [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |

@@ -48,7 +48,8 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (Overview { cluster, epoch, reports, observers }, mut diagnosis) = examine(&args.ports()?)?;
-    let archiver = args.archiver.as_ref().map(|it| crate::archive::diagnose(it, &mut diagnosis));
+    let archiver =
+        args.archiver.as_ref().map(|it| crate::archive::diagnose(it, &cluster, &mut diagnosis));
     let Diagnosis { health, summary, advice, replaceable, erasable, lost_blocks } = diagnosis;
     let newest = reports
         .values()

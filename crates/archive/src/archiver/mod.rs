@@ -65,9 +65,9 @@ pub struct Archiver {
 impl Archiver {
     /// An archiver that writes the same objects to each of these locations.
     pub fn new(locations: Vec<Location>, connect: Box<Connect>, options: Options) -> Result<Self> {
-        let progress = Arc::new(Progress::new(Arc::new(Copies::new(locations)?)));
+        let copies = Arc::new(Copies::new(locations)?);
         // A missing profile or key is reported now. This does not wait for the cluster.
-        Source::connect(&*connect)?;
+        let progress = Arc::new(Progress::new(copies, Source::connect(&*connect)?.keys.cluster));
         if let Err(why) = progress.copies.require_safe() {
             tracing::warn!("{why}");
         }

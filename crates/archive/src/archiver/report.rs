@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use axum::{Json, Router, extract::State, http::header::CONTENT_TYPE, routing::get};
-use kestrel_types::{Header, Height, Timestamp};
+use kestrel_types::{ClusterId, Header, Height, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::{encoding::text, metrics::gauge::ConstGauge, registry::Registry};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ const LAG_MAX: Duration = Duration::from_mins(5);
 /// How the archiver is doing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// The cluster that it follows. An archiver of 0.2.0 does not say.
+    pub cluster: Option<ClusterId>,
     /// The archive is whole up to this block.
     pub archived_height: Height,
     /// The time of that block.
@@ -129,8 +131,9 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub(super) fn new(copies: Arc<Copies>) -> Self {
-        let (report, snapshot_bytes, flaws_fixed) = Default::default();
+    pub(super) fn new(copies: Arc<Copies>, cluster: ClusterId) -> Self {
+        let report = Report { cluster: Some(cluster), ..Report::default() }.into();
+        let (snapshot_bytes, flaws_fixed) = Default::default();
         Self { copies, report, snapshot_bytes, stored_at: Instant::now().into(), flaws_fixed }
     }
 
@@ -244,7 +247,7 @@ mod tests {
     fn a_stalled_archive_lags_although_the_ledgers_date_is_ahead() -> Result<()> {
         let (store, medium) = (Arc::new(InMemory::new()), Medium::Replicated);
         let copies = Copies::new(vec![Location { name: "memory".into(), store, medium }])?;
-        let progress = Progress::new(Arc::new(copies));
+        let progress = Progress::new(Arc::new(copies), ClusterId::default());
         let tomorrow = UNIX_EPOCH.elapsed()? + Duration::from_hours(24);
         let time = Timestamp(tomorrow.as_micros() as u64);
         progress.note_archived(&Header { height: Height(1), time, ..Header::default() });

@@ -79,8 +79,15 @@ async fn call<T>(
     result.await.map_err(|error| Unusable(location.to_string(), error.to_string()).into())
 }
 
-/// Returns `None` if the object is absent or damaged.
+/// Returns `None` if the object is absent or damaged. One wrong answer is not enough to show that.
 async fn read(location: &Location, name: &str) -> Result<Option<Bytes>> {
+    match read_once(location, name).await? {
+        None => read_once(location, name).await,
+        sound => Ok(sound),
+    }
+}
+
+async fn read_once(location: &Location, name: &str) -> Result<Option<Bytes>> {
     let get = async {
         match location.store.get(&name.into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),

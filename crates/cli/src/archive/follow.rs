@@ -105,13 +105,18 @@ fn summarize(Report { archived_height, floor, .. }: &Report) -> String {
 }
 
 /// For `kestrel status`: asks the archiver at this address, and adds what it says to the diagnosis.
-pub(crate) fn diagnose(address: &str, diagnosis: &mut Diagnosis) -> Option<Report> {
+pub(crate) fn diagnose(address: &str, cluster: &str, diagnosis: &mut Diagnosis) -> Option<Report> {
     let ask = || {
         let request = agent(Duration::from_secs(2)).get(format!("http://{address}/status"));
         anyhow::Ok::<Report>(serde_json::from_reader(request.call()?.into_body().into_reader())?)
     };
     let report = ask();
     let problems = match &report {
+        Ok(report) if report.cluster.is_some_and(|it| !it.0.to_string().starts_with(cluster)) => {
+            vec![format!(
+                "The archiver at {address} follows another cluster. Name this cluster's own."
+            )]
+        }
         Ok(report) => {
             diagnosis.summary += &format!(" {}", summarize(report));
             report.problems()

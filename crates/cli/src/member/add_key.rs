@@ -23,6 +23,9 @@ use crate::{
     layout::create_private_dir,
 };
 
+const ARCHIVER_IDS: &str =
+    "an archiver's key, and no other, has an id from 4000000000 to 4000000999";
+
 #[derive(clap::Args)]
 pub(super) struct KeyFile {
     /// Where to write the key. If this file exists, the key in it is added instead [default: a new
@@ -102,11 +105,12 @@ pub(super) async fn add_key(
         Err(error) => return numbering.give_up(session, error),
     };
     if let Some(first @ Operation::Admin(admin)) = &first
-        && let Some((Identity { member: owner, key }, Credential { hash, .. })) = admin.added_key()
-        && owner == member
+        && let Some((added, Credential { hash, role, public_key })) = admin.added_key()
+        && (added.member, added.is_archiver(), role) == (member, is_archiver, out.role)
+        && (public_key.is_some() || !out.signing)
     {
         // The file may have been handed over and deleted. A new secret would be a conflict.
-        let path = out.path(connection, Identity { member, key });
+        let path = out.path(connection, added);
         let is_that_key = read_key(&path).is_ok_and(|stored| stored.hash() == hash);
         if is_that_key || !out.out.as_deref().is_some_and(Path::exists) {
             let file = is_that_key.then(|| file_field(&path));
@@ -168,10 +172,7 @@ impl KeyFile {
     pub(super) fn registered(&self, member: MemberId, is_archiver: bool) -> Result<Option<Admin>> {
         let Some(given) = self.registration else { return Ok(None) };
         ensure!(given.identity.member == member, "the registration is another member's");
-        ensure!(
-            given.identity.is_archiver() == is_archiver,
-            "an archiver's key, and no other, has an id from 4000000000 to 4000000999"
-        );
+        ensure!(given.identity.is_archiver() == is_archiver, ARCHIVER_IDS);
         Ok(Some(Admin::adding(given.identity, given.credential(self.role))))
     }
 
@@ -226,7 +227,15 @@ impl KeyFile {
             Role::Approver => true,
             Role::Full | Role::Daily => self.signing || session.client.signs(),
         };
-        StoredKey::read_or_make(path, identity, signs)
+        let stored = StoredKey::read_or_make(path, identity, signs)?;
+        let (key, path) = (&stored.key, stored.path.display());
+        ensure!(
+            key.identity.is_archiver() || !identity.is_archiver(),
+            "{path} holds no archiver's key: {ARCHIVER_IDS}"
+        );
+        let can_sign = key.credential(self.role).public_key.is_some();
+        ensure!(can_sign || !self.signing, "{path} holds a bearer key, and --signing was given");
+        Ok(stored)
     }
 }
 

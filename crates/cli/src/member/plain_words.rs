@@ -91,8 +91,11 @@ fn added_key(Identity { member, key }: Identity, credential: Credential) -> Stri
     let power = match (role, member == MemberId::OPERATOR) {
         (Role::Read, _) => "only read",
         (Role::Approver, _) => "APPROVE ORDERS",
+        _ if (Identity { member, key }).is_archiver() => {
+            "read the whole ledger, and RAISE THE FLOOR"
+        }
         (Role::Full, true) => "ADMINISTER THE LEDGER",
-        (Role::Daily, true) => "open, freeze and close accounts, and change limits",
+        (Role::Daily, true) => "open, freeze and close accounts, change limits, and close a day",
         (Role::Full, false) => "SPEND THAT MEMBER'S MONEY, and replace its keys",
         (Role::Daily, false) => "SPEND THAT MEMBER'S MONEY",
     };
