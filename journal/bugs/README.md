@@ -322,6 +322,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
 | [K13: An id without `since` was paid again past retention](retention/bare-id-paid-again.md) | fixed |
+| [A copy whose sync had failed counted as stored](retention/copy-whose-sync-failed.md) | fixed |
 | [A damaged record of an old alarm made the archive unreadable](retention/damaged-alarm-record.md) | fixed |
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |

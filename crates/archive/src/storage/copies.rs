@@ -53,6 +53,9 @@ pub(crate) struct Copies {
     failing: Mutex<BTreeMap<String, String>>,
     /// The objects that some location lacked after their last repair, and why.
     unrepaired: Mutex<BTreeMap<String, String>>,
+    /// The copies whose last write failed, as the names of the object and the location. Such a copy may be
+    /// listed and read although it is not durable.
+    doubted: Mutex<BTreeSet<(String, String)>>,
     /// The objects that were last put, oldest first.
     recent: Mutex<Vec<String>>,
     repaired: AtomicU64,
@@ -100,8 +103,8 @@ async fn read_once(location: &Location, name: &str) -> Result<Option<Bytes>> {
 impl Copies {
     pub(crate) fn new(locations: Vec<Location>) -> Result<Self> {
         ensure!(!locations.is_empty(), "no archive was named");
-        let (failing, unrepaired, recent, repaired, failed_writes) = Default::default();
-        Ok(Self { locations, failing, unrepaired, recent, repaired, failed_writes })
+        let (failing, unrepaired, doubted, recent, repaired, failed_writes) = Default::default();
+        Ok(Self { locations, failing, unrepaired, doubted, recent, repaired, failed_writes })
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -116,6 +119,13 @@ impl Copies {
     /// The objects whose last repair left some location without a sound copy, each with the reason.
     pub(crate) fn unrepaired(&self) -> BTreeMap<String, String> {
         self.unrepaired.lock().clone()
+    }
+
+    /// The locations in which the last write of this object failed.
+    pub(super) fn doubted(&self, name: &str) -> Vec<String> {
+        let doubted = self.doubted.lock();
+        let copies = doubted.range((name.to_owned(), String::new())..);
+        copies.take_while(|it| it.0 == name).map(|it| it.1.clone()).collect()
     }
 
     /// Stops expecting an object that is no part of the archive.
@@ -145,10 +155,14 @@ impl Copies {
             let copy = read(location, name).await?;
             copy.map(drop).with_context(|| format!("{location} did not keep {name} as written"))
         };
-        let result = write.await;
+        let (result, copy) = (write.await, (name.to_owned(), location.name.clone()));
         match &result {
-            Ok(()) => self.failing.lock().remove(&location.name),
+            Ok(()) => {
+                self.doubted.lock().remove(&copy);
+                self.failing.lock().remove(&location.name)
+            }
             Err(error) => {
+                self.doubted.lock().insert(copy);
                 tracing::warn!("{error:#}");
                 self.failed_writes.fetch_add(1, Ordering::Relaxed);
                 self.failing.lock().insert(location.name.clone(), format!("{error:#}"))
@@ -233,9 +247,9 @@ impl Copies {
             let failure = copies.into_iter().find_map(Result::err);
             return Err(failure.unwrap_or_else(|| Lost(name.into()).into())).inspect_err(note);
         };
-        let mut holders = Vec::new();
+        let (mut holders, doubted) = (Vec::new(), self.doubted(name));
         for (location, copy) in self.locations.iter().zip(copies) {
-            if !matches!(copy, Ok(Some(_))) {
+            if !matches!(copy, Ok(Some(_))) || doubted.contains(&location.name) {
                 if RUNTIME.block_on(self.write(location, name, &sound)).inspect_err(note).is_err() {
                     continue;
                 }
@@ -250,9 +264,15 @@ impl Copies {
         Ok(holders)
     }
 
-    /// Repairs an object, and fails unless enough copies were just read for it to leave the replicas.
+    /// Repairs an object, and fails unless enough copies were just read and synced for it to leave the replicas.
     pub(crate) fn secure(&self, name: &str) -> Result<()> {
-        require_safe(self.repair(name)?)
+        let is_durable = |location: &&Location| {
+            let synced = location.sync_name(name);
+            synced
+                .inspect_err(|error| tracing::warn!(%location, name, "cannot sync: {error}"))
+                .is_ok()
+        };
+        require_safe(self.repair(name)?.into_iter().filter(is_durable))
     }
 
     /// Moves what is left of a lost object to `damaged/`, where readers do not look.

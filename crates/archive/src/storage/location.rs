@@ -76,6 +76,13 @@ impl Location {
         name.contains("://") || Path::new(name).join(super::CLUSTER).is_dir()
     }
 
+    /// Makes an object's name durable. Its writer may have been killed between the rename and that sync.
+    pub(super) fn sync_name(&self, name: &str) -> io::Result<()> {
+        let Medium::Directory(root) = &self.medium else { return Ok(()) };
+        let mut directories = Path::new(name).ancestors().skip(1);
+        directories.try_for_each(|it| fs::File::open(root.join(it))?.sync_all())
+    }
+
     fn bucket(path: &str, builder: AmazonS3Builder) -> Result<Self> {
         let (name, (bucket, prefix)) =
             (format!("s3://{path}"), path.split_once('/').unwrap_or((path, "")));

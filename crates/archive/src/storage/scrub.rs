@@ -174,7 +174,9 @@ impl Pass<'_> {
     fn repair(&mut self, name: &str, sizes: &[u64]) -> Result<Option<anyhow::Error>> {
         let (copies, is_slow) = (&self.archive.copies, self.depth == Depth::Contents);
         (self.pace)(sizes.iter().copied().max().filter(|_| is_slow).unwrap_or_default())?;
-        let looks_whole = sizes.len() == copies.count() && sizes.iter().all(|it| *it == sizes[0]);
+        let looks_whole = sizes.len() == copies.count()
+            && sizes.iter().all(|it| *it == sizes[0])
+            && copies.doubted(name).is_empty();
         if !self.suspects.remove(name) && looks_whole && !is_slow {
             return Ok(None);
         }
