@@ -23,9 +23,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
-| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
-| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | open |
@@ -218,6 +216,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
+| [A file with no name was paid again once its ids were respelt](files/respelt-ids.md) | fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
 | [A return went to a bank that it did not name](files/return-to-another-bank.md) | fixed |
 | [A repeated return within one bank was refused](files/return-within-a-bank.md) | fixed |
@@ -226,7 +225,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K16: A file was paid again while the floor rose](files/rising-floor.md) | fixed |
 | [Rows above the header were dropped](files/rows-above-the-header.md) | fixed |
 | [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
-| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
+| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | fixed |
 | [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
@@ -241,7 +240,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
-| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
+| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | fixed |
 
 ## Recovery
 

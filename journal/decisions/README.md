@@ -9,6 +9,7 @@ Each page gives the problem, the options with their numbers, what was chosen, an
 | Decision | What was chosen |
 |---|---|
 | [A million offers and acceptances a second](a-million-offers.md) | Feeds are read from blocks that are grouped by member, in turns and in columns. A spent budget drops the oldest filter of ids, and `since` bounds the search. |
+| [One rule for refusing a file](admission-of-files.md) | No row is sent if the ledger has the file in another form. A claim shows that, and so does a payment that has lost its row while an unpaid row could be that payment. |
 | [One admission layer](admission.md) | One record for each member and one decision, in a pure crate; a batch within its credit waits and is not refused. |
 | [The archive and the archiver](archive.md) | One process outside the replicas executes each block again, stores it in immutable objects that are named by their hashes, and raises the floor only after reading enough copies. |
 | [The benchmark](benchmark.md) | Rows computed from a seed and sent on a schedule, with every answer checked against the log. |

@@ -110,6 +110,11 @@ impl Directory {
         self.ibans.get(&account)?.as_deref()
     }
 
+    /// Each account that has such an IBAN.
+    pub(crate) fn customers(&self) -> HashMap<AccountId, String> {
+        self.ibans.iter().filter_map(|(account, iban)| Some((*account, iban.clone()?))).collect()
+    }
+
     /// The member that has a BIC, if the directory lists it.
     pub(crate) fn member(&self, bic: &str) -> Result<Option<MemberId>, String> {
         Ok(by_bic(&self.members, &checked_bic(bic)?))

@@ -32,6 +32,8 @@ pub struct PaymentFile {
     pub items: Vec<Item>,
     /// For each id that only its position tells from an earlier one: the first id of that series.
     pub series: HashMap<PaymentId, PaymentId>,
+    /// The directory's IBAN for each account that belongs to one customer.
+    pub ibans: HashMap<AccountId, String>,
 }
 
 /// One transaction of a file.
@@ -55,6 +57,8 @@ pub(crate) struct Origin {
     /// Its payer, payee, references and date as the file has them, parted by NUL. Claims hold a digest of this, so it
     /// must never change.
     pub(crate) written: String,
+    /// If it has a UETR, the id that it would have without that.
+    pub(crate) id_without_uetr: Option<PaymentId>,
     /// The member that the file names as the debtor's bank, if it does so by id.
     pub(crate) sender: Option<MemberId>,
     /// Whether the directory chose either account.

@@ -8,7 +8,7 @@ use kestrel_types::{AccountId, PaymentId};
 use crate::{Action, Item, PaymentFile, directory::Resolved, spreadsheet, text::other_readings};
 
 /// So many rows stand for their file where a change would show in most rows, as when a spreadsheet rewrites a column.
-const SAMPLED_ROWS_MAX: usize = 32;
+pub(crate) const SAMPLED_ROWS_MAX: usize = 32;
 /// The first rows of so many paying accounts are sought under each of the member's other accounts.
 const MOVED_PAYERS_MAX: usize = 8;
 
@@ -81,7 +81,7 @@ impl IdMaker {
         to: &str,
         reference: &str,
     ) -> PaymentId {
-        self.next(&format!("payment\0{message_id}\0{from}\0{to}\0{reference}"))
+        self.next(&payment_name(message_id, from, to, reference))
     }
 
     /// Transactions that have the same name are counted off.
@@ -90,12 +90,42 @@ impl IdMaker {
         match *self.counts.entry(first).and_modify(|count| *count += 1).or_insert(1) {
             1 => first,
             nth => {
-                let id = PaymentId::from_name(&format!("{name}\0{nth}"));
+                let id = later_id(name, nth);
                 self.series.insert(id, first);
                 id
             }
         }
     }
+
+    /// One that has counted the rows of `file`.
+    pub(crate) fn after(file: &PaymentFile) -> Self {
+        let mut ids = Self::default();
+        for Item { id, .. } in &file.items {
+            *ids.counts.entry(*file.series.get(id).unwrap_or(id)).or_default() += 1;
+        }
+        ids
+    }
+
+    /// The id that one more such payment would get.
+    pub(crate) fn peek(
+        &self,
+        message_id: &str,
+        from: AccountId,
+        to: &str,
+        reference: &str,
+    ) -> PaymentId {
+        let name = payment_name(message_id, from, to, reference);
+        let first = PaymentId::from_name(&name);
+        self.counts.get(&first).map_or(first, |count| later_id(&name, count + 1))
+    }
+}
+
+fn payment_name(message_id: &str, from: AccountId, to: &str, reference: &str) -> String {
+    format!("payment\0{message_id}\0{from}\0{to}\0{reference}")
+}
+
+fn later_id(name: &str, nth: u32) -> PaymentId {
+    PaymentId::from_name(&format!("{name}\0{nth}"))
 }
 
 /// Whether the row at this position is one of those that stand for the file.
@@ -117,10 +147,15 @@ fn former_texts(file: &PaymentFile) -> impl FnMut(usize, &str) -> Vec<String> {
     }
 }
 
-/// The ids that the file's rows would have had with another directory, in another encoding or before a spreadsheet
-/// saved them. Each comes with its row's position. `accounts` are the sender's.
-pub(crate) fn former_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usize, PaymentId)> {
-    let (mut former, mut texts_of) = (former_made_ids(file, accounts), former_texts(file));
+/// The ids that the file's rows would have had with another payer, in another encoding or before a spreadsheet
+/// saved them. Each comes with its row's position. `accounts` are the sender's. A payer that has `begun` the file has not
+/// moved, so only a sample of its rows gets other payers.
+pub(crate) fn former_ids(
+    file: &PaymentFile,
+    accounts: &[AccountId],
+    begun: &HashSet<AccountId>,
+) -> Vec<(usize, PaymentId)> {
+    let (mut former, mut texts_of) = (former_made_ids(file, accounts, begun), former_texts(file));
     for (at, item) in file.items.iter().enumerate() {
         let IdSource::Column(text) = &item.origin.source else { continue };
         let texts = texts_of(at, text);
@@ -131,7 +166,11 @@ pub(crate) fn former_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usi
     former
 }
 
-fn former_made_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usize, PaymentId)> {
+fn former_made_ids(
+    file: &PaymentFile,
+    accounts: &[AccountId],
+    begun: &HashSet<AccountId>,
+) -> Vec<(usize, PaymentId)> {
     let message_id = file.message_id.as_deref().unwrap_or_default();
     let rows = file.items.iter().enumerate().filter_map(|(at, Item { action, origin, .. })| {
         let (Action::Pay { transfer, .. }, IdSource::Payment { payer, payee, other_payers }) =
@@ -149,8 +188,10 @@ fn former_made_ids(file: &PaymentFile, accounts: &[AccountId]) -> Vec<(usize, Pa
     }
     let mut texts_of = former_texts(file);
     for (at, from, other_payers, payee, reference) in rows {
-        let mut others = other_payers.clone().unwrap_or_default();
-        if other_payers.is_some() && payers.len() < MOVED_PAYERS_MAX && payers.insert(from) {
+        let is_sought = !begun.contains(&from) || is_sampled(file, at);
+        let mut others = other_payers.clone().filter(|_| is_sought).unwrap_or_default();
+        let may_have_moved = other_payers.is_some() || file.format == "csv";
+        if may_have_moved && payers.len() < MOVED_PAYERS_MAX && payers.insert(from) {
             others.extend(accounts);
             others.sort_unstable();
             others.dedup();

@@ -1,6 +1,6 @@
 # A message that gained or lost its UETRs was paid again
 
-**Status:** partly fixed. The claim covers the first transaction, and 0.2.0 makes none.
+**Status:** partly fixed. The claim covers the first transaction, and of a message of 0.2.0 only 32 are sought.
 
 ## How it showed
 
@@ -13,6 +13,7 @@ A message whose transactions all had their own ids neither made nor read a claim
 ## Fix
 
 Every message that moves money claims the kind of id that its first transaction has, under a name made from its MsgId and that transaction's content. That costs one more commit for each message.
+Release 0.2.0 makes no claim, so a sample of the rows is sought under the ids that they have without their UETRs. An equal payment since the message's `CreDtTm` refuses it.
 
 ## What was tried or ruled out
 
@@ -20,4 +21,4 @@ Binding the MsgId alone would refuse senders that reuse one with new UETRs.
 
 ## Test
 
-[`message_with_added_uetrs_is_paid_again`](../../../check/cases/message_with_added_uetrs_is_paid_again.py).
+[`message_with_added_uetrs_is_paid_again`](../../../check/cases/message_with_added_uetrs_is_paid_again.py) and [`file_in_another_form_is_refused`](../../../check/cases/file_in_another_form_is_refused.py).

@@ -1,6 +1,6 @@
 # K17: A corrected file was paid again
 
-**Status:** partly fixed. A file is paid again under a new message id, under a later date once its ids are forgotten, or with a corrected reference or account if only 0.2.0 has sent it.
+**Status:** partly fixed. A file is paid again under a new message id, or under a later date once its ids are forgotten. If only 0.2.0 has sent it, a correction is missed if it changes an unlisted IBAN, or once the payment is not among the account's latest.
 
 ## How it showed
 
@@ -14,12 +14,17 @@ The ledger knew rows, and not files.
 
 The [claim](../../decisions/claims-of-files.md) refuses a changed file. A late run uses up a sequence number, which outlasts retention. No error prints a date that passes. Each late file takes one range for ever.
 
+A file of 0.2.0 has no claim, so the [rule](../../decisions/admission-of-files.md) makes the id of each recent debit again from the file's message id. A match that no row repeats refuses the file.
+
 ## What was tried or ruled out
 
-A lasting number for every file would stop a member after 4,096 files, so only late runs take one. A new message id cannot be told from next month's equal payroll, nor an edit of a file of 0.2.0 from its unpaid rest.
+A lasting number for every file would stop a member after 4,096 files, so only late runs take one. A new message id cannot be told from next month's equal payroll.
+It was wrongly thought that an edit of a file of 0.2.0 could not be told from its unpaid rest.
+
 The second case first held by accident, because the ledger's table still had the id. It now sends 10,000 other ids first.
 
 ## Test
 
 [`corrected_file_is_paid_again`](../../../check/cases/corrected_file_is_paid_again.py) and [`late_file_is_paid_again_past_retention`](../../../check/cases/late_file_is_paid_again_past_retention.py).
-[`corrected_file_of_the_previous_release_is_paid_again`](../../../check/cases/corrected_file_of_the_previous_release_is_paid_again.py) shows what is left, and is expected to fail.
+For files of 0.2.0, [`corrected_file_of_the_previous_release_is_paid_again`](../../../check/cases/corrected_file_of_the_previous_release_is_paid_again.py) and [`file_in_another_form_is_refused`](../../../check/cases/file_in_another_form_is_refused.py).
+[`lost_block_stops_an_accounts_files`](../../../check/cases/lost_block_stops_an_accounts_files.py) shows that a statement with a hole stops no file.

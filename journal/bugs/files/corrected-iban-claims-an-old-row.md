@@ -1,6 +1,6 @@
 # A corrected IBAN claims a row that 0.2.0 paid
 
-**Status:** open.
+**Status:** open. The ledger holds too little for a fix.
 
 ## How it showed
 
@@ -12,11 +12,13 @@ The first run claims the row's parties, although the payment is older and does n
 
 ## What to do meanwhile
 
-Send a file of 0.2.0 unchanged first.
+Send a file of 0.2.0 unchanged first. Neither row is paid twice. The one that comes second is PDNG with the payment's place, and its reason no longer says that the other was paid.
 
 ## What was tried or ruled out
 
-Ignoring a claim that follows its payment would call both rows settled for ever, even after the true row has been claimed.
+Release 0.2.0 sends the same request for either IBAN. So a ledger in which it paid the first equals one in which it paid the second, and the command must answer alike in both. To call the true row settled in one is to call the wrong row settled in the other.
+
+Ignoring a claim that follows its payment would call both rows settled for ever, even after the true row has been claimed. Calling both doubtful would give exit code 4 to every unchanged file of 0.2.0 with such a row.
 
 ## Test
 

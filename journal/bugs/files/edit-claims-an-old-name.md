@@ -12,7 +12,7 @@ Only like rows were looked up before a name was claimed.
 
 ## Fix
 
-The first row and up to 31 others are looked up too. If any is found, all are, and a conflict refuses the file before it claims anything. So a file that 0.2.0 began takes one search for each row, once.
+The first row and up to 31 others are looked up too. If any is found, all are, and a conflict refuses the file before it claims anything. That took one search for each row, until the [rule](../../decisions/admission-of-files.md) read them from the feed.
 
 ## What was tried or ruled out
 

@@ -1,6 +1,6 @@
 # An unpaid transaction is refused under a new UETR
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,16 +8,16 @@ An independent test of the fixes to files found it. A pacs.008 that was not paid
 
 ## Cause
 
-A message claims its kind of id before it is known whether any row can be sent.
+A message claimed its kind of id before it was known whether any row could be sent.
 
-## What to do meanwhile
+## Fix
 
-Give it a new MsgId too.
+A run reads that claim first, and makes it last, only if it will send a row. That costs one search for each message.
 
 ## What was tried or ruled out
 
-Claiming the kind after the rows' claims may mend it. That reorders the guard against paying a converted message twice, and has not been tried.
+A message of which any row was sent keeps its claim, since new UETRs would pay that row again. Its unpaid transactions need a new MsgId.
 
 ## Test
 
-[`unpaid_transaction_is_refused_under_a_new_uetr`](../../../check/cases/unpaid_transaction_is_refused_under_a_new_uetr.py), which is expected to fail.
+[`unpaid_transaction_is_refused_under_a_new_uetr`](../../../check/cases/unpaid_transaction_is_refused_under_a_new_uetr.py).

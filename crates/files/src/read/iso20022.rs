@@ -127,6 +127,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         is_late: false,
         items,
         series,
+        ibans: directory.customers(),
     })
 }
 
@@ -236,9 +237,15 @@ impl<'a> Reader<'a> {
         );
         let uses_directory = from.others.is_some() || to.others.is_some();
         let (id, source) = id.unwrap_or_else(|| self.ids.of_row(self.message_id, from, &to, plain));
+        let id_without_uetr =
+            transaction.find(&["PmtId", "UETR"])?.map(|_| match by_transaction_id(&names) {
+                Some((id, _)) => id,
+                None => self.ids.peek(self.message_id, from.account_in_id, &to.name, plain),
+            });
         let origin = Origin {
             source,
             written,
+            id_without_uetr: id_without_uetr.filter(|it| *it != id),
             sender: from.member,
             uses_directory,
             former_accounts: Some((from.account_in_id, to.account_in_id)),
@@ -393,13 +400,16 @@ fn identify(
         transaction: text(transaction)?,
     };
     let uetr = parent.find(&[uetr])?.map(|it| it.parse(str::parse)).transpose()?;
-    let named = |name: &String| match name.parse() {
+    let id = uetr.map(|id| (id, IdSource::Unique)).or_else(|| by_transaction_id(&names));
+    Ok((names, id))
+}
+
+fn by_transaction_id(names: &Names) -> Option<(PaymentId, IdSource)> {
+    let name = names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED")?;
+    Some(match name.parse() {
         Ok(id) => (id, IdSource::Unique),
         Err(_) => (PaymentId::from_name(&format!("transaction\0{name}")), IdSource::Transaction),
-    };
-    let id = (uetr.map(|id| (id, IdSource::Unique)))
-        .or_else(|| names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED").map(named));
-    Ok((names, id))
+    })
 }
 
 /// The payment that a status or a return is about.

@@ -60,6 +60,7 @@ pub(super) fn read(
         is_late: false,
         items,
         series: ids.series,
+        ibans: directory.customers(),
     })
 }
 

@@ -2,7 +2,10 @@
 
 mod admit;
 mod age;
+mod bind;
 mod claim;
+mod earlier;
+mod history;
 mod operation;
 mod recorded;
 mod status;
@@ -13,10 +16,10 @@ use std::collections::{HashMap, HashSet};
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use kestrel_api::Cursor;
 use kestrel_client::{Client, Error, Freshness};
-use kestrel_types::{EventKind, Height, OfferEnd, Operation, Place, Refusal, TimelineId};
+use kestrel_types::{EventKind, Height, OfferEnd, Operation, Refusal, TimelineId};
 
-use self::admit::Admission;
 pub use self::status::{Doubt, Status};
+use self::{admit::Admission, bind::Sendable};
 use crate::{Action, FileError, Item, PaymentFile, ids::IdSource};
 
 /// The most reads at once, which is within a member's quota at a gateway.
@@ -52,6 +55,8 @@ struct Run<'a> {
     timeline: TimelineId,
     /// No run of the file lies at or below this height.
     since: Height,
+    /// The newest height when this run began.
+    start: Height,
     progress: &'a dyn Fn(&'static str, usize),
 }
 
@@ -73,9 +78,9 @@ pub async fn send(
     let items = file.items.iter().enumerate().inspect(|(done, _)| progress("checked", *done));
     let operations = stream::iter(items).map(|(_, item)| operation::of(client, item));
     let operations = operations.buffered(READS_MAX).try_collect().await?;
-    let mut run = Run { client, file, operations, timeline, since, progress: &progress };
+    let mut run = Run { client, file, operations, timeline, since, start, progress: &progress };
     let statuses = match run.admit().await {
-        Ok(Admission::Granted(claimed)) => run.pay(claimed).await,
+        Ok(Admission::Granted(rows)) => run.pay(rows).await,
         Ok(Admission::Refused(statuses)) => Ok(statuses),
         Err(error) => Err(error),
     };
@@ -107,17 +112,13 @@ pub async fn send(
 }
 
 impl Run<'_> {
-    /// Sends the rows of a file whose name, if it needs one, was first `claimed` at this place.
-    async fn pay(&mut self, claimed: Option<Place>) -> Result<Vec<Status>, Error> {
+    /// Sends these rows. The others have lost their claims.
+    async fn pay(&mut self, rows: Vec<Sendable>) -> Result<Vec<Status>, Error> {
         let (items, progress) = (&self.file.items, self.progress);
-        let rows = self.claim_rows(claimed).await?;
+        let mut statuses = self.withhold_all_but(&rows).await?;
         let operations = Vec::from_iter(rows.iter().map(|(at, _)| self.operations[*at].clone()));
         let answers = self.submit(&operations, |done| progress("answered", done)).await;
 
-        let mut statuses = Vec::from_iter(items.iter().map(|item| match item.origin.source {
-            IdSource::Transaction => Status::Withheld(Doubt::UsedTransactionId, None),
-            _ => Status::Withheld(Doubt::OtherCustomer, None),
-        }));
         let mut conflicts = Vec::new();
         for (&(at, _), answer) in rows.iter().zip(answers) {
             statuses[at] = match answer {
@@ -158,40 +159,20 @@ impl Run<'_> {
         Ok(statuses)
     }
 
-    /// Claims each id under which the ledger could take two payments for one. Returns the positions of the rows that
-    /// may be sent, each with the place of the claim that binds its id, if another file may have had that id.
-    async fn claim_rows(
-        &mut self,
-        of_file: Option<Place>,
-    ) -> Result<Vec<(usize, Option<Place>)>, Error> {
+    /// A status for each row. Those that are not `sendable` have the place of what their id has paid.
+    async fn withhold_all_but(&self, sendable: &[Sendable]) -> Result<Vec<Status>, Error> {
         let items = &self.file.items;
-        let is_name_shared = match self.file.message_id.as_ref().filter(|_| of_file.is_some()) {
-            Some(name) => self.find(claim::sharing_id(name)).await?.is_some(),
-            None => false,
+        let withheld = |at: usize, place| match items[at].origin.source {
+            IdSource::Transaction => Status::Withheld(Doubt::UsedTransactionId, place),
+            _ => Status::Withheld(Doubt::OtherCustomer, place),
         };
-        let needs_claim = |Item { origin, .. }: &&Item| match origin.source {
-            IdSource::Transaction => true,
-            IdSource::Unique | IdSource::Column(_) => {
-                origin.is_payer_pooled || origin.is_payee_pooled
-            }
-            IdSource::Payment { .. } | IdSource::Return => origin.is_payer_pooled && is_name_shared,
-        };
-        let claims = Vec::from_iter(items.iter().filter(needs_claim).map(claim::of_transaction));
-        let mut answers = self.submit(&claims, drop).await.into_iter();
-        let mut rows = Vec::new();
-        for (at, item) in items.iter().enumerate() {
-            match needs_claim(&item).then(|| answers.next()).flatten() {
-                Some(Ok(decision)) if item.origin.source == IdSource::Transaction => {
-                    rows.push((at, Some(decision.place)))
-                }
-                None | Some(Ok(_)) => {
-                    rows.push((at, of_file.filter(|_| item.origin.source.is_made())))
-                }
-                Some(Err(Error::Conflict)) => {}
-                Some(Err(error)) => return Err(error),
-            }
+        let mut statuses = Vec::from_iter((0..items.len()).map(|at| withheld(at, None)));
+        let sendable: HashSet<_> = sendable.iter().map(|(at, _)| *at).collect();
+        let others = (0..items.len()).filter(|at| !sendable.contains(at));
+        for (at, recorded) in self.find_many(self.ids_of(others), &[], true).await? {
+            statuses[at] = withheld(at, Some(recorded.decision.place));
         }
-        Ok(rows)
+        Ok(statuses)
     }
 }
 

@@ -32,12 +32,9 @@ impl Run<'_> {
             .await
     }
 
-    /// Likewise for the ids of the rows at these positions.
-    pub(super) async fn find_rows(
-        &self,
-        rows: impl Iterator<Item = usize>,
-    ) -> Result<Vec<(usize, Recorded)>, Error> {
-        self.find_all(rows.map(|at| (at, self.file.items[at].id))).await
+    /// The ids of the rows at these positions, each with its position.
+    pub(super) fn ids_of(&self, rows: impl Iterator<Item = usize>) -> Vec<(usize, PaymentId)> {
+        rows.map(|at| (at, self.file.items[at].id)).collect()
     }
 
     /// How the row at this position stands, given what its id has recorded.

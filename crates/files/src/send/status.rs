@@ -32,6 +32,8 @@ pub enum Status {
 pub enum Doubt {
     /// The file's message id was used for other rows.
     ChangedFile,
+    /// The file was sent with ids of another kind or spelling.
+    OtherIdForm,
     /// The message's id was used for another payer's rows.
     SharedName,
     /// A row of the file was recorded under another id than it has now.
@@ -40,7 +42,7 @@ pub enum Doubt {
     OtherTerms,
     /// Its `TxId` was used with other parties or another date.
     UsedTransactionId,
-    /// Its id was used for other customers behind the same accounts.
+    /// Its id has also been sent for other customers behind the same accounts.
     OtherCustomer,
     /// Two messages have one `MsgId`, and a row's id has been used by one of them.
     SharedId,
@@ -54,13 +56,14 @@ impl Doubt {
     fn explanation(self) -> &'static str {
         match self {
             Self::ChangedFile => "Its file differs from one that was sent under this message id.",
+            Self::OtherIdForm => "Its file was sent before with its ids in another form.",
             Self::SharedName => "Its message id was used for a file with another payer.",
             Self::OtherId => "A row of its file was sent before under another id.",
             Self::OtherTerms => "It was sent before with other accounts or options.",
             Self::UsedTransactionId => {
                 "Its TxId was used with other parties, another date or another text."
             }
-            Self::OtherCustomer => "Its id was used with another payer or payee at the same bank.",
+            Self::OtherCustomer => "Its id has also been sent with another party at the same bank.",
             Self::SharedId => "A message with this MsgId has used the id of one of its rows.",
             Self::EarlierFile => {
                 "Its id was used for an equal payment, perhaps before this file was made."
@@ -76,13 +79,18 @@ impl Doubt {
                 "This run sent no row. Send the file as it was, with the directory that it had and any new rows at its \
                  end."
             }
+            Self::OtherIdForm => {
+                "This run sent no row. Saving or converting the file has changed its ids. Send it with the ids that \
+                 it had."
+            }
             Self::SharedName => {
                 "This run sent no row. If two customers have chosen the same MsgId, name this message with \
-                 --message-id, now and at every later run. If you changed its payer, that would pay it again."
+                 --message-id, now and at every later run. If it is a corrected copy, that would pay it again."
             }
             Self::OtherId => {
-                "This run sent no row. The directory, the encoding or the form of a number has changed since the \
-                 file was sent. --report gives the place of each row that was found: check those in your statement."
+                "This run sent no row. A row, the directory or the encoding has changed since the file was sent, or \
+                 another file had its message id. --report gives the place of each payment that was found. Check \
+                 those in your statement, and put only the rows that it shows to be unpaid in a new file."
             }
             Self::OtherTerms => {
                 "The directory or --settle has changed since. --report gives the place of each payment."

@@ -1,0 +1,23 @@
+# A file with no name was paid again once its ids were respelt
+
+**Status:** fixed, for ids in the Latin alphabet that this release has sent.
+
+## How it showed
+
+An independent test of the fixes to files found it. CSV without `--message-id` was saved again, so that `JAN-27` became `Jan-27`, or `Müller-1` changed its encoding.
+
+## Cause
+
+Such a file had no name to claim.
+
+## Fix
+
+Up to 32 rows with such ids claim their spelling. The claim's name holds the parties, the amount and what no saving changes of the id. Another spelling refuses the file. That costs a search and a request for each.
+
+## What was tried or ruled out
+
+Seeking each id in every encoding cannot undo a `?`. Dropping every letter outside ASCII would make one id of `май-1` and `март-1`, and refuse next month's payroll.
+
+## Test
+
+[`unnamed_file_with_rewritten_ids_is_paid_again`](../../../check/cases/unnamed_file_with_rewritten_ids_is_paid_again.py) and [`file_in_another_form_is_refused`](../../../check/cases/file_in_another_form_is_refused.py).
