@@ -17,10 +17,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
-| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | open |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
-| [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
+| [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
@@ -183,12 +183,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
-| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | open |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
-| [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
+| [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
 | [A point between thousands paid a thousandth](files/dinars.md) | fixed |
 | [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
 | [An edited list refused an added row with an accent](files/edited-list-refused-an-accent.md) | fixed |

@@ -8,6 +8,9 @@ const CURRENCY_NAMES: [&str; 12] = [
     "dollar", "euro", "pound", "franc", "yen", "yuan", "dinar", "rupee", "peso", "krona", "krone",
     "sterling",
 ];
+/// After one of these, a unit is part of a firm.
+const KINDS_OF_UNIT: [&str; 5] =
+    ["business", "operating", "org", "organisational", "organizational"];
 const SYMBOLS: [char; 5] = ['$', '€', '£', '¥', '₹'];
 
 /// The lines above the header, each with its number.
@@ -54,15 +57,20 @@ impl Title {
     /// that stands where a unit would, as after "in" or within brackets.
     fn find_word(&self, is_sought: impl Fn(&str, &str, bool) -> bool) -> Option<(u64, &str)> {
         self.0.iter().find_map(|(line, text)| {
-            let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
-            let mut previous = String::new();
-            let found = words.find(|word| {
-                let is_unit = ["in", "currency", "ccy", "us", "unit", "units"]
-                    .contains(&&*previous)
-                    || text.contains(&format!("({word})"));
-                is_sought(&std::mem::replace(&mut previous, word.to_lowercase()), word, is_unit)
-            });
-            Some((*line, found?))
+            let words = text.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
+            let lower = Vec::from_iter(words.clone().map(str::to_lowercase));
+            let lower = Vec::from_iter(lower.iter().map(String::as_str));
+            let (_, found) = words.enumerate().find(|&(at, word)| {
+                let follows_label = match lower[..at] {
+                    [.., kind, "unit" | "units"] if KINDS_OF_UNIT.contains(&kind) => false,
+                    [.., "in" | "currency" | "ccy" | "us" | "unit" | "units"] => true,
+                    _ => false,
+                };
+                let is_unit = follows_label || text.contains(&format!("({word})"));
+                !lower[at..].starts_with(&["cents", "as", "decimals"])
+                    && is_sought(lower[..at].last().unwrap_or(&""), word, is_unit)
+            })?;
+            Some((*line, found))
         })
     }
 }

@@ -16,7 +16,7 @@ A number with any scheme, or a payee's beside a bank that is not resolved, refus
 
 ## What was tried or ruled out
 
-No read shows who owns another member's account. Demanding a directory would refuse every message that names only the ledger's own numbers, which the manual allows. The second case is expected to fail.
+No read shows who owns another member's account, and a transfer cannot name its payee's member. So until it has paid, the sender sees the same whether member 2 or 3 owns account 301. A fix needs a new read or a new rule in the ledger. Demanding a directory would refuse every message that names only the ledger's own numbers, which the manual allows. The second case is expected to fail.
 
 ## Test
 

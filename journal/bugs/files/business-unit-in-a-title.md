@@ -1,8 +1,6 @@
 # A business unit in a title refused a file
 
-**Status:** open.
-
-The fix below was undone. An independent test showed that it paid `2,150.00/month` as 2.00, and a file under `Unit: Thousand Kronor` in plain euros. A refusal is the lesser harm.
+**Status:** partly fixed. `Unit: Minor Works`, `Unit: Sterling House` and the reference `123.45/AB` after a whole amount are still refused.
 
 ## How it showed
 
@@ -14,12 +12,15 @@ Any word after `unit` counted as a unit, and any letters after a number as a cur
 
 ## Fix
 
-Two capitalised words that end the line after `unit` are a name, unless the first is a plural or the second a currency or a measure. `cents as decimals` names no unit. A number that a stroke or a hyphen joins to letters is a reference, unless they are as long as a currency's code.
+A business, operating or organisational unit is no unit of money, and `cents as decimals` names none.
 
 ## What was tried or ruled out
 
-Counting `unit` only before a single word would let `Unit: thousands of euros` pass.
+A first fix took two capitalised words after `unit` for a name, and a number that a stroke joins to letters for a reference. It was undone, since it paid `2,150.00/month` as 2.00, and a file under `Unit: Thousand Kronor` in plain euros.
+
+What is left has the same form as a file that must be refused: `Unit: Minor Works` as `Unit: Minor Coins`, and `50,123.45/AB` as `50,123.45/PA`. Only a list of all words could part them. The error names the line, and removing the title or writing `50.00` changes no id.
 
 ## Test
 
-[`business_unit_in_a_title_refuses_a_file`](../../../check/cases/business_unit_in_a_title_refuses_a_file.py).
+`a_title_is_passed_over_only_if_it_changes_nothing`.
+[`business_unit_in_a_title_refuses_a_file`](../../../check/cases/business_unit_in_a_title_refuses_a_file.py) shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # K31: A file that was cut short is paid in part
 
-**Status:** open. Its case is expected to fail.
+**Status:** partly fixed. A cut that leaves a sound file cannot be seen.
 
 ## How it showed
 
@@ -8,12 +8,18 @@ A review of files found it. CSV that ends between two rows, or in some places wi
 
 ## Cause
 
-Such a file has the same bytes as a whole one.
+Such a file can have the same bytes as a whole one. The reader compared a last amount only with those above it, so it missed every cut in the first row.
 
 ## Fix
 
-There is none without `--count` or `--total`. Demanding one would stop every present use of CSV that gives neither. A claim refuses a cut file once the whole has been sent.
+A file that ends in its first amount, with fewer decimals than the currency has, is refused. A whole file of that form needs a line break or `--total`. A claim refuses any cut file once the whole has been sent.
+
+## What was tried or ruled out
+
+A file of two rows that is cut after the first is a file of one row, byte for byte, so no reader can refuse one and pay the other. Sending the whole file then pays the rest.
+The same holds of a cut in a last cell that is no amount, or below rows with whole amounts, since some spreadsheets write no last line break. Demanding `--count` or `--total` would stop every present use of CSV that gives neither.
 
 ## Test
 
 [`cut_file_is_paid_in_part`](../../../check/cases/cut_file_is_paid_in_part.py).
+[`file_cut_between_rows_is_paid_in_part`](../../../check/cases/file_cut_between_rows_is_paid_in_part.py) shows what is left, and is expected to fail.

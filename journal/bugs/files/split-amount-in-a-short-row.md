@@ -1,6 +1,6 @@
 # More split amounts paid their first part
 
-**Status:** partly fixed. In a row with no surplus cell, `1,250` before an empty reference or id is read as 1 with the reference or id 250.
+**Status:** partly fixed. In a row with no surplus cell, `12,50` before an empty reference or id is read as 12. So is `1,250` as 1, if another row has a whole amount before a number.
 
 ## How it showed
 
@@ -13,12 +13,12 @@ The [guard](split-amount.md) knew only a next cell of the form `150.00`.
 ## Fix
 
 It follows further groups of three digits, passes over a unit, and refuses a `name` that is a short number.
+Three digits after a short whole amount refuse the file too, unless another row shows that the column holds numbers or that thousands stay in one cell, or `--total` agrees. So a sound file in which every such row is doubtful needs its decimals or a total.
 
 ## What was tried or ruled out
 
-Refusing a short number as a reference would stop ordinary files.
+Refusing every short number as a reference would stop ordinary files, such as those whose ids are counted off.
 
 ## Test
 
-[`split_amount_without_a_point_pays_its_first_part`](../../../check/cases/split_amount_without_a_point_pays_its_first_part.py).
-[`split_amount_passes_for_a_reference`](../../../check/cases/split_amount_passes_for_a_reference.py) shows what is left, and is expected to fail.
+[`split_amount_without_a_point_pays_its_first_part`](../../../check/cases/split_amount_without_a_point_pays_its_first_part.py) and [`split_amount_passes_for_a_reference`](../../../check/cases/split_amount_passes_for_a_reference.py).

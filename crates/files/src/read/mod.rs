@@ -1,5 +1,6 @@
 //! From bytes to a checked [`PaymentFile`].
 
+mod commas;
 mod element;
 mod iso20022;
 mod parties;

@@ -3,7 +3,7 @@
 use kestrel_sheet::{Columns, Row};
 use kestrel_types::{Amount, Currency, InvalidAmount, PaymentId};
 
-use super::transfer;
+use super::{commas::Commas, transfer};
 use crate::{
     Action, Directory, FileError, Item, Names, PaymentFile, Terms,
     directory::Party,
@@ -25,6 +25,7 @@ pub(super) fn read(
     let (mut items, mut ids) = (Vec::new(), IdMaker::default());
     let (mut is_cut, mut decimals_min) = (false, None);
     let (mut points, mut is_currency_assumed) = (Points::default(), false);
+    let mut commas = Commas::default();
     kestrel_sheet::read(text.as_bytes(), &COLUMNS, |row| {
         if items.is_empty() {
             row.assume_whole_units()?;
@@ -34,16 +35,24 @@ pub(super) fn read(
             is_currency_assumed = true;
         }
         let amount = row.text("amount").unwrap_or_default();
-        check_unsplit(&row, amount)?;
+        commas.check(&row, amount, terms.message_id.is_none())?;
         let decimals = amount.rsplit_once(['.', ',']).map_or(0, |(_, it)| it.len());
-        is_cut =
-            row.first_absent().is_some() || text.ends_with(amount) && Some(decimals) < decimals_min;
+        let item = payment(&row, directory, terms, &mut ids)
+            .map_err(|why| FileError::at(row.line, why))?;
+        // An amount has its currency's decimals, unless a row above it has fewer.
+        let usual = item.action.money().and_then(|(_, currency)| currency.decimals());
+        let expected = decimals_min.or(usual.map(usize::from));
+        let is_short = terms.total.is_none() && text.ends_with(amount) && Some(decimals) < expected;
+        is_cut = row.first_absent().is_some() || is_short;
         decimals_min = Some(decimals.min(decimals_min.unwrap_or(decimals)));
-        let item = payment(&row, directory, terms, &mut ids);
-        items.push(item.map_err(|why| FileError::at(row.line, why))?);
+        items.push(item);
         check_is_no_total(&row, &items)?;
         points.check(row.line, amount)
     })?;
+    // A total shows that each amount was read whole.
+    if terms.total.is_none() {
+        commas.finish()?;
+    }
     // Many programs end a whole file without a line break, so that alone proves nothing.
     if let Some(last) = items.last().filter(|_| is_cut && !text.ends_with(['\n', '\r'])) {
         let why =
@@ -64,45 +73,6 @@ pub(super) fn read(
     })
 }
 
-/// Refuses an amount that may be the start of one such as `2,150.00`, which lacks its quotation marks.
-fn check_unsplit(row: &Row<'_>, amount: &str) -> Result<(), FileError> {
-    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
-    if digits_of(amount).len() > 3 || !is_digits(digits_of(amount)) {
-        return Ok(());
-    }
-    let mut whole = amount.to_owned();
-    for (nth, (column, cell)) in row.after_commas("amount").enumerate() {
-        whole.extend([",", cell]);
-        let number = cell
-            .split(' ')
-            .next()
-            .unwrap_or(cell)
-            .trim_end_matches(|it: char| !it.is_ascii_digit());
-        let is_end = match number.split_once('.') {
-            Some((group, decimals)) => {
-                group.len() == 3 && is_digits(group) && decimals.len() <= 3 && is_digits(decimals)
-            }
-            // A reference or an id may be a short number, but a name is not.
-            None => {
-                nth == 0
-                    && column == "name"
-                    && number.len() <= 3
-                    && is_digits(number)
-                    && !cell.contains(char::is_alphabetic)
-            }
-        };
-        if is_end {
-            let why = format!(
-                "the amount may be `{whole}`: put that in quotation marks, or write {amount} with its decimals"
-            );
-            return Err(FileError::At(row.line, why));
-        } else if cell.len() != 3 || !is_digits(cell) {
-            break;
-        }
-    }
-    Ok(())
-}
-
 /// Refuses a row that sums up those above it. It is the last of `items`.
 fn check_is_no_total(row: &Row<'_>, items: &[Item]) -> Result<(), FileError> {
     let (above, own) = items.split_at(items.len() - 1);
@@ -118,7 +88,7 @@ fn check_is_no_total(row: &Row<'_>, items: &[Item]) -> Result<(), FileError> {
 }
 
 /// An amount from its first digit to its last.
-fn digits_of(amount: &str) -> &str {
+pub(super) fn digits_of(amount: &str) -> &str {
     amount.trim_matches(|it: char| !it.is_ascii_digit())
 }
 

@@ -75,7 +75,7 @@ fn files_read_the_same_however_they_were_saved() {
 #[test]
 fn an_amount_that_could_mean_two_things_is_refused() {
     let amount = |text: &str, currency| {
-        let items = read(format!("from;to;currency;amount\n1;2;{currency};{text}"));
+        let items = read(format!("from;to;currency;amount\n1;2;{currency};{text}\n"));
         items.ok().map(|items| items[0].action.money().unwrap().0.0)
     };
     for text in ["1234.5", "1234,50", "1,234.50", "1.234,5", "1 234,50", "1'234.50", "EUR 1234.500"]
@@ -122,6 +122,7 @@ fn an_error_names_its_line_and_its_field() {
             "\"Al",
             "line 2 opens a quotation mark",
         ),
+        ("from,to,amount\n1,2,45.25\n", "5\n", "", "line 2: the file seems to be cut"),
         (WAGES, "NL91", "NL92", "line 2: in `to`, the check digits"),
         (WAGES, "300,,", "300,GAMMFRPPXXX,", "line 2: in `to`, the account is with member 2"),
         (WAGES, "GAMMFRPP", "", "line 3: in `to`, the directory does not have FR14"),
@@ -174,6 +175,8 @@ fn a_title_is_passed_over_only_if_it_changes_nothing() {
         "sep=,",
         "Date;09.01.2027;Page;1",
         "All minor repairs",
+        "Business unit: Thousand Oaks",
+        "Wages in EUR (cents as decimals)",
         "Wages of ALL staff in all branches,,",
         "\"Exported on January 8, 2027, 10:00\",,",
         "Payroll 2027,Run 3,Bob Pound",
@@ -195,6 +198,9 @@ fn a_title_is_passed_over_only_if_it_changes_nothing() {
         ("Amounts in cents", "line 1 says that amounts are in cents"),
         ("Wages (EUR cents)", "line 1 says that amounts are in cents"),
         ("Unit: Thousand Euros", "line 1 says that amounts are in Thousand"),
+        ("Unit: Thousand Kronor", "amounts are in Thousand"),
+        ("Unit: Sterling Pounds", "line 1 says `Sterling`"),
+        ("Amounts in cents, no decimals", "amounts are in cents"),
         ("Unit: Minor Units", "line 1 says that amounts are in Minor"),
         ("EUR (thousands)", "line 1 says that amounts are in thousands"),
     ] {
@@ -211,13 +217,22 @@ fn a_row_that_an_export_has_damaged_is_refused() {
         ("1,2,5,\"\n1,3,5,\"", "line 2 opens a quotation mark"),
         ("1,2,12,50,,", "line 2 has more cells"),
         ("1,2,2,150.00", "the amount may be `2,150.00`"),
+        ("1,2,5,150\n1,3,5,Rent", "line 2: the amount may be `5,150`"),
+        ("1,2,2,150.00/month", "the amount may be"),
         ("1,2,5,,2.02701E+14", "a spreadsheet has rounded"),
         ("1,2,5,\"2,02701E+14\"", "a spreadsheet has rounded"),
         ("1,2,5,,a\n1,3,6,,b\n2,5,11,,Total", "line 4: this is the total"),
     ] {
         assert_refused(file(rows), error);
     }
-    for rows in ["1,2,5,Wages,,", "1,2,5.00,150,,", "1,2,5,150", "1,2,5,PO123,,", "1,2,5,,12E45"] {
+    for rows in [
+        "1,2,5,Wages,,",
+        "1,2,5.00,150,,",
+        "1,2,5,150\n1,3,5,99",
+        "1,2,5,150\n1,3,1250,Rent",
+        "1,2,5,PO123,,",
+        "1,2,5,,12E45",
+    ] {
         assert_eq!(meaning(file(rows))[0].1.money().unwrap().0, Amount(500), "{rows}");
     }
     assert_refused("from,amount,to,name\n1,1,250,NL91ABNA0417164300,\n", "line 2 has more cells");
