@@ -21,8 +21,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
+| [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
+| [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
+| [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
+| [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
@@ -182,6 +186,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 |---|---|
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
+| [An answer with a wrong amount accepted an old offer](files/answer-to-an-old-offer.md) | fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
@@ -194,6 +199,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An edited list refused an added row with an accent](files/edited-list-refused-an-accent.md) | fixed |
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
+| [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
@@ -204,6 +210,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A like row was paid beside a conflict](files/like-row-beside-a-conflict.md) | fixed |
 | [A listed account beside its BIC became the settlement account](files/listed-account.md) | fixed |
 | [A local time hid another customer's old payment](files/local-time.md) | fixed |
+| [A reused TxId of 32 digits, or RtrId, was called settled](files/long-transaction-id.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
@@ -212,12 +219,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
+| [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
 | [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
 | [A file with no name was paid again once its ids were respelt](files/respelt-ids.md) | fixed |
+| [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
+| [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
+| [A settled return was rejected once its payment was past retention](files/return-outlives-its-payment.md) | fixed |
 | [A return went to a bank that it did not name](files/return-to-another-bank.md) | fixed |
 | [A repeated return within one bank was refused](files/return-within-a-bank.md) | fixed |
 | [The next day's TxId was called settled and not paid](files/reused-transaction-id.md) | fixed |

@@ -11,9 +11,9 @@ It made claims between its searches, so a run that paid nothing could bar the ne
 
 ## The rule
 
-A run first reads the ledger (`earlier.rs`), then judges (`admit.rs`), and then claims (`bind.rs`). The ledger has a file in another form if either of these holds.
+A run first reads the ledger (`id_claims.rs` and `earlier.rs`), then judges (`admit.rs`), and then claims (`bind.rs`). The ledger has a file in another form if either of these holds.
 
-1. Its name, or the form of its ids, is bound to other rows. A claim binds them, and so does a payment under an id that is made from the name.
+1. Its name is bound to other rows, or one of its rows to another id. A claim binds them, and so does a payment under an id that is made from the name.
 2. There is a *stray*: a payment whose id links it to the file, which no row repeats, and which an unpaid row could be.
 
 The weaker the link, the more must agree:

@@ -15,10 +15,10 @@ const MOVED_PAYERS_MAX: usize = 8;
 /// Where a transaction's id comes from.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) enum IdSource {
-    /// A UUID, a `RtrId`, or the id of the offer that it answers.
+    /// A UUID, or the id of the offer that it answers.
     #[default]
     Unique,
-    /// A `TxId`, which its sender may use again on another day.
+    /// A `TxId` or a `RtrId`, which its sender may use again on another day.
     Transaction,
     /// This text in the `id` column.
     Column(String),

@@ -16,4 +16,4 @@ pub mod write;
 pub use directory::Directory;
 pub use file::{Action, Due, FileError, Item, Names, Original, PaymentFile, Terms};
 pub use read::earliest_time;
-pub use send::{Doubt, SendError, Sent, Status, send};
+pub use send::{Doubt, LATE_CLIENT, SendError, Sent, Status, send};

@@ -5,6 +5,21 @@ const PADDED_DIGITS_MAX: usize = 20;
 const EXACT_DIGITS: usize = 15;
 const MONTHS: &str =
     "january february march april may june july august september october november december";
+/// Each month in English, German, French, Spanish, Italian, Portuguese, Dutch, Scandinavian and Polish.
+const MONTHS_ABROAD: [&str; 12] = [
+    "january jänner janvier enero gennaio janeiro januari styczeń",
+    "february février fevrier febrero febbraio fevereiro februari luty",
+    "march märz maerz mrz mars marzo março maart mrt marts marzec",
+    "aprile avril abril kwiecień",
+    "mayo maio maggio mei maj",
+    "june juni juin junio giugno junho czerwiec",
+    "july juli juillet julio luglio julho lipiec",
+    "augustus août aout agosto augusti sierpień",
+    "september septembre septiembre settembre setembro wrzesień",
+    "october oktober octobre octubre ottobre outubro październik",
+    "november novembre noviembre novembro listopad",
+    "december dezember décembre diciembre dicembre dezembro desember grudzień",
+];
 
 /// Whether `text` stays the same in every spreadsheet and encoding.
 pub(crate) fn survives(text: &str) -> bool {
@@ -22,19 +37,24 @@ pub(crate) fn survives(text: &str) -> bool {
 /// What is left of `text` however it is saved, if a spreadsheet or an encoding may change its letters. Claims are named
 /// by this, so it must never change.
 pub(crate) fn outline(text: &str) -> Option<String> {
-    if !text.is_ascii() || text.contains('?') {
+    let lower = text.to_lowercase();
+    let words =
+        Vec::from_iter(lower.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty()));
+    let numbers = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());
+    let numbers = Vec::from_iter(numbers.map(|it| it.trim_start_matches('0'))).join("\0");
+    if let [word] = words[..]
+        && word.chars().count() >= 3
+        && let Some(month) =
+            MONTHS_ABROAD.iter().position(|it| it.split(' ').any(|name| name.starts_with(word)))
+    {
+        Some(format!("{month}\0{numbers}"))
+    } else if !text.is_ascii() || text.contains('?') {
         let words = text
             .split_inclusive(|it: char| it.is_ascii() && !it.is_ascii_alphabetic() && it != '?');
-        return Some(words.map(without_accented_letters).collect());
-    } else if survives(text) {
-        return None;
+        Some(words.map(without_accented_letters).collect())
+    } else {
+        (!survives(text) && !words.is_empty()).then(|| format!("{}\0{numbers}", words.concat()))
     }
-    // A date keeps the start of its month's name, and the values of its numbers.
-    let words = text.split(|it: char| !it.is_ascii_alphabetic());
-    let letters = String::from_iter(words.flat_map(|it| it.chars().take(3))).to_ascii_lowercase();
-    let numbers = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());
-    let numbers = Vec::from_iter(numbers.map(|it| it.trim_start_matches('0')));
-    (!letters.is_empty()).then(|| format!("{letters}\0{}", numbers.join("\0")))
 }
 
 /// Drops a Latin word's accented letters, and what another encoding makes of them. Other words would vanish, so they
@@ -90,11 +110,13 @@ mod tests {
         for saved in ["MŸller-1", "MÃ¼ller-1", "M?ller-1", "Mu\u{308}ller-1", "M\u{81}ller-1"] {
             assert_eq!(outline(saved).unwrap(), outline("Müller-1").unwrap(), "{saved}");
         }
-        for (was, saved) in [("JAN-27", "Jan-27"), ("Sept-1", "01-Sep"), ("true", "TRUE")] {
+        for (was, saved) in
+            [("JAN-27", "Jan-27"), ("Sept-1", "01-Sep"), ("MÄR-27", "Mrz 27"), ("true", "TRUE")]
+        {
             assert_eq!(outline(saved).unwrap(), outline(was).unwrap(), "{saved}");
         }
         for (one, other) in
-            [("JAN-27", "JUN-27"), ("Zoë-1", "Zoë-2"), ("май-1", "март-1"), ("A一月", "A二月")]
+            [("juin-27", "juil-27"), ("Zoë-1", "Zoë-2"), ("май-1", "март-1"), ("A一月", "A二月")]
         {
             assert_ne!(outline(one), outline(other), "{one}");
         }

@@ -1,6 +1,6 @@
 # A message that gained or lost its UETRs was paid again
 
-**Status:** partly fixed. The claim covers the first transaction, and of a message of 0.2.0 only 32 are sought.
+**Status:** partly fixed. [Claims now cover 32 rows](regenerated-ids.md), and as many are sought of a message of 0.2.0.
 
 ## How it showed
 

@@ -12,11 +12,11 @@ A message claimed its kind of id before it was known whether any row could be se
 
 ## Fix
 
-A run reads that claim first, and makes it last, only if it will send a row. That costs one search for each message.
+A run reads the [claims of its ids](regenerated-ids.md) first. It makes them last, and only for the rows that it will send.
 
 ## What was tried or ruled out
 
-A message of which any row was sent keeps its claim, since new UETRs would pay that row again. Its unpaid transactions need a new MsgId.
+A row that was sent keeps its claim, since a new UETR would pay it again.
 
 ## Test
 

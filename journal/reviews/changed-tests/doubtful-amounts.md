@@ -8,4 +8,4 @@
 
 `an_amount_that_could_mean_two_things_is_refused` now ends its file with a line break, since `1234.5` at the very end [may be cut short](../../bugs/files/cut-file.md). Its amounts and expectations are the same.
 
-`crates/files/tests/claims.txt` keeps its lines, and pins one more claim. The planted bug `file-series-not-looked-up` moved with its code, and keeps its test.
+`crates/files/tests/claims.txt` pins one more claim, and the claim of a row's kind of id now holds the id too. No release has made that claim. The planted bug `file-series-not-looked-up` moved with its code, and keeps its test.

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use kestrel_client::{Decision, Member};
+use kestrel_files::LATE_CLIENT;
 use kestrel_types::{
     Admin, LimitsChange, MemberId, MemberLimits, Operation, Outcome, Refusal, Timestamp,
 };
@@ -67,12 +68,20 @@ pub(super) async fn run(
             let set = Operation::Admin(Box::new(Admin::SetOfferLimit { member, offers_max }));
             return numbering.submit(session, set).await?.report(session, &[]);
         }
-        Command::RetireClients { member, first, last, keep } => {
+        Command::RetireClients { member, first, last, mut keep } => {
             ensure!(
                 !Admin::RetireClients { member, first, last }.bars_orders(),
                 "the operator's commands need its client numbers from 2^52 to 2^53 - 1, so nothing \
                  was sent: retire the spans below and above those, or the one number of an order"
             );
+            // Without this client, the member could never again send a file with --late.
+            if member != MemberId::OPERATOR
+                && first < LATE_CLIENT
+                && LATE_CLIENT <= last
+                && !keep.contains(&LATE_CLIENT)
+            {
+                keep.push(LATE_CLIENT);
+            }
             let retire = |(first, last)| Admin::RetireClients { member, first, last };
             let commands = spans(first, last, keep).into_iter().map(retire).collect();
             return sweep(session, numbering, commands, Refusal::AlreadyRetired).await;

@@ -10,6 +10,7 @@ use super::{
     number::Numbering,
     session::{Connection, FIRST_MEMBER},
 };
+use crate::output::note;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -56,8 +57,13 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
             Err(error @ (Error::TooOld | Error::Invalid(_))) => {
                 let first = numbering.first_use(&session).await;
                 let sent = first.iter().flatten().find_map(|it| it.operation.as_return());
-                match sent.zip(amount) {
-                    Some((sent, amount)) => {
+                match sent.filter(|it| amount.is_some() || it.of.payment_id == id) {
+                    Some(sent) => {
+                        let amount = sent.transfer.amount;
+                        note(format_args!(
+                            "an earlier run sent this return with the amount {}",
+                            amount.0
+                        ));
                         let (from, to) = (sent.transfer.to, sent.transfer.from);
                         Received { payer: payer.unwrap_or(sent.payer), id, from, to, amount }
                     }

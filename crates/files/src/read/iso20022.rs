@@ -299,9 +299,10 @@ impl<'a> Reader<'a> {
         let own =
             transaction.text_at(&["RtrId"])?.filter(|it| it != "NOTPROVIDED").map(String::from);
         let (id, source) = match &own {
-            Some(own) => {
-                (PaymentId::from_name(&format!("return\0{payment_id}\0{own}")), IdSource::Unique)
-            }
+            Some(own) => (
+                PaymentId::from_name(&format!("return\0{payment_id}\0{own}")),
+                IdSource::Transaction,
+            ),
             None => (
                 self.ids.next(&format!("returns\0{}\0{payment_id}", self.message_id)),
                 IdSource::Return,
@@ -406,10 +407,8 @@ fn identify(
 
 fn by_transaction_id(names: &Names) -> Option<(PaymentId, IdSource)> {
     let name = names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED")?;
-    Some(match name.parse() {
-        Ok(id) => (id, IdSource::Unique),
-        Err(_) => (PaymentId::from_name(&format!("transaction\0{name}")), IdSource::Transaction),
-    })
+    let id = name.parse().unwrap_or_else(|_| PaymentId::from_name(&format!("transaction\0{name}")));
+    Some((id, IdSource::Transaction))
 }
 
 /// The payment that a status or a return is about.
@@ -421,10 +420,9 @@ fn original(transaction: Element<'_>) -> Result<(Names, PaymentId, Original)> {
     let amount = transaction.find(&["OrgnlIntrBkSttlmAmt"])?;
     let amount = amount.or(transaction.find(&["OrgnlTxRef", "IntrBkSttlmAmt"])?);
     // A payment under a UUID may have come from no message, and then has no EndToEndId as its reference.
-    let reference = names
-        .end_to_end
-        .clone()
-        .filter(|it| it != "NOTPROVIDED" && source == IdSource::Transaction);
+    let is_uuid = source == IdSource::Unique
+        || names.transaction.as_ref().is_some_and(|it| it.parse::<PaymentId>().is_ok());
+    let reference = names.end_to_end.clone().filter(|it| it != "NOTPROVIDED" && !is_uuid);
     Ok((names, id, Original { money: amount.map(money).transpose()?, reference }))
 }
 

@@ -82,13 +82,17 @@ pub(super) fn account(directory: &Directory, parent: Element<'_>, role: Role) ->
 }
 
 /// The member that made the payment which a status or a return is about. The agent that the message is addressed to
-/// may be the clearing system, so only the debtor's counts. `given` is the sender's word for it.
+/// may be the clearing system, so only the debtor's counts, who is a return's creditor.
+/// `given` is the sender's word for it.
 pub(super) fn payer(
     directory: &Directory,
     transaction: Element<'_>,
     given: Option<MemberId>,
 ) -> Result<Option<MemberId>> {
-    let bank = Bank::of(transaction.find(&["OrgnlTxRef", "DbtrAgt"])?)?;
+    let mut bank = Bank::of(transaction.find(&["OrgnlTxRef", "DbtrAgt"])?)?;
+    if bank.bic.or(bank.other).is_none() && bank.member.is_none() {
+        bank = Bank::of(transaction.find(&["RtrChain", "CdtrAgt"])?)?;
+    }
     let listed = bank.bic.map(|bic| bic.parse(|text| directory.member(text))).transpose()?;
     if let Some(named) = listed.flatten().or(bank.member) {
         return Ok(Some(named));

@@ -12,7 +12,7 @@ use kestrel_types::{AccountId, Place};
 use super::{
     Doubt, Run, Status,
     bind::Sendable,
-    claim::{self, Content},
+    claim::Content,
     earlier::{Earlier, Stray},
 };
 use crate::{Action, ids::IdSource};
@@ -39,21 +39,21 @@ impl From<Doubt> for Objection {
 }
 
 impl Run<'_> {
-    /// Judges the file, and then claims its name, its rows and the form of its ids.
+    /// Judges the file, and then claims its name, its rows and their ids.
     pub(super) async fn admit(&mut self) -> Result<Admission, Error> {
         if self.file.is_late {
             self.claim_late_run().await?;
         }
-        let forms = claim::of_id_forms(self.file);
-        if self.contradicts(&forms).await? {
+        let Some(mut claims) = self.missing_id_claims().await? else {
             return self.refuse(Doubt::OtherIdForm.into()).await;
-        }
+        };
         let rows = match self.judge_and_claim_name().await? {
             Ok(claimed) => self.claim_rows(claimed).await?,
             Err(objection) => return self.refuse(objection).await,
         };
-        // A file that can send no row stays free to take other ids.
-        if rows.is_empty() || self.try_claims(&forms).await? {
+        // A row that is not sent stays free to take another id.
+        let claims = Vec::from_iter(rows.iter().filter_map(|(at, _)| claims.remove(at)));
+        if self.try_claims(&claims).await? {
             Ok(Admission::Granted(rows))
         } else {
             self.refuse(Doubt::OtherIdForm.into()).await

@@ -84,6 +84,13 @@ impl Run<'_> {
             match self.client.submit_in(self.timeline, client, seq, claim).await {
                 // That error is final only of a number which was never used.
                 Ok(_) | Err(Error::Retired) => {}
+                Err(Error::TooOld) if self.client.next_seq(client).await == Err(Error::Retired) => {
+                    let why = format!(
+                        "the operator has retired client {client}, which records the files that were sent with \
+                         --late. If your records show that this one is unpaid, make a new file of its rows"
+                    );
+                    return Err(Error::Forbidden(why.into()));
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -4,23 +4,17 @@
 //! reference holds a digest. So of two runs that give one name different contents, only one can go on. Names and
 //! digests **must never change**, or a later release would refuse the files that this one has begun.
 
-use std::collections::BTreeMap;
-
 use kestrel_client::Error;
 use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
 
 use super::Run;
-use crate::{
-    Action, Item, PaymentFile,
-    ids::{IdSource, SAMPLED_ROWS_MAX},
-    spreadsheet,
-};
+use crate::{Action, Item, PaymentFile, ids::IdSource, spreadsheet};
 
 /// Three digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
 const DIGEST_CHARS: usize = 16;
 const PAYER_CHARS: usize = 12;
 /// The client number of late runs. It is exact in JSON, and far above those that are made from the date.
-const LATE_CLIENT: u64 = (1 << 53) - 2;
+pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
 /// What one version of a file holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -126,13 +120,6 @@ impl Run<'_> {
         let Some(name) = &self.file.message_id else { return Ok(false) };
         Ok(self.find(sharing_id(name)).await?.is_some())
     }
-
-    /// Whether the ledger has another claim in the place of any of these.
-    pub(super) async fn contradicts(&self, claims: &[Operation]) -> Result<bool, Error> {
-        let ids = claims.iter().enumerate().filter_map(|(at, it)| Some((at, it.payment_id()?)));
-        let found = self.find_all(Vec::from_iter(ids)).await?;
-        Ok(found.iter().any(|(at, it)| it.operation.transfers() != claims[*at].transfers()))
-    }
 }
 
 /// The claim that a row's id stands for these parties, and a `TxId` for this text and date too.
@@ -154,43 +141,33 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
     claim(id, format!("transaction {written}"))
 }
 
-/// The claims that bind the form of a file's ids, which a conversion or a spreadsheet may change.
-pub(super) fn of_id_forms(file: &PaymentFile) -> Vec<Operation> {
-    if file.format != "csv" {
-        let first = file.items.first().filter(|it| it.action.money().is_some());
-        return Vec::from_iter(
-            file.message_id.as_ref().zip(first).map(|(name, it)| of_id_kind(name, it)),
-        );
-    }
-    // The claims with the least ids are the same however the rows are sorted. Rows that would share one make none.
-    let mut claims = BTreeMap::new();
-    for claim in file.items.iter().filter_map(of_spelling) {
-        claims
-            .entry(claim.payment_id().map(|id| id.0))
-            .and_modify(|it| *it = None)
-            .or_insert(Some(claim));
-    }
-    claims.into_values().flatten().take(SAMPLED_ROWS_MAX).collect()
+/// The claim that a row with this content has this id, if a conversion or a spreadsheet could give it another.
+pub(super) fn of_id(file: &PaymentFile, item: &Item) -> Option<Operation> {
+    let Item { id, action, origin, .. } = item;
+    let name = if let IdSource::Column(text) = &origin.source {
+        let parties = digest(origin.written.split('\0').take(2));
+        format!("spelling\0{}\0{parties}\0{}", spreadsheet::outline(text)?, amount(item))
+    } else if file.format != "csv" && action.money().is_some() {
+        format!("ids\0{}\0{}\0{}", file.message_id.as_ref()?, amount(item), origin.written)
+    } else {
+        return None;
+    };
+    Some(claim(PaymentId::from_name(&name), format!("ids {} {id}", id_kind(item))))
 }
 
-/// The claim that the id of this payment is spelt in this way, if saving the file could change its letters.
-fn of_spelling(item: &Item) -> Option<Operation> {
-    let IdSource::Column(text) = &item.origin.source else { return None };
-    let outline = spreadsheet::outline(text)?;
-    let parties = digest(item.origin.written.split('\0').take(2));
-    let name = format!("spelling\0{outline}\0{parties}\0{}", amount(item));
-    Some(claim(PaymentId::from_name(&name), format!("spelling {}", digest([text]))))
+/// The kind of id and the id that such a claim holds.
+pub(super) fn parse_id(claim: &Operation) -> Option<(&str, PaymentId)> {
+    let (kind, id) =
+        claim.transfers().first()?.reference.as_deref()?.strip_prefix("ids ")?.split_once(' ')?;
+    Some((kind, id.parse().ok()?))
 }
 
-/// The claim that a message which begins with this row has this kind of id. A conversion may add or drop UETRs.
-fn of_id_kind(message_id: &str, first: &Item) -> Operation {
-    let kind = match first.origin.source {
+pub(super) fn id_kind(item: &Item) -> &'static str {
+    match item.origin.source {
         IdSource::Unique | IdSource::Column(_) => "own",
         IdSource::Transaction => "TxId",
         IdSource::Payment { .. } | IdSource::Return => "made",
-    };
-    let name = format!("ids\0{message_id}\0{}\0{}", amount(first), first.origin.written);
-    claim(PaymentId::from_name(&name), format!("ids {kind}"))
+    }
 }
 
 /// The claim that several messages have this `MsgId`.
@@ -275,14 +252,17 @@ mod tests {
         by_name.origin.source = IdSource::Transaction;
         let mut accented = offer[0].clone();
         accented.origin.source = IdSource::Column("Müller-1".into());
+        let message = include_bytes!("../../../../docs/files/pacs.008.xml");
+        let mut message = PaymentFile::read(message, &directory, &Terms::default()).unwrap();
+        message.message_id = Some("1".into());
         let claims = [
             wages.claim("wages", 0),
             wages.renaming("1", "2"),
             of_transaction(&by_name),
             of_transaction(&offer[0]),
-            of_id_kind("1", &offer[0]),
+            of_id(&message, &offer[0]).unwrap(),
             of_sharing("1"),
-            of_spelling(&accented).unwrap(),
+            of_id(&message, &accented).unwrap(),
         ];
         let (client, seq, _) = of_late_run("wages");
         let all = format!("{}{client} {seq}\n", claims.map(text).concat());

@@ -155,7 +155,7 @@ impl Run<'_> {
         let mut strays = Vec::new();
         for (at, recorded) in found {
             let (item, Some(id)) = (&items[at], items[at].origin.id_without_uetr) else { continue };
-            // A run that claimed this TxId has also claimed its message's kind of id.
+            // A run that claimed this TxId has also claimed its row's id.
             let claim = claim::of_transaction(&Item { id, ..item.clone() }).payment_id();
             let ids = Vec::from_iter(claim.into_iter().chain([item.id]).map(|id| (at, id)));
             if Some(recorded.decision.place.height) > last_older

@@ -6,6 +6,7 @@ mod bind;
 mod claim;
 mod earlier;
 mod history;
+mod id_claims;
 mod operation;
 mod recorded;
 mod status;
@@ -18,8 +19,11 @@ use kestrel_api::Cursor;
 use kestrel_client::{Client, Error, Freshness};
 use kestrel_types::{EventKind, Height, OfferEnd, Operation, Refusal, TimelineId};
 
-pub use self::status::{Doubt, Status};
 use self::{admit::Admission, bind::Sendable};
+pub use self::{
+    claim::LATE_CLIENT,
+    status::{Doubt, Status},
+};
 use crate::{Action, FileError, Item, PaymentFile, ids::IdSource};
 
 /// The most reads at once, which is within a member's quota at a gateway.
@@ -76,9 +80,11 @@ pub async fn send(
     let ((), since) =
         try_join(check_paying_accounts(client, &file.items), age::check(client, file)).await?;
     let items = file.items.iter().enumerate().inspect(|(done, _)| progress("checked", *done));
-    let operations = stream::iter(items).map(|(_, item)| operation::of(client, item));
-    let operations = operations.buffered(READS_MAX).try_collect().await?;
-    let mut run = Run { client, file, operations, timeline, since, start, progress: &progress };
+    let mut run =
+        Run { client, file, operations: Vec::new(), timeline, since, start, progress: &progress };
+    let offers = operation::open_offers(client);
+    let operations = stream::iter(items).map(|(_, item)| operation::of(&run, &offers, item));
+    run.operations = operations.buffered(READS_MAX).try_collect().await?;
     let statuses = match run.admit().await {
         Ok(Admission::Granted(rows)) => run.pay(rows).await,
         Ok(Admission::Refused(statuses)) => Ok(statuses),

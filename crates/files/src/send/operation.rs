@@ -1,13 +1,36 @@
 //! What to send for a transaction, with whatever the file leaves to be looked up.
 
-use kestrel_client::{Client, Error, Freshness, PaymentSearch};
-use kestrel_types::{Amount, Currency, LedgerEvent, MemberId, Operation, PaymentId};
+use std::{collections::HashMap, rc::Rc};
 
-use super::{SendError, status::UETR_ADVICE};
+use futures_util::{
+    FutureExt, TryStreamExt,
+    future::{LocalBoxFuture, Shared},
+};
+use kestrel_client::{Client, Error, Freshness, PaymentSearch, Received};
+use kestrel_types::{Amount, Currency, LedgerEvent, MemberId, OpenOffer, Operation, PaymentId};
+
+use super::{Run, SendError, age, status::UETR_ADVICE};
 use crate::{Action, FileError, Item, Original};
 
-pub(super) async fn of(client: &Client, item: &Item) -> Result<Operation, SendError> {
-    resolve(client, item).await.map_err(|error| match error {
+/// The member's open offers by their payers and ids. They are listed once, if any row needs them.
+type OpenOffers<'a> =
+    Shared<LocalBoxFuture<'a, Result<Rc<HashMap<(MemberId, PaymentId), OpenOffer>>, Error>>>;
+
+pub(super) fn open_offers(client: &Client) -> OpenOffers<'_> {
+    let list = async {
+        let pages = client.offers(client.identity().member, Freshness::Session);
+        let offers: Vec<_> = pages.map_ok(|page| page.items).try_concat().await?;
+        Ok(Rc::new(offers.into_iter().map(|it| ((it.payer, it.id), it)).collect()))
+    };
+    list.boxed_local().shared()
+}
+
+pub(super) async fn of(
+    run: &Run<'_>,
+    offers: &OpenOffers<'_>,
+    item: &Item,
+) -> Result<Operation, SendError> {
+    resolve(run, offers, item).await.map_err(|error| match error {
         Error::NotFound(why) => FileError::at(item.line, format!("{why}. {UETR_ADVICE}")).into(),
         Error::Invalid(why) => FileError::at(item.line, why).into(),
         Error::TooOld => FileError::at(
@@ -19,7 +42,11 @@ pub(super) async fn of(client: &Client, item: &Item) -> Result<Operation, SendEr
     })
 }
 
-async fn resolve(client: &Client, &Item { id, ref action, .. }: &Item) -> Result<Operation, Error> {
+async fn resolve(
+    run: &Run<'_>,
+    offers: &OpenOffers<'_>,
+    &Item { id, ref action, .. }: &Item,
+) -> Result<Operation, Error> {
     Ok(match *action {
         Action::Pay { ref transfer, currency, lifetime_ms } => {
             let payment = match lifetime_ms {
@@ -29,7 +56,7 @@ async fn resolve(client: &Client, &Item { id, ref action, .. }: &Item) -> Result
             payment.in_currency(currency).with_id(id)
         }
         Action::Answer { payer, rejection, ref original } => {
-            let payer = Box::pin(payer_of_offer(client, id, payer, original)).await?;
+            let payer = Box::pin(payer_of_offer(run.client, offers, id, payer, original)).await?;
             rejection.map_or(Operation::Accept { payer, id }, |reason| Operation::Reject {
                 payer,
                 id,
@@ -37,23 +64,60 @@ async fn resolve(client: &Client, &Item { id, ref action, .. }: &Item) -> Result
             })
         }
         Action::Return { payer, of, amount, currency, ref original } => {
-            let received =
-                Box::pin(client.received(of.payment_id, payer, Freshness::Session)).await?;
-            original.check_amount(received.amount, currency)?;
-            if original.reference.is_some() {
-                let search = PaymentSearch::by_id(received.id).sent_by(received.payer);
-                let found = Box::pin(client.find_payments(&search, Freshness::Session)).await?;
-                let credits = found.entries.iter().flat_map(|entry| &entry.received);
-                let mut credits = credits.filter(|it| it.returnable().is_some());
-                credits.try_for_each(|it| original.check_reference(it.reference.as_deref()))?;
+            let mut received =
+                Box::pin(find_payment(run.client, of.payment_id, payer, currency, original)).await;
+            // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
+            if (matches!(received, Err(Error::TooOld | Error::Invalid(_)))
+                || run.since.0 > 0 && payer.is_none())
+                && let Some(returned) = Box::pin(returned_by(run, id)).await?
+                && returned.id == of.payment_id
+                && payer.is_none_or(|it| it == returned.payer)
+            {
+                received = Ok(returned);
             }
-            Operation::from(received.returning(amount, of.reason)).in_currency(currency).with_id(id)
+            Operation::from(received?.returning(amount, of.reason))
+                .in_currency(currency)
+                .with_id(id)
         }
     })
 }
 
+async fn find_payment(
+    client: &Client,
+    id: PaymentId,
+    payer: Option<MemberId>,
+    currency: Currency,
+    original: &Original,
+) -> Result<Received, Error> {
+    let received = client.received(id, payer, Freshness::Session).await?;
+    original.check_amount(received.amount, currency)?;
+    if original.reference.is_some() {
+        let search = PaymentSearch::by_id(received.id).sent_by(received.payer);
+        let found = Box::pin(client.find_payments(&search, Freshness::Session)).await?;
+        let credits = found.entries.iter().flat_map(|entry| &entry.received);
+        let mut credits = credits.filter(|it| it.returnable().is_some());
+        credits.try_for_each(|it| original.check_reference(it.reference.as_deref()))?;
+    }
+    Ok(received)
+}
+
+/// The part of a payment that the return with this id has given back since the file was made.
+async fn returned_by(run: &Run<'_>, id: PaymentId) -> Result<Option<Received>, Error> {
+    let Some(recorded) = run.find(id).await? else { return Ok(None) };
+    let height = [recorded.decision.place.height].into_iter();
+    let is_older = age::last_before(run.client, height, run.file.created).await?.is_some();
+    Ok(recorded.operation.as_return().filter(|_| !is_older).map(|it| Received {
+        payer: it.payer,
+        id: it.of.payment_id,
+        from: it.transfer.to,
+        to: it.transfer.from,
+        amount: it.transfer.amount,
+    }))
+}
+
 async fn payer_of_offer(
     client: &Client,
+    offers: &OpenOffers<'_>,
     id: PaymentId,
     named: Option<MemberId>,
     original: &Original,
@@ -62,8 +126,14 @@ async fn payer_of_offer(
         return Ok(payer);
     }
     let offer = match (find_offer(client, id, named).await, named) {
-        // The ledger then refuses this answer alone, unless the offer has outlived the retained history.
-        (Err(Error::NotFound(_) | Error::TooOld), Some(payer)) => return Ok(payer),
+        // The ledger refuses this answer alone, unless the offer has outlived the retained history.
+        (Err(Error::NotFound(_) | Error::TooOld), Some(payer)) => {
+            if let Some(open) = offers.clone().await?.get(&(payer, id)) {
+                original.check_amount(open.amount, open.currency)?;
+                original.check_reference(open.reference.text())?;
+            }
+            return Ok(payer);
+        }
         (found, _) => found?,
     };
     original.check_amount(offer.amount, offer.currency)?;

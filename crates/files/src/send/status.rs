@@ -32,7 +32,7 @@ pub enum Status {
 pub enum Doubt {
     /// The file's message id was used for other rows.
     ChangedFile,
-    /// The file was sent with ids of another kind or spelling.
+    /// The file was sent with other ids.
     OtherIdForm,
     /// The message's id was used for another payer's rows.
     SharedName,
@@ -40,7 +40,7 @@ pub enum Doubt {
     OtherId,
     /// It was recorded with other accounts, or as an offer in place of a transfer or the reverse.
     OtherTerms,
-    /// Its `TxId` was used with other parties or another date.
+    /// Its `TxId` or `RtrId` was used with other parties or another date.
     UsedTransactionId,
     /// Its id has also been sent for other customers behind the same accounts.
     OtherCustomer,
@@ -56,12 +56,12 @@ impl Doubt {
     fn explanation(self) -> &'static str {
         match self {
             Self::ChangedFile => "Its file differs from one that was sent under this message id.",
-            Self::OtherIdForm => "Its file was sent before with its ids in another form.",
+            Self::OtherIdForm => "Its file was sent before with other ids.",
             Self::SharedName => "Its message id was used for a file with another payer.",
             Self::OtherId => "A row of its file was sent before under another id.",
             Self::OtherTerms => "It was sent before with other accounts or options.",
             Self::UsedTransactionId => {
-                "Its TxId was used with other parties, another date or another text."
+                "Its TxId or RtrId was used with other parties, another date or another text."
             }
             Self::OtherCustomer => "Its id has also been sent with another party at the same bank.",
             Self::SharedId => "A message with this MsgId has used the id of one of its rows.",
@@ -81,7 +81,7 @@ impl Doubt {
             }
             Self::OtherIdForm => {
                 "This run sent no row. Saving or converting the file has changed its ids. Send it with the ids that \
-                 it had."
+                 it had. A new message needs a new MsgId."
             }
             Self::SharedName => {
                 "This run sent no row. If two customers have chosen the same MsgId, name this message with \

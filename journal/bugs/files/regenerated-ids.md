@@ -1,0 +1,23 @@
+# A message was paid again once its rows had other ids
+
+**Status:** partly fixed. The claims cover 32 rows, and an offer under a new id is a new offer.
+
+## How it showed
+
+An independent test of the clients found it. A message kept its MsgId, and its later rows gained or lost their UETRs, or all got new ones.
+
+## Cause
+
+Only the first row's kind of id was claimed.
+
+## Fix
+
+Up to 32 rows claim the id itself, under a name made from the MsgId and the row. They are chosen by the hash of that name, so sorting changes nothing. A claimed id that has left the file refuses it, unless the ledger refused that payment. Each claim costs a search and a request.
+
+## What was tried or ruled out
+
+The manual of 0.2.0 makes a second offer by changing only a message's UETR, so offers may still do that. A claim for every row would halve a member's rate.
+
+## Test
+
+[`message_whose_later_rows_gain_uetrs_is_paid_again`](../../../check/cases/message_whose_later_rows_gain_uetrs_is_paid_again.py) and [`message_with_regenerated_ids_is_paid_again`](../../../check/cases/message_with_regenerated_ids_is_paid_again.py).
