@@ -8,13 +8,13 @@ use kestrel_client::Error;
 use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
 
 use super::Run;
-use crate::{Action, Item, ids::IdSource};
+use crate::{Action, Item, PaymentFile, ids::IdSource, spreadsheet};
 
 /// Three digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
 const DIGEST_CHARS: usize = 16;
 const PAYER_CHARS: usize = 12;
 /// The client number of late runs. It is exact in JSON, and far above those that are made from the date.
-const LATE_CLIENT: u64 = (1 << 53) - 2;
+pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
 /// What one version of a file holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,6 +114,12 @@ impl Run<'_> {
         }
         Ok(claims)
     }
+
+    /// Whether the ledger has a claim that several messages have the file's `MsgId`.
+    pub(super) async fn is_name_shared(&self) -> Result<bool, Error> {
+        let Some(name) = &self.file.message_id else { return Ok(false) };
+        Ok(self.find(sharing_id(name)).await?.is_some())
+    }
 }
 
 /// The claim that a row's id stands for these parties, and a `TxId` for this text and date too.
@@ -135,15 +141,33 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
     claim(id, format!("transaction {written}"))
 }
 
-/// The claim that a message which begins with this row has this kind of id. A conversion may add or drop UETRs.
-pub(super) fn of_id_kind(message_id: &str, first: &Item) -> Operation {
-    let kind = match first.origin.source {
+/// The claim that a row with this content has this id, if a conversion or a spreadsheet could give it another.
+pub(super) fn of_id(file: &PaymentFile, item: &Item) -> Option<Operation> {
+    let Item { id, action, origin, .. } = item;
+    let name = if let IdSource::Column(text) = &origin.source {
+        let parties = digest(origin.written.split('\0').take(2));
+        format!("spelling\0{}\0{parties}\0{}", spreadsheet::outline(text)?, amount(item))
+    } else if file.format != "csv" && action.money().is_some() {
+        format!("ids\0{}\0{}\0{}", file.message_id.as_ref()?, amount(item), origin.written)
+    } else {
+        return None;
+    };
+    Some(claim(PaymentId::from_name(&name), format!("ids {} {id}", id_kind(item))))
+}
+
+/// The kind of id and the id that such a claim holds.
+pub(super) fn parse_id(claim: &Operation) -> Option<(&str, PaymentId)> {
+    let (kind, id) =
+        claim.transfers().first()?.reference.as_deref()?.strip_prefix("ids ")?.split_once(' ')?;
+    Some((kind, id.parse().ok()?))
+}
+
+pub(super) fn id_kind(item: &Item) -> &'static str {
+    match item.origin.source {
         IdSource::Unique | IdSource::Column(_) => "own",
         IdSource::Transaction => "TxId",
         IdSource::Payment { .. } | IdSource::Return => "made",
-    };
-    let name = format!("ids\0{message_id}\0{}\0{}", amount(first), first.origin.written);
-    claim(PaymentId::from_name(&name), format!("ids {kind}"))
+    }
 }
 
 /// The claim that several messages have this `MsgId`.
@@ -151,7 +175,7 @@ pub(super) fn of_sharing(message_id: &str) -> Operation {
     claim(sharing_id(message_id), "shared".into())
 }
 
-pub(super) fn sharing_id(message_id: &str) -> PaymentId {
+fn sharing_id(message_id: &str) -> PaymentId {
     PaymentId::from_name(&format!("shared\0{message_id}"))
 }
 
@@ -226,13 +250,19 @@ mod tests {
         };
         let mut by_name = offer[0].clone();
         by_name.origin.source = IdSource::Transaction;
+        let mut accented = offer[0].clone();
+        accented.origin.source = IdSource::Column("Müller-1".into());
+        let message = include_bytes!("../../../../docs/files/pacs.008.xml");
+        let mut message = PaymentFile::read(message, &directory, &Terms::default()).unwrap();
+        message.message_id = Some("1".into());
         let claims = [
             wages.claim("wages", 0),
             wages.renaming("1", "2"),
             of_transaction(&by_name),
             of_transaction(&offer[0]),
-            of_id_kind("1", &offer[0]),
+            of_id(&message, &offer[0]).unwrap(),
             of_sharing("1"),
+            of_id(&message, &accented).unwrap(),
         ];
         let (client, seq, _) = of_late_run("wages");
         let all = format!("{}{client} {seq}\n", claims.map(text).concat());
