@@ -68,11 +68,16 @@ pub(super) async fn verify(args: &VerifyArgs, as_json: bool) -> Result<ExitCode>
         None => Box::new(io::stdin()),
     };
     let text = io::read_to_string(input.take(PROOF_BYTES_MAX))?;
-    let mut checked = check(&text, &keys);
+    // A profile cannot tell a later timeline from a lost one, but the cluster can.
+    let check = |keys: &ClusterKeys| {
+        let timeline = keys.timeline.clone().filter(|_| !args.online);
+        check(&text, &keys.clone().in_timeline(timeline))
+    };
+    let mut checked = check(&keys);
     if args.online && checked.as_ref().is_err_and(needs_handovers) {
         let session = args.connection.open(FIRST_MEMBER, false)?;
         let (newest, _) = session.wait("the header", session.client.header(None)).await?;
-        checked = check(&text, &*session.client.keys_through(newest.epoch).await?);
+        checked = check(&*session.client.keys_through(newest.epoch).await?);
     } else if checked.as_ref().is_err_and(needs_handovers) {
         checked =
             checked.context("if the voters have changed, use a newer profile, or add --online");
