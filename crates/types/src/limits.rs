@@ -49,7 +49,7 @@ impl MemberLimits {
     /// The greatest weight.
     pub const WEIGHT_MAX: u32 = 1000;
 
-    /// The operator's. They never change, so that it can always undo its own mistakes.
+    /// The operator's. They never change, so that none can stand in the way of a correction.
     pub const UNLIMITED: Self = Self {
         ranges_max: u32::MAX,
         holds_max: u32::MAX,
