@@ -38,6 +38,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
+| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
 
 ## Backup
@@ -509,6 +510,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W11: a release that was rolled back served on results that it could not reproduce](upgrades/W11-rollback-past-a-snapshot.md) | fixed |
 | [A cursor from a lost block passed after a backup of 0.1.0 was restored](upgrades/cursor-passes-an-old-backup.md) | fixed |
 | [An emptied replica of a restored migration called new ids too old](upgrades/emptied-replica-calls-new-ids-too-old.md) | fixed |
+| [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
 | [The migrated log misdated the holds of old blocks](upgrades/migrated-log-misdates-holds.md) | fixed |
 | [The migration believed no boot marker of 0.1.0](upgrades/migration-ignores-old-boot-markers.md) | fixed |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
@@ -517,3 +519,4 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |
 | [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |
+| [New rules started under new voters that lacked them](upgrades/rules-start-under-new-voters.md) | fixed |

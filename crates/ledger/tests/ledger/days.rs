@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_ledger::{
-    FinalState, Genesis, GenesisAccount, GenesisMember, Ledger, OfferScan, Options,
+    FinalState, Genesis, GenesisAccount, GenesisMember, Import, Ledger, OfferScan, Options,
 };
 use kestrel_model::{Model, Traffic, block};
 use kestrel_types::*;
@@ -90,6 +90,33 @@ fn a_ledger_keeps_to_as_many_positions_as_a_close_can_hold() {
         assert_eq!(executed[0].close.as_ref().unwrap().positions.len(), 100_000);
         ledger.rollback(Height(0));
     }
+}
+
+#[test]
+#[should_panic(expected = "K49: the close is refused")]
+fn a_migrated_ledger_of_any_size_can_close_a_day() {
+    let mut import = Import::new([0; 32], Default::default());
+    for member in (0..=100_000).map(MemberId) {
+        import.member(member, "", MemberLimits::default()).unwrap();
+        import.position(member, Currency::EUR, Balance(0), Amount(0), None);
+    }
+    import.key(MemberId::OPERATOR, KeyId(0), Digest::default()).unwrap();
+    let mut ledger =
+        import.finish(Header::default(), Globals::default(), Options::default()).unwrap();
+    let operation = Operation::Admin(Admin::CloseDay { date: BusinessDate(0) }.into());
+    let batch = Batch {
+        client: ClientId { member: MemberId::OPERATOR, number: 0 },
+        key: KeyId(0),
+        timeline: TimelineId::FIRST,
+        requests: vec![Request { seq: Seq(1), operation }],
+        annex: Default::default(),
+    };
+    let effect = ledger.execute(&[block(Height(1), Timestamp(0), &[batch])])[0].effects[0];
+    assert_ne!(
+        effect,
+        Effect::Recorded(Outcome::Refused(Refusal::LedgerFull)),
+        "K49: the close is refused"
+    );
 }
 
 /// In pages of two.
