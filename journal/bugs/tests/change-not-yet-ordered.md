@@ -9,4 +9,4 @@ The test then dropped its request, and `recover` rightly found no change: in all
 
 The first guess was that `recover` had missed the handover while the new voters restarted. Its table of the disks refuted that.
 
-The test now waits until the leader's window is at least as large as the roster, and all of it is durable.
+The test now waits until the leader's window is at least as large as the roster, and all of it is durable. It then passed 150 runs on the same cores.
