@@ -8,11 +8,11 @@
 //!
 //! No old file is deleted or replaced, and each step can be repeated. So an interrupted run is simply run again.
 
-use std::io;
+use std::{fs, io, os::unix::fs::MetadataExt};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_format1::files::{Freshness, is_old};
-use kestrel_server::{StoppedReplica, first_header_file};
+use kestrel_server::{MIGRATION_MARKER, StoppedReplica, first_header_file};
 use kestrel_store::{
     Disk, History, HistoryOptions, HistoryOwner, Life, Log, LogOptions, Nonce, Owner, RealDisk,
     Salt, frame, history::SegmentFiles, snapshot::SnapshotFile,
@@ -97,7 +97,10 @@ impl<'a> Conversion<'a> {
             let read = || OldReplica::read(replica, vouch);
             let old = (!fence.are_old_files_renamed).then(read).transpose()?;
             let freshness = old.as_ref().map(|it| it.survey.freshness);
-            let is_current = !fence.is_stale && (vouch || freshness == Some(Freshness::Current));
+            let was_current = replica.boot_markers.read(MIGRATION_MARKER)?
+                == Some(this_conversion(replica, plan));
+            let is_current = !fence.is_stale
+                && (vouch || freshness.map_or(was_current, |it| it == Freshness::Current));
             return Ok(Some(Self { replica, plan, fence, old, is_current }));
         }
         let old = OldReplica::read(replica, vouch)?;
@@ -115,7 +118,14 @@ impl<'a> Conversion<'a> {
     }
 
     pub(super) fn run(mut self) -> Result<()> {
-        let data = &self.replica.data;
+        let StoppedReplica { data, boot_markers, .. } = self.replica;
+        // The old boot marker means nothing once the old log is renamed.
+        match self.is_current {
+            true => {
+                boot_markers.replace(MIGRATION_MARKER, &this_conversion(self.replica, self.plan))?
+            }
+            false => boot_markers.remove(MIGRATION_MARKER)?,
+        }
         if let Some(old) = self.old.take() {
             // A restored cluster's history enters the data directories at its first start.
             if self.plan.summary.decision.end.is_none() {
@@ -264,6 +274,12 @@ fn require_covered(OldReplica { survey, .. }: &OldReplica<'_>, plan: &Plan) -> R
         "the cluster has run since it was surveyed, so the plan may lack payments. {PLAN_AGAIN}"
     );
     Ok(())
+}
+
+/// Names this boot, this plan and this very directory, as opposed to a copy of it.
+fn this_conversion(replica: &StoppedReplica, plan: &Plan) -> Vec<u8> {
+    let directory = fs::metadata(replica.data.path()).ok().map(|it| (it.dev(), it.ino()));
+    framed(&(&replica.boot_id, plan.header().hash(), directory))
 }
 
 fn replaced_files(data: &RealDisk) -> io::Result<Vec<String>> {

@@ -13,6 +13,10 @@ use super::{
 };
 use crate::failure::Failure;
 
+/// Beside the boot marker, and lost with it at a reboot. It tells a repeated `kestrel migrate apply` that the first
+/// found the disk current. A start removes it, or it could later vouch for an old copy of the disk.
+pub const MIGRATION_MARKER: &str = "current-at-migration";
+
 /// The directories of a replica, which cannot start while this lives.
 pub struct StoppedReplica {
     /// Its settings.
