@@ -19,7 +19,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_archive::Backup;
 use kestrel_ledger::Ledger;
 use kestrel_server::{
-    NEEDS_ORDER, list_restored_history, mark_closed, restored_history_dir, write_secret,
+    HANDOVERS_FILE, NEEDS_ORDER, list_restored_history, mark_closed, restored_history_dir,
+    write_secret,
 };
 use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
@@ -113,6 +114,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     (1..sites.len()).try_for_each(|id| copy_files(&first, &history_dir(id)))?;
     for id in (0..sites.len() as u8).map(ReplicaId) {
         mark_closed(&layout.replica(id), Some(operator.identity.key))?;
+        // A copy onto an old replica's directory must replace the old cluster's file.
+        fs::write(layout.replica(id).join(HANDOVERS_FILE), "")?;
     }
     let cluster = found(&layout, &sites, &ReplicaKeys::made_here(keys), &mut ledger)?.cluster.0;
 
