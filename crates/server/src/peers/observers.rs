@@ -6,14 +6,14 @@
 //!
 //! A frame's number says whether it holds an [`Envelope`] or a [`Report`].
 
-use std::convert::Infallible;
+use std::{convert::Infallible, io};
 
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope, Event, Heartbeat, Message};
 use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet, codec};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{Mutex, Notify},
-    time::sleep,
+    time::timeout,
 };
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
     outbox::Outbox,
     wire::{self, Broken, Frames, Greeting, KEEP_ALIVE, TrafficClass},
 };
-use crate::{ObserverReport, Report, net::mailbox::Budget};
+use crate::{Failure, ObserverReport, Report, net::mailbox::Budget};
 
 const ENVELOPE: u64 = 0;
 const REPORT: u64 = 1;
@@ -116,15 +116,33 @@ impl Peers {
     }
 
     async fn keep_reporting(&self, outbox: &Outbox) -> Infallible {
+        let mut only_key = self.lockout.watch();
         loop {
             let own = self.peers[self.id].report.lock().clone();
             if let Some((_, mut report)) = own {
+                report.only_key = *only_key.borrow_and_update();
                 report.requires_member_certificates = self.tls.members.are_required();
                 send(outbox, REPORT, |frame| {
                     serde_json::to_writer(frame, &report).expect("a report is plain JSON");
                 });
             }
-            sleep(KEEP_ALIVE).await;
+            _ = timeout(KEEP_ALIVE, only_key.changed()).await;
+        }
+    }
+
+    /// Keeps an observer closed while any voter is, unless most serve their members. The best log of a
+    /// recovery may end in a change that promotes it, and it then serves on its own word.
+    fn follow_voters(&self) -> io::Result<()> {
+        let known = self.identity.membership();
+        if known.is_in_mesh(self.id) {
+            return Ok(());
+        }
+        let voters = known.roster.voters();
+        let reports = Vec::from_iter(voters.iter().filter_map(|id| self.peers[id].recent_report()));
+        let open = reports.iter().filter(|it| it.serving && it.only_key.is_none()).count();
+        match reports.iter().find_map(|it| it.only_key).filter(|_| open < voters.quorum()) {
+            None if open == 0 => Ok(()),
+            only_key => self.lockout.follow_as_observer(only_key),
         }
     }
 
@@ -149,6 +167,9 @@ impl Peers {
                     self.tls.members.set_required_by(id, report.requires_member_certificates);
                 }
                 *self.peers[id].report.lock() = Some((std::time::Instant::now(), report));
+                if was_dialed && let Err(error) = self.follow_voters() {
+                    Failure::from(error).exit();
+                }
             }
         }
     }

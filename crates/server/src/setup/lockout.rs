@@ -80,6 +80,11 @@ impl MemberLockout {
         self.only_key().is_some()
     }
 
+    /// Whether this process has had an order.
+    pub(crate) fn has_obeyed(&self) -> bool {
+        self.has_obeyed.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn only_key(&self) -> Option<KeyId> {
         *self.only_key.borrow()
     }
@@ -116,6 +121,18 @@ impl MemberLockout {
         }
         tracing::info!("open to members, because most voters are");
         self.adopt(None)
+    }
+
+    /// For an observer, which gets no orders, but which a recovery may make a voter. It is closed to all but
+    /// `only_key`, or open.
+    pub(crate) fn follow_as_observer(&self, only_key: Option<KeyId>) -> io::Result<()> {
+        let _no_order_meanwhile = self.challenge.lock();
+        if only_key == self.only_key() || self.has_obeyed() {
+            return Ok(());
+        }
+        let state = if only_key.is_some() { "closed" } else { "open" };
+        tracing::info!("{state} to members, as the voters are");
+        self.adopt(only_key)
     }
 
     fn adopt(&self, only_key: Option<KeyId>) -> io::Result<()> {
