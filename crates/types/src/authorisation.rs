@@ -78,6 +78,18 @@ impl Batch {
     pub fn approvers(&self) -> impl Iterator<Item = KeyId> {
         self.annex.approval.iter().flat_map(|it| &it.signatures).map(|(key, _)| *key)
     }
+
+    /// The key that sent it, and then those that approved it.
+    pub fn keys(&self) -> impl Iterator<Item = Identity> {
+        let approvers =
+            self.approvers().map(|key| Identity { member: crate::MemberId::OPERATOR, key });
+        std::iter::once(self.sender()).chain(approvers)
+    }
+
+    /// Whether any of these keys sent or approved it.
+    pub fn relies_on(&self, keys: &[Identity]) -> bool {
+        self.keys().any(|it| keys.contains(&it))
+    }
 }
 
 fn signature_leaf(

@@ -61,10 +61,7 @@ impl Replicas {
             for block in blocks.iter().take_while(|block| block.id <= best.log_end) {
                 if block.id.height > certified {
                     batches.extend(block.open(RulesVersion::NEWEST).batches.into_iter().map(
-                        |batch| {
-                            let sender = Identity { member: batch.client.member, key: batch.key };
-                            Ordered { parent, batch, is_revoked: revoked.contains(&sender) }
-                        },
+                        |batch| Ordered { parent, is_revoked: batch.relies_on(revoked), batch },
                     ));
                 }
                 parent = block.id;
@@ -114,7 +111,9 @@ impl Uncertified {
     fn requests_by_key(&self) -> BTreeMap<(MemberId, KeyId), usize> {
         let mut counts = BTreeMap::new();
         for Ordered { batch, .. } in &self.0 {
-            *counts.entry((batch.client.member, batch.key)).or_default() += batch.requests.len();
+            for Identity { member, key } in batch.keys() {
+                *counts.entry((member, key)).or_default() += batch.requests.len();
+            }
         }
         counts
     }
@@ -127,7 +126,7 @@ impl Uncertified {
         if !counts.is_empty() {
             text += &format!(
                 "The best log ends in requests that no disk knows to be certified. Their keys, as \
-                 MEMBER:KEY, and how many each has sent:\n{counts}\n\n"
+                 MEMBER:KEY, and how many each has sent or approved:\n{counts}\n\n"
             );
         }
         match self.cut_after() {
@@ -162,7 +161,7 @@ impl Uncertified {
         let others = self.0.iter().filter(|it| it.parent >= kept && !it.is_revoked);
         let others: usize = others.map(|it| it.batch.requests.len()).sum();
         format!(
-            "These were sent with a revoked key:\n{lines}\n\n\
+            "These were sent or approved with a revoked key:\n{lines}\n\n\
              --keep executes them. --cut gives up every block above height {}, which also holds \
              {others} requests of other keys. Members may have been told that those had settled, and \
              must send them again.\n\n",
