@@ -278,6 +278,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
 | [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
+| [A recovery voided its own order](recovery/recovery-voids-its-own-order.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
@@ -392,6 +393,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
+| [A revoked key closed a healthy cluster](security/revoked-key-closes-the-cluster.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
 
 ## Server

@@ -47,6 +47,9 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
         return Ok(proposed);
     }
     let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
+    // An open replica takes the ledger's approvers, and may then refuse this order.
+    let serving = replicas.ask_all().await.into_iter().flatten().filter(|it| it.is_serving);
+    let known = serving.map(|it| it.timeline).max_by_key(|it| it.first_term);
     let opened = replicas.set_closed(&layout, None).await;
     opened
         .context("these replicas may still be closed, and the others are open. Run this again")?;
@@ -57,6 +60,7 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     )?;
     let mut summary = json!({ "open": true });
     let mut text = "Every replica is open to members.".to_owned();
+    let timeline = known.filter(|it| it.first_term > timeline.first_term).unwrap_or(timeline);
     // The `recover` that began this timeline may have been interrupted.
     if replicas.note_timeline(&layout, &timeline)? {
         text += NEW_PROFILE;

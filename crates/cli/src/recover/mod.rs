@@ -25,7 +25,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb;
-use kestrel_client::{Profile, recover_replica, refresh_profile};
+use kestrel_client::{Profile, ping_replica, recover_replica, refresh_profile};
 use kestrel_types::{
     BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
     SigningKey, Term, Timeline, Verifier, quorum,
@@ -53,7 +53,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STANDSTILL: Duration = Duration::from_secs(1);
 
 const VOTERS_CHANGED: &str = "\n\nThe best log ended in a change of the voters, which has now taken effect. \
-    The new voters are closed too, but were open to members for a moment. After `kestrel open`, run that \
+    The new voters are closed too, though any of release 0.2.0 was open for a moment. After `kestrel open`, run that \
     `kestrel roster change` again, to update the profile.";
 const UNCLOSED: &str = "the ledger is recovered. But if its best log ended in a change of the voters, the new \
     ones may be open to members";
@@ -339,15 +339,24 @@ impl Replicas {
             // The others may hear a replica that this command cannot reach.
             let is_heard =
                 |id| answers.iter().flatten().any(|it| it.recovering_peers.contains(&id));
-            let progress = |(id, answer): (ReplicaId, &Result<Disk>)| match answer {
+            let progress = async |(id, answer): (ReplicaId, &Result<Disk>)| match answer {
                 Ok(disk) => Progress::of(disk.is_serving),
+                // An open replica takes the ledger's approvers, and may then refuse the order.
+                Err(_) if self.warrant.is_some() && self.serves_members(id).await => {
+                    Progress::Serving
+                }
                 Err(_) if is_heard(id) => Progress::Straggling,
                 Err(_) => Progress::Unreachable,
             };
-            self.keys.ids().iter().zip(&answers).map(progress).collect()
+            join_all(self.keys.ids().iter().zip(&answers).map(progress)).await
         };
         let unreachable = wait_for_stragglers(deadline, self.keys.ids(), probe).await?;
         Ok((unreachable, newest.into_inner()))
+    }
+
+    async fn serves_members(&self, id: ReplicaId) -> bool {
+        let ping = ping_replica(&self.profile, self.certificate.as_deref(), id);
+        matches!(timeout(CALL_TIMEOUT, ping).await, Ok(Ok(it)) if it.serving)
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {

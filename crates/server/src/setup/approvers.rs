@@ -8,10 +8,18 @@ use std::{fs, io, path::Path, time::UNIX_EPOCH};
 
 use kestrel_api::{Problem, ProblemCode, pb};
 use kestrel_store::{Disk, RealDisk};
-use kestrel_types::{Approvers, ClusterId, Power, Timestamp, VerifyingKey};
+use kestrel_types::{Approvers, ClusterId, Power, PublicKey, Timestamp, VerifyingKey};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const FILE: &str = "approvers.toml";
 const HEADING: &str = "# Who must approve a recovery. The replica rewrites this when the ledger's approvers change.\n";
+/// The public keys of the operator's revoked keys. No order in their favour holds.
+const REVOKED_FILE: &str = "revoked-keys.toml";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Revoked {
+    public_keys: Vec<PublicKey>,
+}
 
 /// What a caller with no warrant is told.
 pub const NEEDS_ORDER: &str = "this takes an order that the approvers have signed. Run the command with \
@@ -19,7 +27,11 @@ pub const NEEDS_ORDER: &str = "this takes an order that the approvers have signe
 
 /// The approvers that the replica with this directory knows of.
 pub fn read_approvers(home: &Path) -> io::Result<Option<Approvers>> {
-    let path = home.join(FILE);
+    read(home, FILE)
+}
+
+fn read<T: DeserializeOwned>(home: &Path, name: &str) -> io::Result<Option<T>> {
+    let path = home.join(name);
     let unusable = |why: String| io::Error::other(format!("cannot read {}: {why}", path.display()));
     match fs::read_to_string(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -40,6 +52,23 @@ pub fn write_approvers(home: &Path, approvers: Option<&Approvers>) -> io::Result
         Some(text) => home.replace(FILE, (HEADING.to_owned() + &text).as_bytes()),
         None => home.remove(FILE).and_then(|()| home.sync()),
     }
+}
+
+/// The operator's keys that this replica has ever seen revoked, whatever its disk holds now.
+pub(crate) fn read_revoked(home: &Path) -> io::Result<Vec<PublicKey>> {
+    Ok(read::<Revoked>(home, REVOKED_FILE)?.unwrap_or_default().public_keys)
+}
+
+/// Durably adds to them.
+pub(crate) fn add_revoked(home: &Path, keys: &[PublicKey]) -> io::Result<()> {
+    let known = read_revoked(home)?;
+    let new = Vec::from_iter(keys.iter().filter(|it| !known.contains(it)).copied());
+    if new.is_empty() {
+        return Ok(());
+    }
+    let text = toml::to_string_pretty(&Revoked { public_keys: [known, new].concat() });
+    let text = text.map_err(io::Error::other)?;
+    RealDisk::new(Path::new(".").join(home))?.replace(REVOKED_FILE, text.as_bytes())
 }
 
 /// The key that must have signed an order which comes with this `warrant`.

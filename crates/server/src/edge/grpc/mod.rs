@@ -189,11 +189,11 @@ serve! {
     }
 
     async fn recover(&self, request: Request<pb::RecoverRequest>) -> Reply<pb::RecoverResponse> {
-        Ok(Response::new(self.0.recover(request.get_ref())?))
+        Ok(Response::new(self.0.recover(request.get_ref()).await?))
     }
 
     async fn set_closed(&self, request: Request<pb::SetClosedRequest>) -> Reply<pb::SetClosedResponse> {
-        Ok(Response::new(self.0.set_closed(request.get_ref())?))
+        Ok(Response::new(self.0.set_closed(request.get_ref()).await?))
     }
 }
 

@@ -63,10 +63,11 @@ impl Service {
     }
 
     /// Says what the disk holds, and passes on an order that bears its own signature.
-    pub(crate) fn recover(
+    pub(crate) async fn recover(
         &self,
         request: &pb::RecoverRequest,
     ) -> Result<pb::RecoverResponse, Problem> {
+        let commanding_key = self.commanding_key(request.warrant.as_ref()).await?;
         let (status, keys) = (self.gateway.current_status(), self.gateway.keys());
         let order = RecoveryOrder {
             timeline: request.timeline.clone().unwrap_or_default().into(),
@@ -75,7 +76,6 @@ impl Service {
             read_after: request.read_after.map(Height),
         };
         let message = order.message(keys.cluster);
-        let commanding_key = self.commanding_key(request.warrant.as_ref())?;
         Signature::from_slice(&request.signature)
             .and_then(|signature| commanding_key.verify_strict(&message, &signature))
             .map_err(|_| {
@@ -103,11 +103,11 @@ impl Service {
         })
     }
 
-    pub(crate) fn set_closed(
+    pub(crate) async fn set_closed(
         &self,
         request: &pb::SetClosedRequest,
     ) -> Result<pb::SetClosedResponse, Problem> {
-        let commanding_key = self.commanding_key(request.warrant.as_ref())?;
+        let commanding_key = self.commanding_key(request.warrant.as_ref()).await?;
         let challenge = self.lockout().obey(request, self.gateway.cluster(), &commanding_key)?;
         Ok(pb::SetClosedResponse { challenge })
     }
