@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml         the clients' profile; holds no secret
 //! bootstrap.key        what `kestrel bootstrap` needs, and uses up
+//! archive-locations    where `kestrel archive` has written, one to a line
 //! keys/                operator.key, to keep, and member-<m>.key, to hand over; each with its .pem if it has one
 //! approvers/           approver-<n>.key, to hand over, unless the approvers made their own
 //! authority/           ca.pem and ca.key, which certify replicas and members: keep them off the replicas
@@ -35,6 +36,10 @@ impl Layout {
     /// Present until the cluster has been bootstrapped.
     pub(crate) fn bootstrap_key(&self) -> PathBuf {
         self.0.join("bootstrap.key")
+    }
+
+    pub(crate) fn archives(&self) -> PathBuf {
+        self.0.join("archive-locations")
     }
 
     pub(crate) fn keys(&self) -> PathBuf {

@@ -1,6 +1,6 @@
 # `recover` gave up what an observer held
 
-**Status:** fixed for observers. The cluster does not know where its archive is, so the operator must still compare the archive's height.
+**Status:** fixed. The archive has [a page of its own](recover-gives-up-archived-blocks.md).
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The acting run asks them before it closes anything. It refuses while one holds m
 
 ## Test
 
-`check/cases/recover_gives_up_what_an_observer_holds.py`. Its `--archive` still shows the bug.
+`check/cases/recover_gives_up_what_an_observer_holds.py`.
 
 ## Cost
 

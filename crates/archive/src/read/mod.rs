@@ -5,6 +5,7 @@
 
 mod day;
 mod fill;
+mod last;
 mod receipt;
 mod seals;
 mod statement;

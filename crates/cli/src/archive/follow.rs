@@ -90,12 +90,16 @@ fn prepare(args: FollowArgs) -> Result<Archiver> {
         once: args.once,
     };
     let locations = args.to.iter().map(|it| Location::create(it)).collect::<Result<_>>()?;
-    let connection = args.connection;
+    let (layout, connection) = (args.connection.layout(), args.connection);
     let connect = move || connection.connect(&connection.layout().archiver_key());
     let archiver = Archiver::new(locations, Box::new(connect), options)?;
     if let Some(address) = args.admin {
         let listener = TcpListener::bind(address);
         archiver.serve(listener.with_context(|| format!("cannot listen at --admin {address}"))?)?;
+    }
+    if let Err(error) = super::register::add(&layout, &args.to) {
+        let path = layout.archives();
+        tracing::info!(%error, "cannot write {}, so `kestrel recover` needs --archive", path.display());
     }
     Ok(archiver)
 }

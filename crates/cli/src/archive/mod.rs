@@ -3,6 +3,7 @@
 mod follow;
 mod maintain;
 mod query;
+pub(crate) mod register;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -70,7 +71,7 @@ impl Copies {
     }
 }
 
-fn open(names: &[String], cluster: ClusterId) -> Result<Archive> {
+pub(crate) fn open(names: &[String], cluster: ClusterId) -> Result<Archive> {
     Archive::open(names.iter().map(|it| Location::open(it)).collect::<Result<_>>()?, cluster)
 }
 

@@ -3,7 +3,7 @@
 
 pub(crate) mod audit;
 pub(crate) mod holding;
-mod old_disks;
+pub(crate) mod old_disks;
 pub(crate) mod restore;
 pub(crate) mod take;
 

@@ -2,8 +2,11 @@
 
 use anyhow::{Context, Result, bail};
 use kestrel_server::Config;
-use kestrel_store::{RealDisk, history::SegmentFiles};
-use kestrel_types::{Batch, Header, Height, Identity};
+use kestrel_store::{
+    RealDisk,
+    history::{SegmentFiles, StoredBlock},
+};
+use kestrel_types::{Batch, FinalBlock, Header, Height};
 
 use crate::layout::Layout;
 
@@ -24,19 +27,24 @@ pub(super) fn require_no_more(old: &Layout, end: &Header) -> Result<()> {
 
 /// A block above `end` in this replica's history that holds a request.
 fn later_requests(config: &Config, end: Height) -> Result<Option<Height>> {
-    // An archiver that has stored everything still adds a block, to raise the floor.
-    let counts = |it: &Batch| {
-        !it.requests.is_empty() && !Identity { member: it.client.member, key: it.key }.is_archiver()
-    };
     let disk = RealDisk::new(&config.data_dir)?;
     for segment in SegmentFiles::list(&disk)?.iter().filter(|it| *it.heights.end() > end) {
         for stored in segment.blocks(&disk)?.iter().filter(|it| it.header.height > end) {
-            let height = stored.header.height;
-            let block = stored.decode().with_context(|| format!("block {height} is damaged"))?;
-            if block.executed.body.batches.iter().any(counts) {
-                return Ok(Some(height));
+            if holds_requests(stored)? {
+                return Ok(Some(stored.header.height));
             }
         }
     }
     Ok(None)
+}
+
+/// Whether anything would be lost with this block. An archiver that has stored everything still adds a
+/// block, to raise the floor.
+pub(crate) fn holds_requests(stored: &StoredBlock) -> Result<bool> {
+    let counts = |it: &Batch| !it.requests.is_empty() && !it.sender().is_archiver();
+    Ok(decode(stored)?.executed.body.batches.iter().any(counts))
+}
+
+fn decode(stored: &StoredBlock) -> Result<FinalBlock> {
+    stored.decode().with_context(|| format!("block {} is damaged", stored.header.height))
 }

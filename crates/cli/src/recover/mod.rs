@@ -6,6 +6,7 @@
 //! the [`uncertified`] requests of a revoked key. A lost disk counts as lost until it has the best log, so
 //! the command can be interrupted and run again.
 
+mod archives;
 mod gate;
 mod mandate;
 mod observers;
@@ -76,6 +77,14 @@ pub(crate) struct Args {
     /// that holds more, or does not answer.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     without_observer: Vec<u8>,
+    /// A copy of the archive, to compare with the disks. Repeat it for each that `archive-locations` in --dir
+    /// does not list.
+    #[arg(long, value_name = "LOCATION")]
+    archive: Vec<String>,
+    /// Give up whatever this copy of the archive holds beyond the disks. It is needed for each one that holds
+    /// more, or cannot be read.
+    #[arg(long, value_name = "LOCATION")]
+    without_archive: Vec<String>,
     /// A key that you have revoked, as MEMBER:KEY or as its file. The command lists its uncertified
     /// requests, which the recovery would execute. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
@@ -131,7 +140,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
     if let Some(confirmed) = args.continue_from
-        && let Plan::Branch { best, .. } = replicas.plan(&disks)?
+        && let Plan::Branch { best, timeline } = replicas.plan(&disks)?
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
         let elsewhere = replicas.ask_observers().await.advice(&disks, &args.without_observer);
@@ -139,9 +148,9 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             elsewhere.is_empty(),
             "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
         );
-        let uncertified =
-            replicas.uncertified(&disks, disk_of(&disks, best), &args.revoked).await?;
-        ensure_choice(disk_of(&disks, best), &uncertified, &args, "nothing was changed")?;
+        let best = disk_of(&disks, best);
+        let uncertified = replicas.uncertified(&disks, best, &args.revoked).await?;
+        replicas.order(&disks, (best, timeline), &uncertified, &args, "nothing was changed")?;
         let closed = replicas.close(&layout, args.key.as_deref()).await;
         closed.context("these replicas may still be open to members, so nothing was recovered")?;
         disks = replicas.inspect_at_rest(deadline).await?;
@@ -156,12 +165,15 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     }
     let mut text = match plan.map_err(|error| anyhow!("{error}{elsewhere}"))? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
-        Plan::Branch { best, mut timeline } => {
+        Plan::Branch { best, timeline } => {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
             let uncertified = replicas.uncertified(&disks, best, &args.revoked).await?;
             summary["continue_from"] = height.0.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
+                let archives = replicas.archive_advice(&disks, &timeline, &args)?;
+                summary["archive_may_hold_more"] = (!archives.is_empty()).into();
+                elsewhere += &archives;
                 let text = format!(
                     "{table}{elsewhere}\n\n{}",
                     proposal(&disks, best, &uncertified, &args)
@@ -170,20 +182,12 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             };
             let effect = "the replicas were only closed to members";
             ensure_height(&disks, confirmed, effect)?;
-            ensure_choice(best, &uncertified, &args, effect)?;
+            let order = replicas.order(&disks, (best, timeline), &uncertified, &args, effect)?;
             let mut text = aftermath(height, &args);
-            let cut_after = uncertified.cut_after().filter(|_| args.cut).or(best.cut_after());
-            if let Some(kept) = cut_after {
-                timeline = timeline.inheriting_through(kept);
+            if let Some(kept) = order.cut_through.and(order.timeline.branch_points.last()) {
                 summary["cut_after"] = kept.height.0.into();
                 text += &format!("\n\nThe blocks above height {} were cut.", kept.height);
             }
-            let order = RecoveryOrder {
-                timeline,
-                incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
-                cut_through: cut_after.map(|_| best.log_end),
-                read_after: None,
-            };
             match replicas.enter(&disks, &order, deadline).await? {
                 Entry::Made => {
                     replicas.note_timeline(&layout, &order.timeline)?;
@@ -306,6 +310,33 @@ impl Replicas {
             Ok(plan)
         });
         plan.map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))
+    }
+
+    /// The order to go on from the `best` log. It fails with this `effect` if the operator has yet to choose.
+    fn order(
+        &self,
+        disks: &[Disk],
+        (best, mut timeline): (&Disk, Timeline),
+        uncertified: &Uncertified,
+        args: &Args,
+        effect: &str,
+    ) -> Result<RecoveryOrder> {
+        ensure_choice(best, uncertified, args, effect)?;
+        let cut_after = uncertified.cut_after().filter(|_| args.cut).or(best.cut_after());
+        if let Some(kept) = cut_after {
+            timeline = timeline.inheriting_through(kept);
+        }
+        let advice = self.archive_advice(disks, &timeline, args)?;
+        ensure!(
+            advice.is_empty(),
+            "this could give up blocks that an archive holds, so {effect}.{advice}"
+        );
+        Ok(RecoveryOrder {
+            timeline,
+            incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
+            cut_through: cut_after.map(|_| best.log_end),
+            read_after: None,
+        })
     }
 
     /// Writes the timeline that serves into the profile. Returns whether that changed it.
@@ -510,6 +541,8 @@ mod tests {
                 dir,
                 continue_from,
                 without_observer: Vec::new(),
+                archive: Vec::new(),
+                without_archive: Vec::new(),
                 revoked,
                 cut,
                 keep,

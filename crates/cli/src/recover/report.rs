@@ -50,11 +50,15 @@ pub(super) fn proposal(
         Some(_) => " --cut",
     };
     let without = args.without_observer.iter().map(|id| format!(" --without-observer {id}"));
+    let archives = args.archive.iter().map(|it| format!(" --archive {it}"));
+    let given_up = args.without_archive.iter().map(|it| format!(" --without-archive {it}"));
+    let without = without.chain(archives).chain(given_up);
     let (best, options) = (best.replica, String::from_iter(without.chain(revoked)) + choice);
     format!(
         "All up to height {height} is final, and would be kept. So would the rest of the best log, \
          that of replica {best}, which ends at height {end}. {loss}{dispute}{cut}\n\n\
          {requests}Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
+         an archiver runs on another machine, name its archive with --archive. If \
          a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
          Otherwise run this. It keeps the members out until you have made again each revocation, \
          freeze, suspension and retirement that is lost:\n\n    \

@@ -26,7 +26,8 @@ async fn recover(cluster: &Cluster) -> Result<()> {
         Some((out + &error).split_once("--continue-from ")?.1.split_whitespace().next()?.to_owned())
     };
     let height = eventually(advice).await.context("it advises no recovery")?;
-    kestrel(cluster, &format!("recover --dir . --continue-from {height}")).await?;
+    let given_up = ["a", "b", "c", "d"].map(|it| format!(" --without-archive {it}")).concat();
+    kestrel(cluster, &format!("recover --dir .{given_up} --continue-from {height}")).await?;
     cluster.open().await
 }
 

@@ -1,0 +1,71 @@
+//! What the archives hold. It may be more than any disk that is left.
+
+use std::{collections::BTreeSet, thread};
+
+use anyhow::{Context, Result};
+use kestrel_archive::Reader;
+use kestrel_types::{BlockId, Height, Timeline};
+
+use super::{Args, Replicas, kept_for_sure, plan::Disk};
+use crate::{
+    archive::{self, register},
+    backup::old_disks::holds_requests,
+    layout::Layout,
+};
+
+impl Replicas {
+    /// A paragraph for each copy of an archive that holds requests which `onward` would not inherit, or may,
+    /// unless the operator has given it up.
+    pub(super) fn archive_advice(
+        &self,
+        disks: &[Disk],
+        onward: &Timeline,
+        args: &Args,
+    ) -> Result<String> {
+        let layout = Layout(args.dir.clone());
+        let known = register::read(&layout)
+            .with_context(|| format!("cannot read {}", layout.archives().display()))?;
+        let full =
+            |names: &[String]| BTreeSet::from_iter(names.iter().map(|it| register::full_name(it)));
+        let paragraph = |name: &String| match self.last_lost(name, disks, onward) {
+            Ok(None) => String::new(),
+            Ok(Some(height)) => format!(
+                "\n\nThe archive in {name} holds requests up to height {height}: that is MORE THAN THIS \
+                 RECOVERY would keep. To keep them, make a new cluster of it with `kestrel restore`: see \
+                 docs/backup.md. To give them up instead, add --without-archive {name}"
+            ),
+            Err(error) => format!(
+                "\n\nThe archive in {name} cannot be read ({error:#}), and may hold more than these disks. \
+                 Make it readable if you can. Otherwise add --without-archive {name}"
+            ),
+        };
+        let names = &(&full(&known) | &full(&args.archive)) - &full(&args.without_archive);
+        // An archive is read on a runtime of its own, which this thread cannot enter.
+        let read = || names.iter().map(paragraph).collect();
+        Ok(thread::scope(|scope| scope.spawn(read).join()).expect("reading does not panic"))
+    }
+
+    /// The archive's last block with requests that `onward` would be the first to give up.
+    fn last_lost(&self, name: &str, disks: &[Disk], onward: &Timeline) -> Result<Option<Height>> {
+        let keys = self.profile.keys();
+        let reader = Reader::open(archive::open(&[name.into()], keys.cluster)?, keys)?;
+        // A timeline in which nothing is final may be that of an interrupted run of this recovery.
+        let has_served = |it: &&Disk| it.final_term >= it.timeline.first_term;
+        let earlier =
+            disks.iter().filter(has_served).map(|it| &it.timeline).chain(&self.profile.timeline);
+        let was_given_up =
+            |id: BlockId| earlier.clone().any(|it| it.first_term > id.term && !it.admits(id));
+        let end = onward.branch_points.last().map_or(kept_for_sure(disks), |it| it.height);
+        for stored in reader.blocks_from_end() {
+            let stored = stored?;
+            let id = stored.header.id();
+            let is_kept = onward.admits(id) && id.height <= end;
+            if is_kept && id.height <= kept_for_sure(disks) {
+                break;
+            } else if !is_kept && !was_given_up(id) && holds_requests(&stored)? {
+                return Ok(Some(id.height));
+            }
+        }
+        Ok(None)
+    }
+}

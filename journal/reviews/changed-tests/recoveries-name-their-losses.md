@@ -1,0 +1,13 @@
+# Recoveries name what they give up
+
+A second reading is still to come.
+
+`recover` now [refuses to give up what an archive holds](../../bugs/recovery/recover-gives-up-archived-blocks.md). These tests do that on purpose in their set-up, and now add `--without-archive`. Their checks are unchanged.
+
+- `archive_reads_another_timeline_than_was_named.py`
+- `archiver_sleeps_through_a_quick_recovery.py`
+- `floor_passes_blocks_below_the_archives_start.py`
+- `scrub_leaves_out_blocks_that_a_recovery_gave_up.py`
+- `crates/cli/tests/archive/timelines.rs`
+
+`recover_gives_up_what_an_observer_holds.py --archive` demands more: the refusal names the height, and each new option works.
