@@ -273,6 +273,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [`recover --cut` dropped other members' payments](recovery/cut-drops-other-members-payments.md) | fixed |
 | [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |

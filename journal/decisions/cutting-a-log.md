@@ -1,6 +1,6 @@
 # Cutting a revoked key's requests out of a recovery
 
-**Status:** current.
+**Status:** current. Under rules 3, [copies of the other keys' batches](../bugs/recovery/cut-drops-other-members-payments.md) follow the empty block.
 
 **Summary:** The operator names revoked keys to `kestrel recover`, and keeps or cuts their uncertified requests. A cut replaces the log's end with one empty block of the new timeline's first term.
 

@@ -2,7 +2,7 @@
 
 use kestrel_types::{
     APPROVALS_MAX, Annex, Approval, Batch, BatchSignature, ClusterId, Credential, Denial, Expiry,
-    Height, KeyId, Policy, Power, PublicKey, Role, Signature, Warrant,
+    Height, Identity, KeyId, MemberId, Policy, Power, PublicKey, Role, Signature, Warrant,
 };
 
 use crate::{Invalid, pb, proof::digest};
@@ -181,5 +181,22 @@ impl TryFrom<pb::Warrant> for Warrant {
             expires: Expiry(warrant.expires_s),
             signatures: warrant.signatures.iter().map(one).collect::<Result<_, _>>()?,
         })
+    }
+}
+
+impl From<&[Identity]> for pb::RevokedKeys {
+    fn from(keys: &[Identity]) -> Self {
+        let keys = keys.iter().map(|it| pb::RevokedKey { member: it.member.0, key: it.key.0 });
+        Self { keys: keys.collect() }
+    }
+}
+
+impl From<&pb::RevokedKeys> for Vec<Identity> {
+    fn from(revoked: &pb::RevokedKeys) -> Self {
+        revoked
+            .keys
+            .iter()
+            .map(|it| Identity { member: MemberId(it.member), key: KeyId(it.key) })
+            .collect()
     }
 }

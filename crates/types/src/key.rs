@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, str::FromStr, sync::Arc};
 use crate::{Digest, KeyId, MemberId, SigningKey};
 
 /// Who a request comes from, once its key has been checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize)]
 pub struct Identity {
     /// The member.
     pub member: MemberId,

@@ -11,3 +11,5 @@ A second reading is still to come.
 - `crates/cli/tests/archive/timelines.rs`
 
 `recover_gives_up_what_an_observer_holds.py --archive` demands more: the refusal names the height, and each new option works.
+
+`revoked_keys.rs` expected `--cut` to lose the honest payment that follows a theft. It now demands that this is kept, and that sending it again pays nothing more.

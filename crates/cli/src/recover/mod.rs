@@ -89,7 +89,8 @@ pub(crate) struct Args {
     /// requests, which the recovery would execute. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
     revoked: Vec<Identity>,
-    /// Give up the first uncertified block that holds a request of a revoked key, and all after it.
+    /// Leave out the uncertified requests of the revoked keys. Before rules 3, this gives up the first block that
+    /// holds one, and all after it.
     #[arg(long, requires = "revoked", conflicts_with = "keep")]
     cut: bool,
     /// Execute the uncertified requests of the revoked keys all the same.
@@ -187,8 +188,11 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             if let Some(kept) = order.cut_through.and(order.timeline.branch_points.last()) {
                 summary["cut_after"] = kept.height.0.into();
                 text += &format!("\n\nThe blocks above height {} were cut.", kept.height);
+                if order.cut_only.is_some() {
+                    text += " The requests of other keys in them were kept, in new blocks.";
+                }
             }
-            match replicas.enter(&disks, &order, deadline).await? {
+            match replicas.enter(&disks, best.replica, &order, deadline).await? {
                 Entry::Made => {
                     replicas.note_timeline(&layout, &order.timeline)?;
                     summary["recovered"] = true.into();
@@ -247,7 +251,7 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
         uncertified.cut_after().is_none() || args.cut || args.keep,
         "a revoked key has uncertified requests, so {effect}. Run this command again, and add --cut \
          or --keep\n\n{}",
-        uncertified.text(true).trim_end()
+        uncertified.text(best, true).trim_end()
     );
     Ok(())
 }
@@ -322,7 +326,7 @@ impl Replicas {
         effect: &str,
     ) -> Result<RecoveryOrder> {
         ensure_choice(best, uncertified, args, effect)?;
-        let cut_after = uncertified.cut_after().filter(|_| args.cut).or(best.cut_after());
+        let cut_after = best.cut_after().or(uncertified.cut_after().filter(|_| args.cut));
         if let Some(kept) = cut_after {
             timeline = timeline.inheriting_through(kept);
         }
@@ -331,11 +335,13 @@ impl Replicas {
             advice.is_empty(),
             "this could give up blocks that an archive holds, so {effect}.{advice}"
         );
+        let revoked = if args.cut { args.revoked.clone() } else { Vec::new() };
         Ok(RecoveryOrder {
             timeline,
             incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
             cut_through: cut_after.map(|_| best.log_end),
             read_after: None,
+            cut_only: (cut_after.is_some() && best.can_cut_by_key).then_some(revoked),
         })
     }
 
@@ -424,15 +430,21 @@ impl Replicas {
     async fn enter(
         &self,
         disks: &[Disk],
+        best: ReplicaId,
         order: &RecoveryOrder,
         deadline: Instant,
     ) -> Result<Entry> {
         let timeline = &order.timeline;
         // By each one's last answer. One that has been told may stop, and a majority still serve.
         let mut is_told = self.keys.ids().map(|_| false);
+        // A shorter log that is cut would outrank the best one, so that must have its copies on disk first.
+        let (mut is_best_first, nothing) = (order.cut_only.is_some(), RecoveryOrder::default());
         loop {
-            let answers = join_all(disks.iter().map(|disk| self.call(disk.replica, order))).await;
+            let tell =
+                |id| self.call(id, if is_best_first && id != best { &nothing } else { order });
+            let answers = join_all(disks.iter().map(|disk| tell(disk.replica))).await;
             let entered = || answers.iter().flatten().filter(|it| it.timeline == *timeline);
+            is_best_first &= !entered().any(|disk| disk.replica == best && disk.is_synced);
             let serving = entered().filter(|disk| disk.is_serving).count();
             for disk in answers.iter().flatten() {
                 is_told[disk.replica] = disk.timeline == *timeline;
@@ -484,6 +496,7 @@ impl Replicas {
             warrant: self.warrant.clone(),
             cut_through: order.cut_through.map(Into::into),
             read_after: order.read_after.map(|height| height.0),
+            cut_only: order.cut_only.as_deref().map(Into::into),
         };
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
         let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer");
@@ -507,6 +520,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         is_serving: status.serving,
         recovering_peers: recovering.map(|peer| ReplicaId(peer.replica as u8)).collect(),
         is_lost,
+        is_synced: status.durable >= status.ordered,
         is_blank: response.blank,
         stranded: Some(stranded).filter(|_| response.stranded_height > 0),
         disputed: Some(Height(response.disputed_height)).filter(|_| response.disputed_height > 0),
@@ -519,6 +533,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         },
         final_term: header.term,
         final_epoch: header.epoch,
+        can_cut_by_key: header.next_rules.can_cut_by_key(),
         final_height: header.height,
         final_time: header.time,
         history_missing_blocks: response.history_missing_blocks,

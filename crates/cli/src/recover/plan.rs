@@ -21,6 +21,8 @@ pub(super) struct Disk {
     pub(super) timeline: Timeline,
     pub(super) term_max: Term,
     pub(super) log_end: BlockId,
+    /// Whether its whole log is durable.
+    pub(super) is_synced: bool,
     /// Its last block, if the log does not reach that.
     pub(super) stranded: Option<BlockId>,
     /// The first block for which an earlier start computed another header.
@@ -28,6 +30,8 @@ pub(super) struct Disk {
     pub(super) certified: BlockId,
     pub(super) final_term: Term,
     pub(super) final_epoch: Epoch,
+    /// Whether its rules let a cut keep the requests of other keys.
+    pub(super) can_cut_by_key: bool,
     pub(super) final_height: Height,
     pub(super) final_time: Timestamp,
     pub(super) history_missing_blocks: u64,

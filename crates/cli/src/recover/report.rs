@@ -42,7 +42,7 @@ pub(super) fn proposal(
             kept.height
         )
     });
-    let requests = uncertified.text(!args.revoked.is_empty());
+    let requests = uncertified.text(best, !args.revoked.is_empty());
     let revoked = args.revoked.iter().map(|it| format!(" --revoked {}:{}", it.member, it.key));
     let choice = match uncertified.cut_after() {
         None => "",

@@ -119,7 +119,7 @@ impl Uncertified {
     }
 
     /// Paragraphs for the operator, each followed by a blank line.
-    pub(super) fn text(&self, has_named_keys: bool) -> String {
+    pub(super) fn text(&self, best: &Disk, has_named_keys: bool) -> String {
         let line = |((member, key), count)| format!("\n  key {member}:{key}  {count}");
         let counts = String::from_iter(self.requests_by_key().into_iter().map(line));
         let mut text = String::new();
@@ -130,7 +130,7 @@ impl Uncertified {
             );
         }
         match self.cut_after() {
-            Some(kept) => text += &self.choice(kept),
+            Some(kept) => text += &self.choice(best, kept),
             None if has_named_keys => {
                 text +=
                     "The revoked keys have no uncertified request, so there is nothing to cut.\n\n";
@@ -145,7 +145,7 @@ impl Uncertified {
         text
     }
 
-    fn choice(&self, kept: BlockId) -> String {
+    fn choice(&self, best: &Disk, kept: BlockId) -> String {
         let line = |(height, batch, request): (Height, &Batch, &Request)| {
             let (Batch { client, key, .. }, (_, operation)) = (batch, describe_request(request));
             format!(
@@ -160,12 +160,18 @@ impl Uncertified {
         }
         let others = self.0.iter().filter(|it| it.parent >= kept && !it.is_revoked);
         let others: usize = others.map(|it| it.batch.requests.len()).sum();
+        let cut = match best.can_cut_by_key {
+            true => format!(
+                "leaves them out, and keeps the {others} requests of other keys beside and after them."
+            ),
+            false => format!(
+                "gives up every block above height {}, which also holds {others} requests of other keys. \
+                 Members may have been told that those had settled, and must send them again.",
+                kept.height
+            ),
+        };
         format!(
-            "These were sent or approved with a revoked key:\n{lines}\n\n\
-             --keep executes them. --cut gives up every block above height {}, which also holds \
-             {others} requests of other keys. Members may have been told that those had settled, and \
-             must send them again.\n\n",
-            kept.height
+            "These were sent or approved with a revoked key:\n{lines}\n\n--keep executes them. --cut {cut}\n\n"
         )
     }
 

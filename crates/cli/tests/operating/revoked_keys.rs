@@ -106,9 +106,9 @@ async fn a_revoked_keys_payment_that_a_deposed_leader_had_ordered_does_not_settl
         let (is_done, said) =
             recover(&cluster, &advice(&cluster, " --revoked keys/member-1.key")?)?;
         ensure!(is_done, "{said}");
-        assert_received(&cluster, 1 + HONEST_BEFORE).await?;
+        assert_received(&cluster, 1 + HONEST_BEFORE + HONEST_AFTER).await?;
 
-        // The rest of the runbook. The honest payment that was cut is sent again, and settles once.
+        // The rest of the runbook. The honest payments are sent again, and do not settle twice.
         let revoke = "member keys revoke 1 1 --client 9 --seq 2 --deadline-ms 120000";
         kestrel_json(&cluster.dir(), &format!("{revoke} --profile cluster.toml"))?;
         cluster.open().await?;
@@ -131,7 +131,7 @@ async fn the_operator_is_shown_the_requests_and_must_choose() -> Result<()> {
     ensure!(unasked.contains("key 1:1  1") && unasked.contains("--revoked"), "{unasked}");
     let named = recover(&cluster, " --revoked 1:1")?.1;
     ensure!(named.contains("client 666, number 3: 100 from 10 to 20"), "{named}");
-    ensure!(named.contains("also holds 1 requests of other keys"), "{named}");
+    ensure!(named.contains("keeps the 1 requests of other keys"), "{named}");
     let shown = proposal(&cluster, " --revoked 1:1 --revoked 5:5")?;
     assert_eq!(shown["uncertified"]["keys"][0], json!({ "member": 1, "key": 1, "requests": 1 }));
     assert_eq!(shown["uncertified"]["revoked"].as_array().map(Vec::len), Some(1));
@@ -156,6 +156,15 @@ async fn the_operator_is_shown_the_requests_and_must_choose() -> Result<()> {
 /// The first run reaches only the follower, so the leader's log still holds the theft.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_interrupted_cut_is_finished_by_the_next_run() -> Result<()> {
+    interrupt_a_cut(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_cut_by_key_still_keeps_the_other_requests() -> Result<()> {
+    interrupt_a_cut(true).await
+}
+
+async fn interrupt_a_cut(is_by_key: bool) -> Result<()> {
     let (cluster, survivors) = with_an_uncertified_theft(1).await?;
     let shown = proposal(&cluster, " --revoked 1:1")?;
     let theft: Height =
@@ -170,10 +179,12 @@ async fn an_interrupted_cut_is_finished_by_the_next_run() -> Result<()> {
         incarnations: vec![Incarnation(disk.incarnation); 5],
         cut_through: Some(end),
         read_after: None,
+        cut_only: is_by_key.then_some(vec![client(&cluster)?.identity()]),
     };
+    let new_end = if is_by_key { height.next() } else { theft };
     let has_cut = || async {
         let disk = tell(order.clone()).await.ok()?;
-        (disk.ordered_term > end.term.0 && disk.status?.durable == theft.0).then_some(())
+        (disk.ordered_term > end.term.0 && disk.status?.durable == new_end.0).then_some(())
     };
     eventually(has_cut).await.expect("the follower takes the order");
     cluster.ids().try_for_each(|id| cluster.reboot(id))?;
@@ -182,5 +193,5 @@ async fn an_interrupted_cut_is_finished_by_the_next_run() -> Result<()> {
     assert!(recover(&cluster, "")?.1.contains("An earlier run began to cut"));
     let (is_done, said) = recover(&cluster, &advice(&cluster, "")?)?;
     ensure!(is_done, "{said}");
-    assert_received(&cluster, 1 + HONEST_BEFORE).await
+    assert_received(&cluster, 1 + HONEST_BEFORE + if is_by_key { HONEST_AFTER } else { 0 }).await
 }

@@ -33,7 +33,7 @@ impl Rules<'_> {
     pub(crate) fn authorise(&mut self, nth: usize, batch: &Batch) -> Result<(), Denial> {
         self.authority.signed_by = None;
         let (policy, keys) = (self.globals.policy, &self.state.keys);
-        if batch.timeline != self.timeline
+        if self.timeline.is_some_and(|it| it != batch.timeline)
             || batch.requests.is_empty()
             || self.authority.is_founding
         {

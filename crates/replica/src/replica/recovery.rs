@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_types::{Block, BlockId, DiskState, Generations, RecoveryOrder, ReplicaId, Timeline};
+use kestrel_types::{
+    Block, BlockId, DiskState, Generations, Height, RecoveryOrder, ReplicaId, Timeline,
+};
 
 use super::Replica;
 use crate::{
@@ -125,7 +127,7 @@ impl Replica {
             }
             self.enter(order.timeline.clone());
             if order.cut_through.is_some() {
-                self.cut(&order.timeline);
+                self.cut(order);
             }
         }
         self.log.end_dispute();
@@ -166,13 +168,25 @@ impl Replica {
     /// Replaces all that follows the last branch point with one empty block of the timeline's first term.
     /// That term has no leader, so every replica makes the same block. A log that ends in it outranks
     /// all that were not cut, and the recovery round and Raft replace those as usual.
-    fn cut(&mut self, timeline: &Timeline) {
+    ///
+    /// A replica that holds the whole best log adds the copies that the order asks for, and so still has the best.
+    fn cut(&mut self, RecoveryOrder { timeline, cut_through, cut_only, .. }: &RecoveryOrder) {
         let chain = self.log.chain();
         let Some(kept) = timeline.branch_points.last().filter(|it| chain.contains(**it)) else {
             return;
         };
-        let id = BlockId { term: timeline.first_term, height: kept.height.next() };
-        self.log.append(Block { id, bytes: Bytes::new() }, &mut self.shell.context());
+        let (header, mut replacements) = (chain.final_header(), vec![Bytes::new()]);
+        if let Some(revoked) = cut_only
+            && Some(chain.end()) == *cut_through
+            && header.next_rules.can_cut_by_key()
+        {
+            let blocks = chain.blocks_after(kept.height);
+            replacements.extend(blocks.map(|it| it.copy_without(header.cluster, revoked)));
+        }
+        for (height, bytes) in (kept.height.next().0..).map(Height).zip(replacements) {
+            let id = BlockId { term: timeline.first_term, height };
+            self.log.append(Block { id, bytes }, &mut self.shell.context());
+        }
         if let Mode::Recovering(_, catch_up) | Mode::CatchingUp(catch_up) = &mut self.mode {
             catch_up.rewind(self.log.chain().final_height());
         }

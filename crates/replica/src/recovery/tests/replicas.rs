@@ -358,7 +358,7 @@ fn a_cut_replaces_the_end_of_every_log_and_keeps_all_before_it() {
             timeline: Timeline::default().branch(super::block(3, 4), Term(3), 0).unwrap(),
             incarnations: [1, 2, 3].map(Incarnation).into(),
             cut_through: Some(super::block(3, height)),
-            read_after: None,
+            ..Default::default()
         }))
     };
     for second in [&[1, 1][..], &[1, 1, 1, 3], &[1, 1, 1, 3, 3, 3], &[1, 1, 1, 2, 2, 2, 2]] {

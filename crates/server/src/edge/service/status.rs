@@ -74,6 +74,7 @@ impl Service {
             incarnations: request.incarnations.iter().copied().map(Incarnation).collect(),
             cut_through: request.cut_through.map(Into::into),
             read_after: request.read_after.map(Height),
+            cut_only: request.cut_only.as_ref().map(Into::into),
         };
         let message = order.message(keys.cluster);
         Signature::from_slice(&request.signature)
