@@ -4,6 +4,8 @@
 //! cluster.toml         the clients' profile; holds no secret
 //! bootstrap.key        what `kestrel bootstrap` needs, and uses up
 //! archive-locations    where `kestrel archive` has written, one to a line
+//! revocations          the keys that commands with this profile have revoked
+//! lost-revocations     those that a restore or a recovery has brought back, until `kestrel open`
 //! keys/                operator.key, to keep, and member-<m>.key, to hand over; each with its .pem if it has one
 //! approvers/           approver-<n>.key, to hand over, unless the approvers made their own
 //! authority/           ca.pem and ca.key, which certify replicas and members: keep them off the replicas
@@ -40,6 +42,14 @@ impl Layout {
 
     pub(crate) fn archives(&self) -> PathBuf {
         self.0.join("archive-locations")
+    }
+
+    pub(crate) fn revocations(&self) -> PathBuf {
+        self.0.join("revocations")
+    }
+
+    pub(crate) fn lost_revocations(&self) -> PathBuf {
+        self.0.join("lost-revocations")
     }
 
     pub(crate) fn keys(&self) -> PathBuf {

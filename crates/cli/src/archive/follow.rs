@@ -98,8 +98,7 @@ fn prepare(args: FollowArgs) -> Result<Archiver> {
         archiver.serve(listener.with_context(|| format!("cannot listen at --admin {address}"))?)?;
     }
     if let Err(error) = super::register::add(&layout, &args.to) {
-        let path = layout.archives();
-        tracing::info!(%error, "cannot write {}, so `kestrel recover` needs --archive", path.display());
+        tracing::info!("{error:#}, so `kestrel recover` needs --archive");
     }
     Ok(archiver)
 }

@@ -1,4 +1,4 @@
-//! Whether an archive ends before the ledger did. No archive can show that itself, but the old disks can.
+//! What the ledger did after a backup or an archive ends. Neither can show that itself, but the old disks can.
 
 use anyhow::{Context, Result, bail};
 use kestrel_server::Config;
@@ -6,31 +6,59 @@ use kestrel_store::{
     RealDisk,
     history::{SegmentFiles, StoredBlock},
 };
-use kestrel_types::{Batch, FinalBlock, Header, Height};
+use kestrel_types::{Batch, Effect, FinalBlock, Header, Height, Identity, Outcome};
 
-use crate::layout::Layout;
+use crate::{layout::Layout, output::note, revocations::revoked_by};
 
 /// Fails if a disk beside the old profile holds requests after `end`, or cannot be read.
 pub(super) fn require_no_more(old: &Layout, end: &Header) -> Result<()> {
-    for config in old.configs().filter_map(|path| Config::load(&path, &[]).ok()) {
-        if config.cluster == end.cluster && config.data_dir.is_dir() {
-            let dir = config.data_dir.display();
-            let found = later_requests(&config, end.height)
-                .with_context(|| format!("{dir} cannot be read"))?;
-            if let Some(height) = found {
-                bail!("{dir} holds later requests, in block {height}");
-            }
+    for config in disks(old, end) {
+        let dir = config.data_dir.display();
+        let found = find_later(&config, end, holds_requests)
+            .with_context(|| format!("{dir} cannot be read"))?;
+        if let Some(height) = found {
+            bail!("{dir} holds later requests, in block {height}");
         }
     }
     Ok(())
 }
 
-/// A block above `end` in this replica's history that holds a request.
-fn later_requests(config: &Config, end: Height) -> Result<Option<Height>> {
+/// The keys that those disks, as far as they can be read, show to have been revoked after `end`.
+pub(super) fn later_revocations(old: &Layout, end: &Header) -> Vec<Identity> {
+    let mut revoked = Vec::new();
+    for config in disks(old, end) {
+        let read = find_later(&config, end, |stored| {
+            let block = decode(stored)?.executed;
+            let requests = block.body.requests().zip(&block.effects);
+            let settled = requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled));
+            revoked.extend(settled.filter_map(|((_, it), _)| revoked_by(&it.operation)));
+            Ok(false)
+        });
+        if let Err(error) = read {
+            note(format_args!(
+                "cannot search {} for revocations: {error:#}",
+                config.data_dir.display()
+            ));
+        }
+    }
+    revoked
+}
+
+fn disks(old: &Layout, end: &Header) -> impl Iterator<Item = Config> {
+    let configs = old.configs().filter_map(|path| Config::load(&path, &[]).ok());
+    configs.filter(|it| it.cluster == end.cluster && it.data_dir.is_dir())
+}
+
+/// A block above `end` in this replica's history that passes the test.
+fn find_later(
+    config: &Config,
+    end: &Header,
+    mut test: impl FnMut(&StoredBlock) -> Result<bool>,
+) -> Result<Option<Height>> {
     let disk = RealDisk::new(&config.data_dir)?;
-    for segment in SegmentFiles::list(&disk)?.iter().filter(|it| *it.heights.end() > end) {
-        for stored in segment.blocks(&disk)?.iter().filter(|it| it.header.height > end) {
-            if holds_requests(stored)? {
+    for segment in SegmentFiles::list(&disk)?.iter().filter(|it| *it.heights.end() > end.height) {
+        for stored in segment.blocks(&disk)?.iter().filter(|it| it.header.height > end.height) {
+            if test(stored)? {
                 return Ok(Some(stored.header.height));
             }
         }

@@ -40,6 +40,7 @@ use crate::{
     layout::{Layout, create_private_dir},
     member::session::Cluster,
     output::show,
+    revocations::{ASK_MEMBERS, Revocations, describe_lost},
     warrant::WarrantOptions,
 };
 
@@ -90,6 +91,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         return Ok(proposed);
     }
     let warrant = args.warrant.given()?;
+    let mut revoked = Revocations(args.cluster.layout().revocations(), old.cluster).read()?;
+    revoked.extend(old_disks::later_revocations(&args.cluster.layout(), &end));
     let old_tags = Vec::from_iter(
         old.timeline
             .unwrap_or_default()
@@ -117,6 +120,8 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         // A copy onto an old replica's directory must replace the old cluster's file.
         fs::write(layout.replica(id).join(HANDOVERS_FILE), "")?;
     }
+    let revived = members_keys_in_force(&ledger, revoked);
+    Revocations(layout.lost_revocations(), cluster).add(&revived)?;
     let cluster = found(&layout, &sites, &ReplicaKeys::made_here(keys), &mut ledger)?.cluster.0;
 
     let (first, height) = (floor_of(&ledger), backup.manifest.end.header.height);
@@ -164,9 +169,19 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          Make sure that the old cluster is stopped. Then, once every new replica has started, run \
          `kestrel bootstrap --dir {dir}`. The cluster then serves only the operator. Do again all \
          that the operator did after the backup: above all each key revocation, suspension, freeze \
-         and retirement. Then let the members in, with `kestrel open --dir {dir}`."
+         and retirement. {ASK_MEMBERS} Then let the members in, with `kestrel open --dir {dir}`."
     );
-    show(json, &summary, text)
+    show(json, &summary, text + &describe_lost(&revived))
+}
+
+fn members_keys_in_force(ledger: &Ledger, mut keys: Vec<Identity>) -> Vec<Identity> {
+    keys.sort_by_key(|it| (it.member, it.key));
+    keys.dedup();
+    keys.retain(|&Identity { member, key }| {
+        let owner = ledger.final_state().member(member).filter(|_| member != MemberId::OPERATOR);
+        owner.is_some_and(|owner| owner.keys.iter().any(|it| it.id == key && !it.revoked))
+    });
+    keys
 }
 
 /// Fails unless the approvers in the backup, if it requires any, have allowed this very restore.

@@ -81,7 +81,12 @@ impl Proposal {
             "nothing was sent: give the issue a --reference or an --id, so that it is safe to repeat. To finish an \
              earlier run that had neither, give the options that it printed"
         );
-        numbering.submit(session, Operation::Admin(admin.into())).await?.report(session, more)
+        let operation = Operation::Admin(admin.into());
+        let submitted = numbering.submit(session, operation.clone()).await?;
+        if submitted.is_settled() {
+            session.remember_settled(&operation);
+        }
+        submitted.report(session, more)
     }
 
     /// As [`Self::ensure_needless`], unless an earlier run may have been recorded before approvals were needed.

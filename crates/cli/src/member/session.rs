@@ -16,13 +16,14 @@ use std::{
 use anyhow::{Context, Result};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use kestrel_client::{Client, Delay, Error, Obstacle, Options, Profile};
-use kestrel_types::{MemberId, MemberKey};
+use kestrel_types::{MemberId, MemberKey, Operation};
 use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     layout::{DEV_DIR, Layout},
     output::{note, show},
+    revocations::{Revocations, revoked_by},
 };
 
 /// A wait longer than this is explained while it lasts.
@@ -98,8 +99,9 @@ impl Connection {
 
     /// Connects with the key that was named, or else with that of `default`.
     pub(crate) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
-        let (client, _) = self.connect(&self.layout().key(default))?;
-        Ok(Session { client, json, stop: OnceCell::new() })
+        let (client, profile) = self.connect(&self.layout().key(default))?;
+        let revocations = Revocations(self.layout().revocations(), profile.cluster);
+        Ok(Session { client, json, revocations, stop: OnceCell::new() })
     }
 
     /// Makes a client with the key that was named, or else with the one in the file `default`.
@@ -140,6 +142,7 @@ pub(crate) fn read_key(path: &Path) -> Result<MemberKey> {
 pub(crate) struct Session {
     pub(crate) client: Client,
     pub(super) json: bool,
+    revocations: Revocations,
     /// Ends when the user has asked the command to stop. Unset while a signal may just kill it.
     stop: OnceCell<Shared<BoxFuture<'static, ()>>>,
 }
@@ -198,6 +201,15 @@ impl Session {
             None => note(format_args!("waiting for {what}: {}", self.client.troubles())),
         }
         call.await
+    }
+
+    /// Lists a revocation beside the profile, where a recovery or a restore that loses it will look.
+    pub(super) fn remember_settled(&self, operation: &Operation) {
+        if let Some(key) = revoked_by(operation)
+            && let Err(error) = self.revocations.add(&[key])
+        {
+            note(format_args!("keep a record of this revocation, in case of a restore: {error:#}"));
+        }
     }
 
     pub(crate) fn show(&self, json: &Value, text: impl Display) -> Result<ExitCode> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, thread};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use kestrel_archive::Reader;
 use kestrel_types::{BlockId, Height, Timeline};
 
@@ -23,8 +23,7 @@ impl Replicas {
         args: &Args,
     ) -> Result<String> {
         let layout = Layout(args.dir.clone());
-        let known = register::read(&layout)
-            .with_context(|| format!("cannot read {}", layout.archives().display()))?;
+        let known = register::read(&layout)?;
         let full =
             |names: &[String]| BTreeSet::from_iter(names.iter().map(|it| register::full_name(it)));
         let paragraph = |name: &String| match self.last_lost(name, disks, onward) {

@@ -25,7 +25,8 @@ use crate::{layout::Layout, output::show, warrant::WarrantOptions};
 
 #[derive(clap::Args)]
 #[command(after_help = "First make again each revocation, suspension, freeze and retirement that \
-    the restore or the recovery has lost. It is safe to run this again.")]
+    the restore or the recovery has lost. That includes the members' own revocations. The command repeats \
+    only those that `lost-revocations` in --dir lists. It is safe to run this again.")]
 pub(crate) struct OpenArgs {
     /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
     #[arg(long)]
@@ -33,7 +34,7 @@ pub(crate) struct OpenArgs {
     /// How long to wait for every replica to serve, in seconds.
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     timeout: u32,
-    /// The operator's key to which the order is given [default: keys/operator.key in --dir]
+    /// The operator's key that the closed cluster honours, and to which any order is given [default: keys/operator.key in --dir]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     #[command(flatten)]
@@ -47,6 +48,8 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
         return Ok(proposed);
     }
     let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
+    let wait = Duration::from_secs(args.timeout.into());
+    replicas.repeat_lost_revocations(&layout, args.key.as_deref(), wait).await?;
     // An open replica takes the ledger's approvers, and may then refuse this order.
     let serving = replicas.ask_all().await.into_iter().flatten().filter(|it| it.is_serving);
     let known = serving.map(|it| it.timeline).max_by_key(|it| it.first_term);

@@ -8,6 +8,7 @@
 
 mod archives;
 mod gate;
+mod lost_revocations;
 mod mandate;
 mod observers;
 mod plan;
@@ -44,6 +45,7 @@ use crate::{
     certificate::replace,
     layout::Layout,
     output::show,
+    revocations,
     stragglers::{Progress, Unreachable, wait_for_stragglers},
     warrant::WarrantOptions,
 };
@@ -107,15 +109,7 @@ pub(crate) struct Args {
 }
 
 impl Args {
-    /// The options for `kestrel open`, which needs the key only with an order.
-    fn for_opening(&self) -> String {
-        match self.warrant.order {
-            Some(_) => self.credentials(),
-            None => format!("--dir {}", self.dir.display()),
-        }
-    }
-
-    /// The options that the next `recover` must repeat.
+    /// The options that the next `recover` or `open` must repeat.
     fn credentials(&self) -> String {
         let options = [
             ("dir", Some(&self.dir)),
@@ -129,15 +123,14 @@ impl Args {
     }
 }
 
-pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
+pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
     if let Some(proposed) =
         args.warrant.propose(|| mandate::subject(&layout, args.key.as_deref()), as_json)?
     {
         return Ok(proposed);
     }
-    let find_voters = || Replicas::of(&layout, &args.warrant, args.key.as_deref());
-    let mut replicas = find_voters().await?;
+    let mut replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
     if let Some(confirmed) = args.continue_from
@@ -150,7 +143,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
         );
         let best = disk_of(&disks, best);
-        let uncertified = replicas.uncertified(&disks, best, &args.revoked).await?;
+        let uncertified = replicas.uncertified(&disks, best, &mut args).await?;
         replicas.order(&disks, (best, timeline), &uncertified, &args, "nothing was changed")?;
         let closed = replicas.close(&layout, args.key.as_deref()).await;
         closed.context("these replicas may still be open to members, so nothing was recovered")?;
@@ -168,7 +161,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
         Plan::Branch { best, timeline } => {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
-            let uncertified = replicas.uncertified(&disks, best, &args.revoked).await?;
+            let uncertified = replicas.uncertified(&disks, best, &mut args).await?;
             summary["continue_from"] = height.0.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
@@ -197,7 +190,9 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                     replicas.note_timeline(&layout, &order.timeline)?;
                     summary["recovered"] = true.into();
                     // The best log may have ended in a change of the voters, which is final now.
-                    let next = find_voters().await.context(UNCLOSED)?;
+                    let next = Replicas::of(&layout, &args.warrant, args.key.as_deref())
+                        .await
+                        .context(UNCLOSED)?;
                     if next.keys.ids() != replicas.keys.ids() {
                         next.close(&layout, args.key.as_deref()).await.context(UNCLOSED)?;
                         text += VOTERS_CHANGED;
@@ -219,6 +214,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         if replicas.note_timeline(&layout, &timeline)? && !text.contains(NEW_PROFILE) {
             text += NEW_PROFILE;
         }
+        text += &replicas.list_lost_revocations(&layout, args.key.as_deref()).await;
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -249,8 +245,9 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
     }
     ensure!(
         uncertified.cut_after().is_none() || args.cut || args.keep,
-        "a revoked key has uncertified requests, so {effect}. Run this command again, and add --cut \
-         or --keep\n\n{}",
+        "a revoked key has uncertified requests, so {effect}. Run this command again with --revoked for each \
+         of {}, and add --cut or --keep\n\n{}",
+        revocations::name(&args.revoked),
         uncertified.text(best, true).trim_end()
     );
     Ok(())
@@ -266,7 +263,7 @@ fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], args: &Args) -> Resul
          settle, `kestrel status` says why. If this run or an earlier one has closed the replicas, \
          make again each revocation, freeze, suspension and retirement that is lost, and then let \
          the members in, with `kestrel open {}`.{}",
-        args.for_opening(),
+        args.credentials(),
         if is_news { NEW_PROFILE } else { "" }
     ))
 }

@@ -13,18 +13,19 @@ use kestrel_types::{
 };
 use serde_json::{Value, json};
 
-use super::{Replicas, kept_for_sure, plan::Disk};
-use crate::member::{describe_request, session::read_key};
+use super::{Args, Replicas, kept_for_sure, plan::Disk};
+use crate::{
+    layout::Layout,
+    member::{describe_request, session::read_key},
+    revocations::{Revocations, parse_ids},
+};
 
 /// The text lists this many requests of revoked keys. The JSON has them all.
 const REQUESTS_SHOWN_MAX: usize = 50;
 
 /// Reads `MEMBER:KEY`, or else the key in the file of that name.
 pub(super) fn parse_key(text: &str) -> Result<Identity> {
-    let ids = |(member, key): (&str, &str)| {
-        Some(Identity { member: member.parse().ok()?, key: key.parse().ok()? })
-    };
-    if let Some(identity) = text.split_once(':').and_then(ids) {
+    if let Some(identity) = parse_ids(text) {
         return Ok(identity);
     }
     let key = read_key(Path::new(text));
@@ -45,15 +46,20 @@ struct Ordered {
 impl Replicas {
     /// Reads them from the best log. There are none to decide on unless a majority of the disks are lost,
     /// since the ledger then still has every revocation.
+    ///
+    /// It adds to `--revoked` each of their keys that the directory lists as revoked.
     pub(super) async fn uncertified(
         &self,
         disks: &[Disk],
         best: &Disk,
-        revoked: &[Identity],
+        args: &mut Args,
     ) -> Result<Uncertified> {
         if disks.iter().filter(|disk| disk.is_lost).count() < quorum(disks.len()) {
             return Ok(Uncertified::default());
         }
+        let listed =
+            Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster).read()?;
+        let revoked = &[&args.revoked[..], &listed].concat();
         let (mut batches, certified) = (Vec::new(), certified_height(disks, best));
         let mut parent = BlockId { term: best.final_term, height: best.final_height };
         while parent < best.log_end {
@@ -65,6 +71,11 @@ impl Replicas {
                     ));
                 }
                 parent = block.id;
+            }
+        }
+        for key in listed {
+            if !args.revoked.contains(&key) && batches.iter().any(|it| it.batch.relies_on(&[key])) {
+                args.revoked.push(key);
             }
         }
         Ok(Uncertified(batches))

@@ -1,0 +1,93 @@
+//! Members' keys that a recovery or a restore has brought back. `kestrel open` revokes them first.
+//!
+//! They are listed before the operator adds any key, since a new key may get the id of one that was lost.
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_client::{Client, Error, Freshness, Options};
+use kestrel_types::{Admin, Identity, MemberId, Operation, Outcome, Seq};
+
+use super::{CALL_TIMEOUT, Replicas, mandate::operator_key};
+use crate::{
+    layout::Layout,
+    output::note,
+    revocations::{Revocations, describe_lost, name},
+};
+
+impl Replicas {
+    /// Returns what to tell the operator. The cluster serves by now, so a failure is only reported.
+    pub(super) async fn list_lost_revocations(
+        &self,
+        layout: &Layout,
+        key: Option<&Path>,
+    ) -> String {
+        let list = async {
+            let mut revoked = Revocations(layout.revocations(), self.profile.cluster).read()?;
+            revoked.retain(|it| it.member != MemberId::OPERATOR);
+            if !revoked.is_empty() {
+                revoked = in_force(&self.client(layout, key, 2 * CALL_TIMEOUT)?, &revoked).await?;
+                Revocations(layout.lost_revocations(), self.profile.cluster).add(&revoked)?;
+            }
+            anyhow::Ok(describe_lost(&revoked))
+        };
+        list.await.unwrap_or_else(|error| {
+            let path = layout.revocations();
+            format!("\n\nSee to it that each key in {} is revoked. The command could not check that: {error:#}.", path.display())
+        })
+    }
+
+    pub(super) async fn repeat_lost_revocations(
+        &self,
+        layout: &Layout,
+        key: Option<&Path>,
+        wait: Duration,
+    ) -> Result<()> {
+        let path = layout.lost_revocations();
+        let lost = Revocations(path.clone(), self.profile.cluster).read()?;
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let revoke = async {
+            let client = self.client(layout, key, wait)?;
+            for Identity { member, key } in in_force(&client, &lost).await? {
+                let operation = Operation::Admin(Admin::RevokeKey { member, key }.into());
+                let number = rand::random_range(1 << 32..1 << 53);
+                let outcome = client.submit(number, Seq(1), operation).await?.outcome;
+                ensure!(outcome == Outcome::Settled, "the ledger refuses: {outcome:?}");
+                note(format_args!("revoked key {member}:{key} again"));
+            }
+            anyhow::Ok(fs::remove_file(&path)?)
+        };
+        revoke.await.with_context(|| {
+            format!(
+                "the revoked keys {} may be in force again, so nothing was opened. Name the key that the closed \
+                 cluster honours with --key, or revoke them yourself and remove {}",
+                name(&lost),
+                path.display()
+            )
+        })
+    }
+
+    fn client(&self, layout: &Layout, key: Option<&Path>, deadline: Duration) -> Result<Client> {
+        let (key, options) =
+            (operator_key(layout, key)?, Options { deadline, ..Options::default() });
+        // The file has the timeline that a recovery has just begun.
+        let profile = kestrel_client::Profile::load(layout.profile())?;
+        Ok(match &self.certificate {
+            None => Client::new(&profile, key, options)?,
+            Some(pem) => Client::with_certificate(&profile, key, pem, options)?,
+        })
+    }
+}
+
+async fn in_force(client: &Client, keys: &[Identity]) -> Result<Vec<Identity>> {
+    let mut found = Vec::new();
+    for key in keys {
+        match client.member(key.member, Freshness::Linearizable).await {
+            Err(Error::NotFound(_)) => {}
+            member => found.extend(member?.value.keys.contains(&key.key).then_some(key)),
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,29 @@
+# A recovery or a restore brought back keys that were known to be revoked
+
+**Status:** fixed for a revocation that was made with the cluster's own directory. A restore also finds one on a disk there. Any other must still come from the operator.
+
+## How it showed
+
+In one independent test, `recover` without `--revoked` settled the uncertified payment of a key that the operator had just revoked. In another, a restore brought back a key that its member had revoked, and the key paid.
+
+## Cause
+
+Only the ledger recorded a revocation, and these commands lose the ledger's end. The guides relied on the operator's memory, and did not mention the members' own revocations.
+
+## Fix
+
+The command line lists each settled revocation beside its profile. `recover` treats those keys as named by `--revoked`, and so demands a choice if one has an uncertified request.
+
+`recover` and `restore` then list the members' keys that are in force again, and `restore` searches the old disks too. `open` revokes those that are left before it opens anything. Both commands and both guides say to ask the members.
+
+## Test
+
+`recover_settles_a_revoked_keys_payment.py`, `members_own_revocation_is_lost_in_a_restore.py` and `open_repeats_a_lost_revocation.py` in `check/cases`. `recover_misses_a_key_that_was_revoked_elsewhere.py` still fails. All that survives there is the same as if the payment had been acknowledged and the key never revoked.
+
+## Cost
+
+`open` needs the operator's key if there is something to revoke.
+
+## Wrong guesses
+
+Demanding `--revoked` or an explicit "none" would stop nearly every scripted recovery under load, and give the operator no more knowledge. Revoking in the restore's own block would make the documented repetition fail, since the ledger refuses a second revocation.
