@@ -54,6 +54,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
+| [`restore` overlooked what only the old disks' logs held](backup/restore-overlooks-the-logs.md) | fixed |
 
 ## Clients
 
@@ -275,6 +276,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [`recover --cut` dropped other members' payments](recovery/cut-drops-other-members-payments.md) | fixed |
 | [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
+| [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |

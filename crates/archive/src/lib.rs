@@ -11,6 +11,7 @@
 
 mod archiver;
 mod read;
+mod stopped;
 mod storage;
 mod verify;
 
@@ -19,6 +20,7 @@ use std::sync::LazyLock;
 pub use archiver::{Archiver, Connect, Options, Report, Retention};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 pub use read::{ArchivedStatement, Audit, Reader};
+pub use stopped::StoppedDisk;
 pub use storage::{Alarm, AlarmKind, Archive, Location, Medium, Scrubbed, Unsuitable};
 use tokio::runtime::{Builder, Runtime};
 pub use verify::{Backup, Verified};

@@ -68,6 +68,11 @@ pub(crate) trait Contents {
 
     /// A snapshot's state, checked against its header, and the unchecked proof of that header.
     fn snapshot(&self, height: Height) -> Result<(AnyLedger, Option<Finality>)>;
+
+    /// Whether a snapshot is believed only once a seal proves it.
+    fn needs_seal(&self) -> bool {
+        true
+    }
 }
 
 struct Directory<D>(D);
@@ -276,7 +281,7 @@ impl Backup {
         );
         let verified = self.walk(start, &bar, keep).context("the backup is not sound")?;
         ensure!(
-            verified.is_sealed,
+            verified.is_sealed || !self.parts.iter().any(|it| it.contents.needs_seal()),
             "the backup is not sound: it ends before any seal that proves its snapshot at height {}",
             self.newest_snapshot()
         );

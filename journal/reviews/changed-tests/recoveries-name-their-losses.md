@@ -13,3 +13,7 @@ A second reading is still to come.
 `recover_gives_up_what_an_observer_holds.py --archive` demands more: the refusal names the height, and each new option works.
 
 `revoked_keys.rs` expected `--cut` to lose the honest payment that follows a theft. It now demands that this is kept, and that sending it again pays nothing more.
+
+`recover_refuses_a_disk_that_slept_through_a_change.py` demanded that `recover` itself go on. It now also accepts the advice to restore the disk, follows it, and demands the same balance after a retry of the payment.
+
+`recover_settles_a_revoked_keys_payment.py` has a new option for the case that still fails. Without that, it is unchanged.

@@ -83,6 +83,10 @@ pub(crate) struct TimelineChoice {
 }
 
 impl TimelineChoice {
+    pub(crate) fn is_given(&self) -> bool {
+        self.timeline.is_some()
+    }
+
     fn read(&self, mut archive: Archive, keys: ClusterKeys) -> Result<Reader> {
         if let Some(nth) = self.timeline {
             let mut timelines = archive.timelines_by_recoveries()?;

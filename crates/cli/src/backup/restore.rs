@@ -16,11 +16,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kestrel_archive::Backup;
+use kestrel_archive::{Backup, StoppedDisk};
 use kestrel_ledger::Ledger;
 use kestrel_server::{
-    HANDOVERS_FILE, NEEDS_ORDER, list_restored_history, mark_closed, restored_history_dir,
-    write_secret,
+    Config, HANDOVERS_FILE, NEEDS_ORDER, list_restored_history, mark_closed, restored_history_dir,
+    with_history, write_secret,
 };
 use kestrel_store::{Disk, History, HistoryOptions, HistoryOwner, RealDisk, Salt};
 use kestrel_types::{
@@ -39,6 +39,7 @@ use crate::{
     key::{FIRST_KEY, new_key},
     layout::{Layout, create_private_dir},
     member::session::Cluster,
+    old_files::refuse_old_files,
     output::show,
     revocations::{ASK_MEMBERS, Revocations, describe_lost},
     warrant::WarrantOptions,
@@ -49,12 +50,12 @@ const FRESH_BACKUP_AGE_US_MAX: u64 = 3_600_000_000;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// What `kestrel backup` wrote and any increments to it, or else the copies of an archive. They
-    /// are checked against the old cluster's --profile.
+    /// What `kestrel backup` wrote and any increments to it, or the copies of an archive, or the `replica.toml`
+    /// of a stopped replica. They are checked against the old cluster's --profile.
     #[arg(required = true)]
     backups: Vec<PathBuf>,
-    /// Refuse an archive that does not end at this block, and give up whatever the ledger settled after it.
-    /// Without this, an archive is refused only if an old disk beside the profile holds more.
+    /// Refuse an archive or a disk that does not end at this block, and give up whatever the ledger settled after it.
+    /// Without this, it is refused only if an old disk beside the profile holds more.
     #[arg(long, value_name = "HEIGHT")]
     ends_at: Option<Height>,
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
@@ -202,6 +203,12 @@ fn now() -> Timestamp {
 
 /// What is to be restored, and whether a recovery has given up its end.
 fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
+    if let [settings] = &args.backups[..]
+        && settings.is_file()
+        && settings.extension().is_some_and(|it| it == "toml")
+    {
+        return open_disk(args, &Config::load(settings, &[])?, keys);
+    }
     if let Some(archive) = args.timeline.read_if_archive(&args.backups, &keys)? {
         require_end(args, &archive.end.header)?;
         return Ok(Source {
@@ -217,15 +224,46 @@ fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
     Ok(Source { backup, is_given_up, may_lower_floor: true })
 }
 
+fn open_disk(args: &Args, config: &Config, mut keys: ClusterKeys) -> Result<Source> {
+    ensure!(args.from_height.is_none(), "--from-height is for an archive, and this is a disk");
+    ensure!(!args.timeline.is_given(), "--timeline is for an archive, and this is a disk");
+    let dir = config.data_dir.display();
+    ensure!(config.data_dir.is_dir(), "there is no directory {dir}");
+    refuse_old_files(config)?;
+    config.read_keys()?.handovers().iter().for_each(|it| _ = keys.extend(it.clone()));
+    let disk = StoppedDisk {
+        data: RealDisk::new(&config.data_dir)?,
+        genesis: config.genesis_file()?,
+        history: with_history(config, |history, _| history.reader())?,
+    };
+    let backup = disk.into_backup(keys).with_context(|| format!("cannot restore {dir}"))?;
+    let (end, height) = (&backup.manifest.end.header, backup.manifest.end.header.height);
+    let shown = confirm_end(args, end).and_then(|()| match args.ends_at {
+        None => old_disks::require_no_more_on(config, end),
+        Some(_) => Ok(()),
+    });
+    shown.map_err(|why| {
+        anyhow!(
+            "the history in {dir} ends at block {height}, but {why:#}. Nothing was restored. Name the disk that \
+             holds most. Start its replica once and stop it, which moves the final blocks of its log into its \
+             history. To give up all that came after that block, add --ends-at {height}"
+        )
+    })?;
+    Ok(Source { is_given_up: backup.is_given_up(), backup, may_lower_floor: false })
+}
+
+fn confirm_end(args: &Args, end: &Header) -> Result<()> {
+    match args.ends_at {
+        Some(named) if named == end.height => Ok(()),
+        Some(named) => Err(anyhow!("--ends-at names block {named}")),
+        None => old_disks::require_no_more(&args.cluster.layout(), end),
+    }
+}
+
 /// Fails if the operator's height, or else an old disk, contradicts the archive's end. A copy may lack the last objects.
 fn require_end(args: &Args, end: &Header) -> Result<()> {
     let (height, time) = (end.height, crate::member::time(end.time));
-    let shown = match args.ends_at {
-        Some(named) if named == height => Ok(()),
-        Some(named) => Err(anyhow!("--ends-at names block {named}")),
-        None => old_disks::require_no_more(&args.cluster.layout(), end),
-    };
-    shown.map_err(|why| {
+    confirm_end(args, end).map_err(|why| {
         anyhow!(
             "the archive ends at block {height} of {time}, but {why:#}. Nothing was restored. Compare that \
              height with the last that the archiver and the replicas reported. If the archive is short, name \

@@ -305,7 +305,9 @@ impl Replicas {
             ensure!(
                 plan == Plan::Nothing || disks.iter().any(|disk| disk.log_end >= began),
                 "none of these disks reaches block {}, which made their replicas the voters. Give one \
-                 of them an earlier voter's blocks with `kestrel salvage --from`, or restore a backup",
+                 of them an earlier voter's blocks with `kestrel salvage --from`. Failing that, stop every \
+                 replica, and give `kestrel restore` the replica.toml of the one whose disk is final furthest, or \
+                 a backup that goes further: see docs/backup.md",
                 began.height
             );
             Ok(plan)

@@ -59,10 +59,15 @@ impl Logged {
 impl<D: Disk> Log<D> {
     /// Copies these blocks, with the bytes that a scan has left on the disk.
     pub fn load(&self, logged: &[Logged]) -> io::Result<Vec<Logged>> {
+        Self::load_from(&self.disk, logged)
+    }
+
+    /// As [`Self::load`], for a log that was only [scanned](Self::scan).
+    pub fn load_from(disk: &D, logged: &[Logged]) -> io::Result<Vec<Logged>> {
         let mut loaded = logged.to_vec();
         for run in loaded.chunk_by_mut(|one, next| one.write() == next.write()) {
             let Some(write) = run[0].write().cloned() else { continue };
-            let blocks = write.blocks(&self.disk)?;
+            let blocks = write.blocks(disk)?;
             for logged in run {
                 let block =
                     blocks.iter().rfind(|it| it.id == logged.block.id).ok_or_else(|| {

@@ -391,7 +391,7 @@ impl Config {
     }
 
     /// The directory that holds the genesis, and its name there.
-    pub(crate) fn genesis_file(&self) -> Result<(RealDisk, String), ConfigError> {
+    pub fn genesis_file(&self) -> Result<(RealDisk, String), ConfigError> {
         let unusable = |why| ConfigError::new("genesis", why, "name the file that `init` wrote");
         let place = self.genesis.parent().zip(self.genesis.file_name());
         let (home, name) = place.ok_or_else(|| unusable("it names no file".into()))?;
