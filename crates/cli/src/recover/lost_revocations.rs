@@ -29,7 +29,10 @@ impl Replicas {
                 revoked = in_force(&self.client(layout, key, 2 * CALL_TIMEOUT)?, &revoked).await?;
                 Revocations(layout.lost_revocations(), self.profile.cluster).add(&revoked)?;
             }
-            anyhow::Ok(describe_lost(&revoked))
+            let needs_key = key.is_some() && !revoked.is_empty();
+            anyhow::Ok(
+                describe_lost(&revoked) + if needs_key { " Give it the same --key." } else { "" },
+            )
         };
         list.await.unwrap_or_else(|error| {
             let path = layout.revocations();

@@ -109,7 +109,15 @@ pub(crate) struct Args {
 }
 
 impl Args {
-    /// The options that the next `recover` or `open` must repeat.
+    /// The options for `kestrel open`, which always needs the key with an order.
+    fn for_opening(&self) -> String {
+        match self.warrant.order {
+            Some(_) => self.credentials(),
+            None => format!("--dir {}", self.dir.display()),
+        }
+    }
+
+    /// The options that the next `recover` must repeat.
     fn credentials(&self) -> String {
         let options = [
             ("dir", Some(&self.dir)),
@@ -263,7 +271,7 @@ fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], args: &Args) -> Resul
          settle, `kestrel status` says why. If this run or an earlier one has closed the replicas, \
          make again each revocation, freeze, suspension and retirement that is lost, and then let \
          the members in, with `kestrel open {}`.{}",
-        args.credentials(),
+        args.for_opening(),
         if is_news { NEW_PROFILE } else { "" }
     ))
 }

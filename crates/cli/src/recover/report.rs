@@ -68,7 +68,7 @@ pub(super) fn proposal(
 }
 
 pub(super) fn aftermath(height: Height, args: &Args) -> String {
-    let options = args.credentials();
+    let options = args.for_opening();
     format!(
         "The cluster serves again, but only the operator. It has kept all up to height {height}. \
          First do again whatever you did after that: revoke, freeze, suspend and retire. {ASK_MEMBERS} Then let \
