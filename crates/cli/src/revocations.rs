@@ -1,9 +1,10 @@
 //! Lists of revoked keys that are kept outside the ledger, since a recovery or a restore may lose its last blocks.
 
-use std::path::PathBuf;
+use std::{iter, path::PathBuf};
 
 use anyhow::{Context, Result};
-use kestrel_types::{Admin, ClusterId, Identity, Operation};
+use kestrel_client::Client;
+use kestrel_types::{Admin, BlockId, ClusterId, Height, Identity, Operation, Term};
 
 use crate::lists;
 
@@ -11,7 +12,10 @@ use crate::lists;
 pub(crate) const ASK_MEMBERS: &str =
     "Ask each member which keys it has revoked by itself since then, and revoke those too.";
 
-/// One cluster's entries in a file whose lines are `CLUSTER MEMBER:KEY`.
+/// How many terms' last blocks are listed with a revocation.
+const TERMS_LISTED: usize = 3;
+
+/// One cluster's entries in a file whose lines are `CLUSTER MEMBER:KEY`, or `final CLUSTER TERM:HEIGHT`.
 pub(crate) struct Revocations(pub(crate) PathBuf, pub(crate) ClusterId);
 
 impl Revocations {
@@ -26,6 +30,40 @@ impl Revocations {
 
     pub(crate) fn add(&self, keys: &[Identity]) -> Result<()> {
         lists::add(&self.0, keys.iter().map(|it| format!("{} {}", self.1.0, name(&[*it]))))
+    }
+
+    /// Blocks that were final when a key was revoked. They show which of its requests came before that.
+    pub(crate) fn final_blocks(&self) -> Result<Vec<BlockId>> {
+        let (lines, prefix) = (lists::read(&self.0)?, format!("final {} ", self.1.0));
+        let parse = |line: &String| {
+            let (term, height) = line.strip_prefix(&prefix)?.split_once(':')?;
+            Some(BlockId { term: Term(term.parse().ok()?), height: height.parse().ok()? })
+        };
+        Ok(lines.iter().filter_map(parse).collect())
+    }
+
+    /// Lists the final block at this height, and the last of each of the terms just before it.
+    pub(crate) async fn add_final_blocks(&self, client: &Client, mut height: Height) -> Result<()> {
+        let term_at = async |height| anyhow::Ok(client.header(Some(height)).await?.0.term);
+        for nth in 1..=TERMS_LISTED {
+            let term = term_at(height).await?;
+            lists::add(&self.0, iter::once(format!("final {} {}:{height}", self.1.0, term.0)))?;
+            // Long steps down while they stay in this term, and then shorter ones.
+            let mut step = u64::from(nth < TERMS_LISTED);
+            while step > 0 {
+                let lower = Height(height.0.saturating_sub(step));
+                if lower > Height(0) && term_at(lower).await.is_ok_and(|it| it == term) {
+                    (height, step) = (lower, 2 * step);
+                } else {
+                    step /= 2;
+                }
+            }
+            height = height.previous();
+            if height == Height(0) {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -20,7 +20,7 @@ The archiver lists its locations beside its profile, and `--archive` names other
 
 ## Cost
 
-A script that recovers past its archive needs one more option, as [five tests](../../reviews/changed-tests/recoveries-name-their-losses.md) did.
+A script that recovers past its archive needs one more option, as [six tests](../../reviews/changed-tests/recoveries-name-their-losses.md) did.
 
 ## Wrong guesses
 

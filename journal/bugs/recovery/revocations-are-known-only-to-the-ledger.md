@@ -26,4 +26,6 @@ The command line lists each settled revocation beside its profile. `recover` tre
 
 ## Wrong guesses
 
+At first the list had only the keys. `joiner_that_cannot_write_opens_again.py` then showed the advice to cut a payment that had been acknowledged just before the revocation. So the list also has the revocation's block and the last of the two terms before it. A log that shares such a term is final up to that block.
+
 Demanding `--revoked` or an explicit "none" would stop nearly every scripted recovery under load, and give the operator no more knowledge. Revoking in the restore's own block would make the documented repetition fail, since the ledger refuses a second revocation.

@@ -7,6 +7,7 @@ A second reading is still to come.
 - `archive_reads_another_timeline_than_was_named.py`
 - `archiver_sleeps_through_a_quick_recovery.py`
 - `floor_passes_blocks_below_the_archives_start.py`
+- `recover_gives_up_what_an_observer_holds.py`, in its last step
 - `scrub_leaves_out_blocks_that_a_recovery_gave_up.py`
 - `crates/cli/tests/archive/timelines.rs`
 

@@ -191,10 +191,9 @@ async fn submit(
         }
     }
     let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
-    let decided = requests.iter().zip(result.iter().flatten());
-    decided
-        .filter(|(_, it)| !is_refused(it))
-        .for_each(|(it, _)| session.remember_settled(&it.operation));
+    for (request, decision) in requests.iter().zip(result.iter().flatten()) {
+        session.remember(&request.operation, *decision).await;
+    }
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
     report(nth, result.map(|all| all[nth]), earlier)
 }

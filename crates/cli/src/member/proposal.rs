@@ -83,8 +83,8 @@ impl Proposal {
         );
         let operation = Operation::Admin(admin.into());
         let submitted = numbering.submit(session, operation.clone()).await?;
-        if submitted.is_settled() {
-            session.remember_settled(&operation);
+        if let Ok(decision) = submitted.result {
+            session.remember(&operation, decision).await;
         }
         submitted.report(session, more)
     }

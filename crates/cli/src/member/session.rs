@@ -15,8 +15,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
-use kestrel_client::{Client, Delay, Error, Obstacle, Options, Profile};
-use kestrel_types::{MemberId, MemberKey, Operation};
+use kestrel_client::{Client, Decision, Delay, Error, Obstacle, Options, Profile};
+use kestrel_types::{MemberId, MemberKey, Operation, Outcome};
 use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -204,12 +204,19 @@ impl Session {
     }
 
     /// Lists a revocation beside the profile, where a recovery or a restore that loses it will look.
-    pub(super) fn remember_settled(&self, operation: &Operation) {
-        if let Some(key) = revoked_by(operation)
-            && let Err(error) = self.revocations.add(&[key])
-        {
-            note(format_args!("keep a record of this revocation, in case of a restore: {error:#}"));
+    pub(super) async fn remember(&self, operation: &Operation, decision: Decision) {
+        let Some(key) = revoked_by(operation).filter(|_| decision.outcome == Outcome::Settled)
+        else {
+            return;
+        };
+        if let Err(error) = self.revocations.add(&[key]) {
+            return note(format_args!(
+                "keep a record of this revocation, in case of a restore: {error:#}"
+            ));
         }
+        // Without these, a recovery only asks about more of the key's requests.
+        let blocks = self.revocations.add_final_blocks(&self.client, decision.place.height);
+        _ = tokio::time::timeout(EXPLAIN_AFTER, blocks).await;
     }
 
     pub(crate) fn show(&self, json: &Value, text: impl Display) -> Result<ExitCode> {

@@ -47,7 +47,8 @@ impl Replicas {
     /// Reads them from the best log. There are none to decide on unless a majority of the disks are lost,
     /// since the ledger then still has every revocation.
     ///
-    /// It adds to `--revoked` each of their keys that the directory lists as revoked.
+    /// It adds to `--revoked` each of their keys that the directory lists as revoked, unless the list
+    /// also shows that all its requests there were final.
     pub(super) async fn uncertified(
         &self,
         disks: &[Disk],
@@ -57,27 +58,35 @@ impl Replicas {
         if disks.iter().filter(|disk| disk.is_lost).count() < quorum(disks.len()) {
             return Ok(Uncertified::default());
         }
-        let listed =
-            Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster).read()?;
-        let revoked = &[&args.revoked[..], &listed].concat();
         let (mut batches, certified) = (Vec::new(), certified_height(disks, best));
         let mut parent = BlockId { term: best.final_term, height: best.final_height };
         while parent < best.log_end {
             let blocks = self.blocks_after(best, parent).await?;
             for block in blocks.iter().take_while(|block| block.id <= best.log_end) {
                 if block.id.height > certified {
-                    batches.extend(block.open(RulesVersion::NEWEST).batches.into_iter().map(
-                        |batch| Ordered { parent, is_revoked: batch.relies_on(revoked), batch },
-                    ));
+                    batches.extend(
+                        block.open(RulesVersion::NEWEST).batches.into_iter().map(|batch| Ordered {
+                            parent,
+                            batch,
+                            is_revoked: false,
+                        }),
+                    );
                 }
                 parent = block.id;
             }
         }
-        for key in listed {
-            if !args.revoked.contains(&key) && batches.iter().any(|it| it.batch.relies_on(&[key])) {
+        let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
+        let of_this_log =
+            |it: &BlockId| (best.log_end.term.timeline()..=best.log_end.term).contains(&it.term);
+        let known_final =
+            list.final_blocks()?.into_iter().filter(of_this_log).map(|it| it.height).max();
+        for key in list.read()? {
+            let mut doubtful = batches.iter().filter(|it| Some(it.parent.height) >= known_final);
+            if !args.revoked.contains(&key) && doubtful.any(|it| it.batch.relies_on(&[key])) {
                 args.revoked.push(key);
             }
         }
+        batches.iter_mut().for_each(|it| it.is_revoked = it.batch.relies_on(&args.revoked));
         Ok(Uncertified(batches))
     }
 
