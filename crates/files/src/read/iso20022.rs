@@ -127,6 +127,7 @@ pub(super) fn read(text: &str, directory: &Directory, terms: &Terms) -> Result<P
         is_late: false,
         items,
         series,
+        ibans: directory.customers(),
     })
 }
 
@@ -236,9 +237,15 @@ impl<'a> Reader<'a> {
         );
         let uses_directory = from.others.is_some() || to.others.is_some();
         let (id, source) = id.unwrap_or_else(|| self.ids.of_row(self.message_id, from, &to, plain));
+        let id_without_uetr =
+            transaction.find(&["PmtId", "UETR"])?.map(|_| match by_transaction_id(&names) {
+                Some((id, _)) => id,
+                None => self.ids.peek(self.message_id, from.account_in_id, &to.name, plain),
+            });
         let origin = Origin {
             source,
             written,
+            id_without_uetr: id_without_uetr.filter(|it| *it != id),
             sender: from.member,
             uses_directory,
             former_accounts: Some((from.account_in_id, to.account_in_id)),
@@ -292,9 +299,10 @@ impl<'a> Reader<'a> {
         let own =
             transaction.text_at(&["RtrId"])?.filter(|it| it != "NOTPROVIDED").map(String::from);
         let (id, source) = match &own {
-            Some(own) => {
-                (PaymentId::from_name(&format!("return\0{payment_id}\0{own}")), IdSource::Unique)
-            }
+            Some(own) => (
+                PaymentId::from_name(&format!("return\0{payment_id}\0{own}")),
+                IdSource::Transaction,
+            ),
             None => (
                 self.ids.next(&format!("returns\0{}\0{payment_id}", self.message_id)),
                 IdSource::Return,
@@ -393,13 +401,14 @@ fn identify(
         transaction: text(transaction)?,
     };
     let uetr = parent.find(&[uetr])?.map(|it| it.parse(str::parse)).transpose()?;
-    let named = |name: &String| match name.parse() {
-        Ok(id) => (id, IdSource::Unique),
-        Err(_) => (PaymentId::from_name(&format!("transaction\0{name}")), IdSource::Transaction),
-    };
-    let id = (uetr.map(|id| (id, IdSource::Unique)))
-        .or_else(|| names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED").map(named));
+    let id = uetr.map(|id| (id, IdSource::Unique)).or_else(|| by_transaction_id(&names));
     Ok((names, id))
+}
+
+fn by_transaction_id(names: &Names) -> Option<(PaymentId, IdSource)> {
+    let name = names.transaction.as_ref().filter(|it| *it != "NOTPROVIDED")?;
+    let id = name.parse().unwrap_or_else(|_| PaymentId::from_name(&format!("transaction\0{name}")));
+    Some((id, IdSource::Transaction))
 }
 
 /// The payment that a status or a return is about.
@@ -411,10 +420,9 @@ fn original(transaction: Element<'_>) -> Result<(Names, PaymentId, Original)> {
     let amount = transaction.find(&["OrgnlIntrBkSttlmAmt"])?;
     let amount = amount.or(transaction.find(&["OrgnlTxRef", "IntrBkSttlmAmt"])?);
     // A payment under a UUID may have come from no message, and then has no EndToEndId as its reference.
-    let reference = names
-        .end_to_end
-        .clone()
-        .filter(|it| it != "NOTPROVIDED" && source == IdSource::Transaction);
+    let is_uuid = source == IdSource::Unique
+        || names.transaction.as_ref().is_some_and(|it| it.parse::<PaymentId>().is_ok());
+    let reference = names.end_to_end.clone().filter(|it| it != "NOTPROVIDED" && !is_uuid);
     Ok((names, id, Original { money: amount.map(money).transpose()?, reference }))
 }
 
