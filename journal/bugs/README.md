@@ -54,6 +54,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
+| [A restore forgot the dropped replicas' keys](backup/restore-forgets-dropped-replicas.md) | fixed |
 | [`restore` overlooked what only the old disks' logs held](backup/restore-overlooks-the-logs.md) | fixed |
 
 ## Clients
@@ -356,6 +357,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
 | [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
+| [The kept half of a pack that a recovery had cut was miscounted](retention/pack-that-a-recovery-cut.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |

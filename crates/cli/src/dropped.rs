@@ -30,6 +30,16 @@ impl DroppedKeys {
     /// Adds a key durably.
     pub(crate) fn add(&mut self, key: &VerifyingKey) -> Result<()> {
         self.keys.insert(hex::encode(key));
+        self.save()
+    }
+
+    /// Durably adds those of the cluster that this one was restored from.
+    pub(crate) fn inherit(&mut self, old: Self) -> Result<()> {
+        self.keys.extend(old.keys);
+        self.save()
+    }
+
+    fn save(&self) -> Result<()> {
         replace(&self.path, &String::from_iter(self.keys.iter().map(|it| format!("{it}\n"))))
     }
 }

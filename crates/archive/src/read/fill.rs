@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use kestrel_store::{Disk, History};
-use kestrel_types::{Height, Timeline};
+use kestrel_types::{BlockId, Height, Timeline};
 
 use super::Reader;
 use crate::progress;
@@ -14,6 +14,14 @@ impl Reader {
     /// As with blocks from peers, a gap is filled from its top, and each block must be the parent of the
     /// one above. Only where the archive lacks that one too does a certificate take its place.
     pub fn fill(&self, history: &mut History<impl Disk>, timeline: Timeline) -> Result<u64> {
+        // A pack that a recovery has cut counts only in the timeline that ended there.
+        let ancestor = |kept: &BlockId| {
+            let timeline =
+                Timeline { first_term: kept.term.timeline(), ..timeline.inheriting_through(*kept) };
+            (*kept, self.archive.clone().in_timeline(timeline))
+        };
+        let ancestors = Vec::from_iter(timeline.branch_points.iter().map(ancestor));
+        let mut earlier = Vec::from_iter(ancestors.iter().map(|(kept, it)| (kept, it.finder())));
         let archive = self.archive.clone().in_timeline(timeline);
         let (mut finder, reader) = (archive.finder(), history.reader());
         let lacking =
@@ -23,7 +31,13 @@ impl Reader {
         for gap in reader.gaps().into_iter().rev() {
             let mut top = self.end.header.height.min(*gap.end());
             while top >= self.first.max(*gap.start()).max(Height(1)) {
-                let Some(pack) = finder.holding(top)? else {
+                let mut pack = finder.holding(top)?;
+                for (kept, finder) in &mut earlier {
+                    if pack.is_none() && top <= kept.height && !history.lacks(top.next()) {
+                        pack = finder.holding(top)?;
+                    }
+                }
+                let Some(pack) = pack else {
                     top = top.previous();
                     continue;
                 };

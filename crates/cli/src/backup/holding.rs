@@ -17,7 +17,14 @@ pub(crate) fn require_held(
 ) -> Result<()> {
     let (mut next, last) = heights.into_inner();
     let backup = match TimelineChoice::default().read_if_archive(paths, &keys)? {
-        Some(archive) => archive.for_restore(Some(next))?,
+        Some(archive) => {
+            // The archiver must fetch again the kept part of a pack that the recovery has cut.
+            ensure!(
+                !archive.is_given_up(),
+                "the archive ends in blocks that a recovery has given up. Let the archiver run with the new profile first"
+            );
+            archive.for_restore(Some(next))?
+        }
         None => Backup::open(paths, keys)?,
     };
     let mut reached = None;

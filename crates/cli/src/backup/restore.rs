@@ -35,6 +35,7 @@ use serde_json::json;
 use super::{name_missing, old_disks, warn_if_given_up};
 use crate::{
     archive::TimelineChoice,
+    dropped::DroppedKeys,
     init::{ReplicaKeys, Sites, ensure_empty, found, signing_keys},
     key::{FIRST_KEY, new_key},
     layout::{Layout, create_private_dir},
@@ -92,6 +93,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         return Ok(proposed);
     }
     let warrant = args.warrant.given()?;
+    let dropped = DroppedKeys::load(&args.cluster.layout());
     let mut revoked = Revocations(args.cluster.layout().revocations(), old.cluster).read()?;
     revoked.extend(old_disks::later_revocations(&args.cluster.layout(), &end));
     let old_tags = Vec::from_iter(
@@ -124,6 +126,13 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let revived = members_keys_in_force(&ledger, revoked);
     Revocations(layout.lost_revocations(), cluster).add(&revived)?;
     let cluster = found(&layout, &sites, &ReplicaKeys::made_here(keys), &mut ledger)?.cluster.0;
+    match dropped {
+        Ok(old) => DroppedKeys::load(&layout)?.inherit(old)?,
+        // Whoever restores needs no access to the old authority.
+        Err(error) => {
+            eprintln!("Copy the list of dropped replicas to the new authority yourself: {error:#}.")
+        }
+    }
 
     let (first, height) = (floor_of(&ledger), backup.manifest.end.header.height);
     let dir = layout.0.display();
