@@ -11,6 +11,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
+| [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
@@ -51,7 +52,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V8: Increments could not fill a hole if one of them ended inside it](backup/V8-increment-that-ends-in-a-hole.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
+| [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
+| [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
 | [A restore forgot the dropped replicas' keys](backup/restore-forgets-dropped-replicas.md) | fixed |
@@ -148,6 +151,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
+| [After a restore, the repeat of an unanswered command paid again](command-line/unanswered-command-after-a-restore.md) | fixed |
 | [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
 
 ## Consensus

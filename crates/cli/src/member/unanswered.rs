@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use kestrel_types::{Operation, codec};
+use kestrel_types::{ClusterId, Operation, codec};
 use tempfile::NamedTempFile;
 
 use super::{request_key::Key, session::Session, state::state_directory};
@@ -21,7 +21,9 @@ use super::{request_key::Key, session::Session, state::state_directory};
 /// The records of one member's equal payments.
 pub(super) struct Unanswered {
     directory: PathBuf,
-    prefix: String,
+    cluster: ClusterId,
+    /// The part of a name that follows the cluster, and says whose payment it is, and which.
+    payment: String,
     /// This command's own record, which it holds locked.
     own: Option<File>,
 }
@@ -40,10 +42,10 @@ impl Unanswered {
         ) {
             return None;
         }
-        let (cluster, member) = (session.client.cluster().0, session.client.identity().member);
+        let (cluster, member) = (session.client.cluster(), session.client.identity().member);
         let digest = blake3::hash(&codec::encode(operation)).to_hex();
-        let prefix = format!("payment_{cluster:.16}_{member}_{digest:.32}_");
-        Some(Self { directory: state_directory().ok()?, prefix, own: None })
+        let payment = format!("{member}_{digest:.32}_");
+        Some(Self { directory: state_directory().ok()?, cluster, payment, own: None })
     }
 
     /// Fails if an equal command has ended without an outcome. One that still runs is another payment.
@@ -64,7 +66,9 @@ impl Unanswered {
     /// Records that the payment is about to be sent under `key`.
     pub(super) fn record(&mut self, Key { client, seq, id }: Key) -> Result<()> {
         let id = id.expect("a payment with a fresh number has a fresh id");
-        let path = self.directory.join(format!("{}{client}_{seq}_{id}", self.prefix));
+        let path = self
+            .directory
+            .join(format!("payment_{:.16}_{}{client}_{seq}_{id}", self.cluster.0, self.payment));
         let create = || {
             let file = NamedTempFile::new_in(&self.directory)?;
             file.as_file().lock()?;
@@ -93,7 +97,12 @@ impl Unanswered {
         };
         let parse = |entry: fs::DirEntry| {
             let name = entry.file_name();
-            let mut parts = name.to_str()?.strip_prefix(&self.prefix)?.split('_');
+            let (cluster, rest) = name.to_str()?.strip_prefix("payment_")?.split_once('_')?;
+            // A restored cluster has a new id, and may hold the payments of any other.
+            if cluster != format!("{:.16}", self.cluster.0) && !self.cluster.is_restored() {
+                return None;
+            }
+            let mut parts = rest.strip_prefix(&self.payment)?.split('_');
             let (client, seq) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
             Some((entry.path(), Key { client, seq, id: Some(parts.next()?.parse().ok()?) }))
         };

@@ -28,11 +28,11 @@ impl SnapshotFiles {
     /// The header with which the cluster began, even if a migration has replaced its genesis since.
     pub(crate) fn genesis_header(&self) -> Result<Header, Unavailable> {
         let (home, name) = &self.genesis;
-        if let Some(bytes) = sound(home.read(&first_header_file(name)).map(Some))? {
-            return sound(Ok(frame::decode(&bytes, 0).map(|(header, _)| header)));
-        }
-        let file = sound(SnapshotFile::open(home, name))?;
-        Ok(*file.summary().anchor.header())
+        let own = sound(SnapshotFile::open(home, name)).map(|it| *it.summary().anchor.header());
+        let Some(bytes) = sound(home.read(&first_header_file(name)).map(Some))? else { return own };
+        let first: Header = sound(Ok(frame::decode(&bytes, 0).map(|(header, _)| header)))?;
+        // A restore onto an old machine leaves the old cluster's file.
+        Ok(own.ok().filter(|it| it.cluster != first.cluster).unwrap_or(first))
     }
 }
 
