@@ -34,4 +34,5 @@ The first guess was 0.5 s with no stretch, and adding the stretch did not help s
 
 ## What remains
 
-A shorter jump, and a clock that runs fast, are still believed. So is the clock of a cluster with one replica. The simulator has no fault that makes a clock jump; the tests run three whole replicas.
+The clock of a cluster with one replica is believed. Shorter jumps, and clocks that run fast, are found [by their pace](../bugs/consensus/fast-clock-ends-holds-early.md).
+The simulator has no fault that makes a clock jump by over a second; those tests run three whole replicas.

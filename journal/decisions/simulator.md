@@ -101,6 +101,7 @@ for its size. `kestrel-lab sim --hardship NAME` now adds one such fault to the o
 | `lost-majority` | A majority of the disks is emptied, and the operator runs `recover` | | |
 | `size-limit` | The leader's site drops large messages for good | [H1](../bugs/consensus/H1-leader-behind-a-black-hole.md) | 12 |
 | `failed-syncs` | One worker's syncs fail and leave their pages clean, and the power fails later | [L2](../bugs/storage/L2-failed-sync.md) | 24 |
+| `fast-clock` | One raw monotonic clock runs up to three times as fast, or gains in steps, and the leader is killed | | |
 | `hostile-bytes` | References and keys hold frames of the store, and the power fails often | [L1](../bugs/security/L1-planted-block.md) | 29 |
 | `restored-memory` | A machine is restored from a snapshot, with its memory and its clocks | [each of the checks](restored-memory.md) | |
 

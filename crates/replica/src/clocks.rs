@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// A machine that has lost no more time than this is not doubted. A live migration loses less.
 pub(crate) const LOST_TIME_MAX: Duration = Duration::from_millis(500);
 /// Two clocks drift apart by one part in this many at most. Each may be off by 200 parts in a million.
-const DRIFT_DIVISOR: u64 = 2000;
+pub(crate) const DRIFT_DIVISOR: u64 = 2000;
 
 /// A value of one machine's raw monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

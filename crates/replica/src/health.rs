@@ -94,16 +94,21 @@ impl Health {
         lags.sort_unstable();
         let (own, median) = (self.lag(), lags.get(lags.len() / 2));
         if own > SLOW_LAG && median.is_some_and(|median| own / 4 > *median) {
-            self.slow_until = self.slow_until.max(now + SLOW_HOLD);
+            self.avoid_leading(now);
         }
         self.slack = median.map_or(Duration::ZERO, |median| own.min(*median)) * SLACK_LAGS;
+    }
+
+    /// Has it count as slow until after the next heartbeat.
+    pub(crate) fn avoid_leading(&mut self, now: Duration) {
+        self.slow_until = self.slow_until.max(now + SLOW_HOLD);
     }
 
     pub(crate) fn lag(&self) -> Duration {
         self.lag.get()
     }
 
-    /// Whether it has lately been much slower than the others, and so should not lead.
+    /// Whether it has lately been much slower than the others, or its clock has gained, and so should not lead.
     pub(crate) fn is_slow(&self, now: Duration) -> bool {
         now < self.slow_until
     }

@@ -15,14 +15,18 @@
 //!
 //! A monotonic clock that has jumped ahead would raise both bounds. So after a [gap](gaps) in its readings, a
 //! replica reports and stamps nothing until its peers' clocks bear the gap out. If they do not, it forgets the
-//! date, and leaves the gap out of the elapsed time.
+//! date, and leaves the gap out of the elapsed time. Where the peers have restarted, the wall clocks may confirm it.
+//! A clock that gains bit by bit shows in its [pace]. Nobody then takes its word, and it does not lead.
 //!
 //! A stolen replica may lie in its blocks and in its reports. So while a majority of the clocks agree, voters
 //! [bound](bounds) each block's times by them, and no [peer's word](hearsay) counts for more than they allow.
 
+mod age;
 mod bounds;
 mod gaps;
 mod hearsay;
+mod pace;
+mod peak;
 mod suspicion;
 mod wall_clocks;
 
@@ -35,9 +39,12 @@ use kestrel_types::{
 
 pub(crate) use self::suspicion::Hearing;
 use self::{
+    age::Age,
     bounds::{Bounds, Now, TOLERANCE},
     gaps::Gaps,
     hearsay::{EXCESS_MAX, Hearsay},
+    pace::{Deviation, Pace},
+    peak::Peak,
     suspicion::{Suspicion, Timing},
     wall_clocks::{Interval, READING_AGE_MAX, WallClocks},
 };
@@ -95,6 +102,10 @@ pub(crate) struct LedgerClock {
     me: ReplicaId,
     walls: WallClocks,
     gaps: Gaps,
+    pace: Pace,
+    /// The peers whose raw clocks had gained when they last reported.
+    gaining: ReplicaSet,
+    peak: Peak,
     hearsay: Hearsay,
     bounds: Bounds,
     suspicion: Suspicion,
@@ -108,8 +119,7 @@ pub(crate) struct LedgerClock {
     /// See [`TimeReport::is_first_hand`].
     is_first_hand: bool,
     stamp: Stamp,
-    /// On the true time since `stamp` was cut. It is right whatever the wall clocks do.
-    stamp_age: LowerBound,
+    stamp_age: Age,
     /// After the last block that this process has executed. That need not be final: a tick waits until it
     /// is, and a confirmation is the operator's word even if its block is replaced.
     state: TimeState,
@@ -122,6 +132,9 @@ impl LedgerClock {
             me,
             walls: WallClocks::new(voters),
             gaps: Gaps::new(voters.quorum(), clock.raw),
+            pace: Pace::new(clock),
+            gaining: ReplicaSet::default(),
+            peak: Peak::default(),
             hearsay: Hearsay::default(),
             bounds: Bounds::default(),
             suspicion: Suspicion::default(),
@@ -130,7 +143,7 @@ impl LedgerClock {
             peers_date_min: None,
             is_first_hand: false,
             stamp,
-            stamp_age: LowerBound { value: Duration::ZERO, as_of: clock.raw },
+            stamp_age: Age::new(clock.raw),
             state: TimeState::default(),
         }
     }
@@ -151,18 +164,40 @@ impl LedgerClock {
     /// that are longer by `stretch` are usual, and are not doubted.
     pub(crate) fn read(&mut self, clock: Clock, stretch: Duration) {
         self.gaps.read(clock.raw, stretch);
+        self.pace.read(clock);
     }
 
-    /// Whether [`block_time`](Self::block_time) and a batch's date can be relied on.
+    /// The peer has started again, and its machine may have too.
+    pub(crate) fn on_restart(&mut self, peer: ReplicaId) {
+        self.gaps.on_restart(peer);
+        self.pace.forget(peer);
+    }
+
+    /// Whether this machine's raw clock has lately gained on most of the others.
+    pub(crate) fn is_fast(&self, clock: Clock) -> bool {
+        self.pace.is_fast(clock.raw)
+    }
+
+    /// This replica has just cut the stamp that it [follows](Self::follow).
+    pub(crate) fn on_cut(&mut self) {
+        self.stamp_age.on_cut();
+    }
+
+    /// Whether [`block_time`](Self::block_time) can be relied on.
     pub(crate) fn may_stamp(&self, clock: Clock) -> bool {
         !self.gaps.is_open() && !self.hearsay.is_undecided(clock.raw)
+    }
+
+    /// Whether others may be told what this machine's clock has counted, as with a batch's date.
+    pub(crate) fn may_report(&self, clock: Clock) -> bool {
+        self.may_stamp(clock) && !self.is_fast(clock)
     }
 
     /// Takes note of the log's last stamp. This must come between any change of the log and the next
     /// report, hearing or cut, or an older block's age would be counted twice.
     pub(crate) fn follow(&mut self, stamp: Stamp, clock: Clock) {
         if std::mem::replace(&mut self.stamp, stamp).block != stamp.block {
-            self.stamp_age = LowerBound { value: Duration::ZERO, as_of: clock.raw };
+            self.stamp_age.restart(clock.raw);
             // A new ledger's first date ends its exemption, and must leave no doubt until the next heartbeat.
             if self.date_min.is_none() {
                 self.consult_walls(clock.raw);
@@ -178,6 +213,9 @@ impl LedgerClock {
         clock: Clock,
     ) {
         if !self.bounds.has_followed(ends) {
+            if self.bounds.final_block() != Some(ends.0.id()) {
+                self.peak.on_final_block(clock.raw);
+            }
             self.bounds.follow(ends.0, blocks, self.now(clock));
         } else if !self.bounds.may_vote(clock.raw) {
             self.bounds.reconsider(blocks, self.now(clock));
@@ -213,7 +251,15 @@ impl LedgerClock {
     }
 
     /// Takes a peer's lower bound on the date, and returns as much of it as the clocks allow.
-    pub(crate) fn hear_date(&mut self, date_min: Timestamp, clock: Clock) -> Timestamp {
+    pub(crate) fn hear_date(
+        &mut self,
+        from: ReplicaId,
+        date_min: Timestamp,
+        clock: Clock,
+    ) -> Timestamp {
+        if self.gaining.contains(from) {
+            return Timestamp(0);
+        }
         self.hearsay.hear(since_epoch(date_min), self.hearsay_max(clock), clock.raw);
         self.credible(date_min, clock)
     }
@@ -232,7 +278,8 @@ impl LedgerClock {
     }
 
     fn now(&self, Clock { raw, .. }: Clock) -> Now {
-        Now { raw, date_max: self.walls.agreed(raw).map(|it| it.latest) }
+        let date_max = self.walls.agreed(raw).map(|it| it.latest);
+        Now { raw, date_max, peak: self.peak.date_max(raw) }
     }
 
     pub(crate) fn on_executed(&mut self, state: TimeState) {
@@ -243,13 +290,13 @@ impl LedgerClock {
     pub(crate) fn report(&mut self, clock: Clock) -> TimeReport {
         self.walls.read(self.me, (clock.wall, self.is_first_hand), Duration::ZERO, clock.raw);
         self.consult_walls(clock.raw);
-        let counted = |bound: LowerBound| self.may_stamp(clock).then(|| bound.at(clock.raw));
+        let counts = self.may_report(clock);
         TimeReport {
             wall: clock.wall,
             raw_ms: clock.raw.as_millis() as u64,
-            date_min: self.date_min.and_then(counted).map(timestamp),
+            date_min: self.date_min.filter(|_| counts).map(|it| timestamp(it.at(clock.raw))),
             is_first_hand: self.is_first_hand,
-            stamp_age_us: counted(self.stamp_age).map_or(0, micros),
+            stamp_age_us: if counts { micros(self.stamp_age.at(clock.raw)) } else { 0 },
         }
     }
 
@@ -264,15 +311,16 @@ impl LedgerClock {
     ) {
         let now = clock.raw;
         let reading = (from, Duration::from_millis(report.raw_ms));
-        if let Some(void) = self.gaps.hear(reading, delay, now) {
+        if self.doubt_own_clock(reading, delay, now) {
             (self.date_min, self.peers_date_min, self.is_first_hand) = (None, None, false);
-            self.stamp_age = self.stamp_age.without(&void);
         }
-        if shared_end.is_some_and(|end| end.height >= self.stamp.block.height) {
-            let age = Duration::from_micros(report.stamp_age_us);
-            self.stamp_age = self.stamp_age.at_least(age, now);
+        let keeps_pace = !self.pace.has_gained(reading, now);
+        self.gaining =
+            if keeps_pace { self.gaining.without(from) } else { self.gaining.with(from) };
+        if keeps_pace && shared_end.is_some_and(|end| end.height >= self.stamp.block.height) {
+            self.stamp_age.hear(Duration::from_micros(report.stamp_age_us), now);
         }
-        if let Some(value) = report.date_min.map(since_epoch) {
+        if let Some(value) = report.date_min.filter(|_| keeps_pace).map(since_epoch) {
             let raised = |bound: Option<LowerBound>| {
                 Some(bound.map_or(LowerBound { value, as_of: now }, |it| it.at_least(value, now)))
             };
@@ -284,6 +332,28 @@ impl LedgerClock {
             self.walls.read(from, (report.wall, report.is_first_hand), delay, now);
         }
         self.consult_walls(now);
+    }
+
+    /// Compares a peer's raw clock with this machine's. Returns whether this one may have counted too much.
+    fn doubt_own_clock(
+        &mut self,
+        reading: (ReplicaId, Duration),
+        delay: Option<Duration>,
+        now: Duration,
+    ) -> bool {
+        if let Some(void) = self.gaps.hear(reading, delay, now) {
+            self.stamp_age.leave_out(&void, self.gaps.was_refuted());
+            self.pace.forget_all();
+            return true;
+        }
+        let delay = delay.filter(|_| !self.gaps.is_open());
+        let deviation = delay.and_then(|delay| self.pace.hear(reading, delay, now));
+        match deviation {
+            Some(Deviation::Gained(gain)) => self.stamp_age.discard(gain, now),
+            Some(Deviation::Lost) => self.stamp_age.on_loss(),
+            None => {}
+        }
+        matches!(deviation, Some(Deviation::Gained(_)))
     }
 
     /// The earliest date for a batch that the gateway takes now. `None` means that no payment may be taken,
@@ -325,8 +395,8 @@ impl LedgerClock {
             None if last.is_zero() => last,
             None => last + elapsed,
         };
-        let elapsed =
-            age.min(self.bounds.elapsed_max(date(age), self.disagreed_at, self.now(clock)));
+        let most = self.bounds.elapsed_max(date(age), self.disagreed_at, self.now(clock));
+        let elapsed = age.min(most.heard).max(self.stamp_age.own_at(clock.raw).min(most.own));
         BlockTime { time: timestamp(date(elapsed)), elapsed_us: micros(elapsed) }
     }
 
@@ -354,6 +424,10 @@ impl LedgerClock {
             self.disagreed_at = now;
             return;
         };
+        self.peak.on_agreed(latest, now);
+        if !self.gaps.is_open() {
+            self.stamp_age.on_agreed(Interval { earliest, latest }, now);
+        }
         let known = self.date_min.map(|bound| bound.at(now));
         if since_epoch(self.state.confirmed_date).abs_diff(earliest) > DATE_JUMP_MAX {
             if known.is_some_and(|known| self.overrules(known, earliest, now)) {

@@ -13,11 +13,12 @@
 //! silence, it is also enough that the peer's own greeting arrives in time to show that it has lost none.
 //!
 //! A peer whose own clock has jumped ahead accuses everybody. So an accused replica at first only
-//! listens to its other peers' heartbeats, and goes on if a majority's clocks agree with its own.
+//! listens to its other peers' heartbeats, and goes on if a majority's clocks agree with its own. Within a bare
+//! majority the accuser is outnumbered, but not outvoted. The accused then wait for one more replica to tell.
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, Term};
+use kestrel_types::{DiskState, ReplicaId, ReplicaMap, ReplicaSet, Term};
 
 use crate::{
     clocks::{ClockReading, Clocks, LOST_TIME_MAX},
@@ -72,6 +73,30 @@ struct Doubt {
     lost: Duration,
     /// By id: whether the peer's clock agrees with this machine's. An accusation is never taken back.
     agrees: ReplicaMap<Option<bool>>,
+    /// The peers that were in touch when the doubt began, as long as no other has accused this machine.
+    witnesses: ReplicaSet,
+}
+
+impl Doubt {
+    /// Whether most of the replicas that saw the clocks part agree with this one, itself included.
+    fn outnumbers_accusers(&self) -> bool {
+        let agrees = |id: &ReplicaId| self.agrees.get(*id) == Some(&Some(true));
+        let agreeing = self.witnesses.iter().filter(agrees).count();
+        agreeing > 0 && 2 * agreeing >= self.witnesses.len()
+    }
+
+    /// Whether a message may bear on the doubt. A peer that comes late and without its boot marker has read this
+    /// machine's clock only since, and would agree with any.
+    fn admits(&mut self, from: ReplicaId, message: &Message, now: Duration) -> bool {
+        if self.witnesses.contains(from) || now - self.since < DOUBT_TIMEOUT {
+            return true;
+        }
+        let Message::Heartbeat(heartbeat) = message else { return false };
+        if heartbeat.disk_state != DiskState::Current {
+            self.agrees[from] = Some(false);
+        }
+        true
+    }
 }
 
 impl Peer {
@@ -129,6 +154,9 @@ impl MemoryCheck {
 
     /// The peer has started again, or this replica has left the timeline of its messages.
     pub(crate) fn forget(&mut self, peer: ReplicaId) {
+        if let Some(doubt) = &mut self.doubt {
+            doubt.witnesses = doubt.witnesses.iter().filter(|id| *id != peer).collect();
+        }
         if let Some(peer) = self.peers.get_mut(peer) {
             *peer = Peer::default();
         }
@@ -163,6 +191,9 @@ impl MemoryCheck {
         clock: Clock,
     ) -> Result<Option<Envelope>, Restored> {
         let (from, now) = (envelope.route.from.replica, clock.monotonic);
+        if self.doubt.as_mut().is_some_and(|doubt| !doubt.admits(from, &envelope.message, now)) {
+            return Ok(None);
+        }
         if let Some(greeting) = &envelope.greeting {
             self.check(from, greeting, clock)?;
         }
@@ -229,13 +260,15 @@ impl MemoryCheck {
 
     /// Decides on an accusation, once enough peers have spoken or the time is up.
     pub(crate) fn decide(&mut self, now: Duration) -> Result<(), Restored> {
-        let Some(Doubt { since, lost, agrees }) = &self.doubt else { return Ok(()) };
+        let Some(doubt @ Doubt { since, lost, agrees, .. }) = &self.doubt else { return Ok(()) };
         let count = |word| agrees.values().filter(|said| **said == Some(word)).count();
         let majority = agrees.ids().quorum();
         if count(true) + 1 >= majority {
             self.clocks.series = self.clocks.series.wrapping_add(1);
             self.doubt = None;
-        } else if agrees.ids().len() - count(false) < majority || now - *since >= DOUBT_TIMEOUT {
+        } else if agrees.ids().len() - count(false) < majority
+            || now - *since >= DOUBT_TIMEOUT && !doubt.outnumbers_accusers()
+        {
             return Err(Restored::LostTime(*lost));
         }
         Ok(())
@@ -263,8 +296,17 @@ impl MemoryCheck {
             return Ok(());
         };
         if let Some(lost) = own.lost_against(least) {
-            let new = || Doubt { since: clock.monotonic, lost, agrees: self.voters.map(|_| None) };
-            self.doubt.get_or_insert_with(new).agrees[from] = Some(false);
+            let is_in_touch = |id: &ReplicaId| !self.peers[*id].is_silent(clock.monotonic);
+            let doubt = self.doubt.get_or_insert_with(|| Doubt {
+                since: clock.monotonic,
+                lost,
+                agrees: self.voters.map(|_| None),
+                witnesses: self.voters.iter().filter(is_in_touch).collect(),
+            });
+            doubt.agrees[from] = Some(false);
+            if !doubt.witnesses.contains(from) {
+                doubt.witnesses = ReplicaSet::default();
+            }
         } else if let Some(doubt) =
             self.doubt.as_mut().filter(|it| greeting.heard >= Some(it.since))
         {

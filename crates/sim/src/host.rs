@@ -29,7 +29,7 @@ impl World {
         if self.observers.machine(replica).is_some() {
             return self.start_observer(replica);
         }
-        let machine = &mut self.machines[replica.index()];
+        let (now, machine) = (self.now(), &mut self.machines[replica.index()]);
         if machine.process.is_some() || machine.abandoned {
             return Ok(());
         }
@@ -37,6 +37,8 @@ impl World {
         if machine.taint.wrong_headers && self.rng.chance(0.3) {
             machine.replace_disk(SimDisk::new(), Loss::Emptied);
         }
+        // A machine that starts a process is no longer paused.
+        machine.raw.pause(now, now);
         let incarnation = Incarnation(self.rng.any());
         // Half start at zero, as real processes do: only there can a time in the past underflow.
         machine.monotonic_start = us((incarnation.0 % (2 * DAY_US)).saturating_sub(DAY_US));

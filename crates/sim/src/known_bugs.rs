@@ -93,10 +93,8 @@ fn the_blocks_after_a_snapshot_outlast_its_fetch() {
     assert!((1..5).contains(&most), "Q5: a replica fetches one snapshot after another: {most}");
 }
 
-/// The simulator starts a paused machine again, and leaves its raw clock standing. Any change to the protocol
-/// may move this seed.
+/// This one is fixed. The simulator started a paused machine again, and left its raw clock standing.
 #[test]
-#[should_panic(expected = "gave up blocks for no reason")]
 fn a_machine_that_restarts_during_a_pause_has_a_running_clock() {
     replay(None, 2_077_487);
 }
@@ -136,15 +134,13 @@ fn a_restored_leader_that_restarts_gives_up_its_rival_blocks() {
     replay(Some(Hardship::RestoredMemory), 1_007_242);
 }
 
-/// In this seed and the next, a block counts none of a few microseconds or milliseconds. The cause is not traced.
+/// This seed and the next are fixed. Their leaders gave back time that honest blocks only seemed to have claimed (H20).
 #[test]
-#[should_panic(expected = "counts 0ns")]
 fn a_block_after_a_long_pause_counts_its_microseconds() {
     replay(Some(Hardship::LongPause), 1_007_134);
 }
 
 #[test]
-#[should_panic(expected = "counts 0ns")]
 fn a_block_after_a_long_pause_counts_its_milliseconds() {
     replay(Some(Hardship::LongPause), 1_007_293);
 }

@@ -17,6 +17,15 @@ pub(crate) struct RawClock {
     pause: Range<Moment>,
     /// The length of all the earlier ones.
     lost_before: Duration,
+    pub(crate) gain: Option<Gain>,
+}
+
+/// A faulty clock gains one `step` after each `interval`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Gain {
+    pub(crate) since: Moment,
+    pub(crate) step: Duration,
+    pub(crate) interval: Duration,
 }
 
 impl RawClock {
@@ -26,7 +35,10 @@ impl RawClock {
     }
 
     pub(crate) fn read(&self, now: Moment) -> Duration {
-        (now - self.lost(now)) * MILLION.strict_add_signed(self.drift_ppm) / MILLION
+        let steps =
+            |gain: Gain| ((now - gain.since).as_micros() / gain.interval.as_micros()) as u32;
+        let gained = self.gain.map_or(Duration::ZERO, |gain| steps(gain) * gain.step);
+        (now - self.lost(now)) * MILLION.strict_add_signed(self.drift_ppm) / MILLION + gained
     }
 
     /// For how long the machine has been paused in all.

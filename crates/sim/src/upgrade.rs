@@ -41,9 +41,9 @@ pub(crate) struct Upgrade {
 }
 
 impl Upgrade {
-    pub(crate) fn draw(seed: u64, replicas: usize, first: RulesVersion) -> Self {
+    pub(crate) fn draw(seed: u64, replicas: usize, first: RulesVersion, may_plan: bool) -> Self {
         let mut rng = Rng::new(!seed);
-        let is_planned = rng.chance(0.25);
+        let is_planned = rng.chance(0.25) && may_plan;
         let done_already = if is_planned { rng.pick(&[0.0, 0.6, 0.9]) } else { 0.0 };
         let release = |_| if rng.chance(done_already) { NEW } else { first };
         let installed = (0..replicas).map(release).collect();

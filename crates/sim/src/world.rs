@@ -130,7 +130,8 @@ impl World {
             Changes::shape(&mut scenario, seed);
         }
         let replicas = scenario.replicas;
-        let upgrade = Upgrade::draw(seed, replicas, rules);
+        // An upgrade restarts most replicas, which then forget which clock gains.
+        let upgrade = Upgrade::draw(seed, replicas, rules, hardship != Some(Hardship::FastClock));
         // The operator activates rules, raises the floor, and confirms the date after wrong clocks.
         if changes_voters
             || upgrade.is_planned()

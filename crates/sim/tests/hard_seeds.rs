@@ -23,6 +23,11 @@ fn a_long_pause_stalls_nothing_once_it_is_over() {
 }
 
 #[test]
+fn one_monotonic_clock_that_gains_is_outvoted() {
+    assert_eq!(failures(Hardship::FastClock), []);
+}
+
+#[test]
 fn recover_loses_nothing_while_one_disk_has_it_all() {
     assert_eq!(failures(Hardship::LostMajority), []);
 }

@@ -17,9 +17,13 @@ use super::since_epoch;
 /// started cannot account for the minute between two blocks of an idle ledger, so it must be more than that.
 pub(super) const TOLERANCE: Duration = Duration::from_secs(90);
 /// The greatest lead that an honest leader causes, whatever its peers say. Two leaders' dates differ by less.
-const HONEST_LEAD_MAX: Duration = Duration::from_secs(10);
+pub(super) const HONEST_LEAD_MAX: Duration = Duration::from_secs(10);
 /// A lead shrinks by one part in this many of the time that passes, so none stays at the tolerance for good.
 const LEAK_DIVISOR: u32 = 100;
+/// A block is prompt if its date is this near to the clocks when it arrives.
+const PROMPT_WITHIN: Duration = Duration::from_secs(2);
+/// Dates are cut to whole microseconds.
+const DATE_ROUNDING: Duration = Duration::from_micros(1);
 
 /// What the clocks say at one moment.
 #[derive(Clone, Copy)]
@@ -27,6 +31,16 @@ pub(super) struct Now {
     pub(super) raw: Duration,
     /// The latest that the true date can be, if a majority agrees.
     pub(super) date_max: Option<Duration>,
+    /// The latest date that [clocks which have been set back](super::peak) can explain.
+    pub(super) peak: Duration,
+}
+
+/// The most elapsed time that an honest leader gives a block.
+pub(super) struct ElapsedMax {
+    /// On a peer's word.
+    pub(super) heard: Duration,
+    /// By its own count.
+    pub(super) own: Duration,
 }
 
 /// The times as of one block.
@@ -38,6 +52,10 @@ struct Entry {
     seen_at: Duration,
     date_lead: Duration,
     elapsed_lead: Duration,
+    /// The part of that which no honest leader can have caused. While the date is ahead of the clocks, the
+    /// blocks of an honest one seem to lead too if they arrive together, as those of a catch-up do.
+    proven_lead: Duration,
+    is_prompt: bool,
 }
 
 impl Entry {
@@ -52,14 +70,31 @@ impl Entry {
             return Self { block: block.id, ..self };
         };
         let date = self.date.max(since_epoch(time));
-        let next = Self { block: block.id, date, seen_at: now.raw, ..self };
+        let next = Self { block: block.id, date, seen_at: now.raw, is_prompt: false, ..self };
         let Some(date_max) = now.date_max else { return next };
-        let passed = self.passed(date, now.raw, date_max);
-        let lead = |claimed: Duration| claimed.saturating_sub(passed + passed / LEAK_DIVISOR);
-        let date_lead = self.date_lead.saturating_add(date - self.date).saturating_sub(passed);
+        let (step, elapsed) = (date - self.date, Duration::from_micros(elapsed_us));
+        // An honest leader's date runs at half speed or faster.
+        let plausible = elapsed.min(2 * (step + DATE_ROUNDING));
+        let mut passed = self.passed(date, now.raw, date_max);
+        // Only a majority of wrong clocks can take the date this far.
+        let is_far_ahead = date > date_max + TOLERANCE;
+        if is_far_ahead && date <= now.peak {
+            passed = passed.max(step).max(plausible);
+        }
+        let is_prompt = date.abs_diff(date_max) <= PROMPT_WITHIN;
+        let excused = match is_prompt && self.is_prompt {
+            true => passed,
+            false => passed.max(if is_far_ahead { elapsed } else { plausible }),
+        };
+        let lead = |claimed: Duration, passed: Duration| {
+            claimed.saturating_sub(passed + passed / LEAK_DIVISOR)
+        };
+        let date_lead = self.date_lead.saturating_add(step).saturating_sub(passed);
         Self {
             date_lead: date_lead.min(date.saturating_sub(date_max)),
-            elapsed_lead: lead(self.elapsed_lead.saturating_add(Duration::from_micros(elapsed_us))),
+            elapsed_lead: lead(self.elapsed_lead.saturating_add(elapsed), passed),
+            proven_lead: lead(self.proven_lead.saturating_add(elapsed), excused),
+            is_prompt,
             ..next
         }
     }
@@ -88,6 +123,10 @@ impl Bounds {
     pub(super) fn has_followed(&self, (header, end): (&Header, BlockId)) -> bool {
         let ends = [self.entries.front(), self.entries.back()].map(|it| Some(it?.block));
         ends == [Some(header.id()), Some(end)]
+    }
+
+    pub(super) fn final_block(&self) -> Option<BlockId> {
+        self.entries.front().map(|it| it.block)
     }
 
     /// Takes note of a log that has these `blocks` above its final header, however they got there.
@@ -138,6 +177,8 @@ impl Bounds {
                 seen_at: raw,
                 date_lead: known.date_lead.min(TOLERANCE),
                 elapsed_lead: known.elapsed_lead.min(TOLERANCE),
+                proven_lead: known.proven_lead.min(TOLERANCE),
+                is_prompt: false,
             }]);
         }
     }
@@ -161,11 +202,15 @@ impl Bounds {
 
     /// The most elapsed time that an honest leader gives a block of this `date`. Its voters can account only
     /// for the time `since` it has been in touch with them, and for what the dates show.
-    pub(super) fn elapsed_max(&self, date: Duration, since: Duration, now: Now) -> Duration {
+    pub(super) fn elapsed_max(&self, date: Duration, since: Duration, now: Now) -> ElapsedMax {
         let (Some(last), Some(date_max)) = (self.entries.back(), now.date_max) else {
-            return Duration::MAX;
+            return ElapsedMax { heard: Duration::MAX, own: Duration::MAX };
         };
         let last = Entry { seen_at: last.seen_at.max(since), ..*last };
-        (last.passed(date, now.raw, date_max) + HONEST_LEAD_MAX).saturating_sub(last.elapsed_lead)
+        let most = last.passed(date, now.raw, date_max) + HONEST_LEAD_MAX;
+        ElapsedMax {
+            heard: most.saturating_sub(last.elapsed_lead),
+            own: most.saturating_sub(last.proven_lead),
+        }
     }
 }

@@ -3,7 +3,11 @@
 //! A running replica reads the clock at every heartbeat, so both look like a gap between two readings. Only
 //! other machines can tell them apart: if the time has passed, their clocks have advanced as far.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use kestrel_types::ReplicaId;
 
@@ -22,7 +26,11 @@ pub(super) struct Gaps {
     last_read: Duration,
     /// Each peer's clock and this machine's, when its last report arrived before any open gap.
     readings: BTreeMap<ReplicaId, (Duration, Duration)>,
+    /// The peers that have started again since that reading, and so may have another clock.
+    restarted: BTreeSet<ReplicaId>,
     open: Option<Gap>,
+    /// Whether a peer that ran through the last gap has contradicted it.
+    was_refuted: bool,
 }
 
 struct Gap {
@@ -37,7 +45,8 @@ struct Gap {
 
 impl Gaps {
     pub(super) fn new(majority: usize, now: Duration) -> Self {
-        Self { peers_needed: majority - 1, last_read: now, readings: BTreeMap::new(), open: None }
+        let (readings, restarted, open, was_refuted) = Default::default();
+        Self { peers_needed: majority - 1, last_read: now, readings, restarted, open, was_refuted }
     }
 
     pub(super) fn set_majority(&mut self, majority: usize) {
@@ -50,9 +59,18 @@ impl Gaps {
         self.open.is_some()
     }
 
+    pub(super) fn was_refuted(&self) -> bool {
+        self.was_refuted
+    }
+
+    pub(super) fn on_restart(&mut self, peer: ReplicaId) {
+        self.restarted.insert(peer);
+    }
+
     pub(super) fn read(&mut self, now: Duration, stretch: Duration) {
         let last_read = std::mem::replace(&mut self.last_read, now);
         if now > last_read + GAP_MAX + stretch && self.peers_needed > 0 {
+            self.was_refuted &= self.open.is_some();
             let (began_at, doubted_since) =
                 self.open.as_ref().map_or((last_read, now), |it| (it.began_at, it.doubted_since));
             self.open =
@@ -63,6 +81,7 @@ impl Gaps {
     pub(super) fn note(&mut self, (from, theirs): (ReplicaId, Duration), now: Duration) {
         if self.open.is_none() {
             self.readings.insert(from, (theirs, now));
+            self.restarted.remove(&from);
         }
     }
 
@@ -90,6 +109,8 @@ impl Gaps {
         // An older report may have waited in a buffer while the process was stopped.
         if agrees || fresh_delay.is_some() && !abstains {
             gap.agrees.entry(from).or_insert(agrees);
+            self.was_refuted |=
+                !agrees && self.readings.contains_key(&from) && !self.restarted.contains(&from);
         }
         let closed = self.open.take_if(|gap| gap.agrees.len() >= self.peers_needed)?;
         closed.agrees.values().any(|agrees| !agrees).then_some(closed.began_at..closed.ended_at)

@@ -351,7 +351,6 @@ fn votes_that_wrong_clocks_have_withheld_are_given_once_the_clocks_are_right() {
 }
 
 #[test]
-#[should_panic(expected = "H20")]
 fn a_leader_that_caught_up_while_the_date_was_ahead_counts_all_its_time() {
     let mut cluster = Cluster::with_errors(&[0; 3]);
     let header = Header { time: cluster.stamp.date, ..Header::default() };

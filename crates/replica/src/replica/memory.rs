@@ -35,6 +35,12 @@ impl Replica {
         if matches!(message, Message::Handovers(_)) || is_peer && self.mode.observer().is_none() {
             *greeting = self.memory.greeting(to.replica, message, self.shell.clock);
         }
+        // By a clock that gains, every peer that has been silent seems to have lost time.
+        if let Some(greeting) =
+            greeting.as_mut().filter(|_| self.ledger_clock.is_fast(self.shell.clock))
+        {
+            greeting.your_clock = None;
+        }
         // A machine's clock outlives its processes, but a heartbeat is evidence only against its sender.
         let was_peer =
             present.is_none() && self.epochs.former_peers.get(to.replica) == Some(&to.incarnation);

@@ -2,6 +2,7 @@
 //! ordinary seed of the same number, and is held to the same promises.
 
 mod epochs;
+mod fast_clock;
 pub(crate) mod observers;
 mod rescue;
 mod restored;
@@ -43,6 +44,8 @@ pub enum Hardship {
     Observers,
     /// The operator keeps changing the voters and their keys. Some seeds have another hardship too.
     Epochs,
+    /// One machine's raw monotonic clock runs fast, or gains in steps of under a second.
+    FastClock,
 }
 
 /// An entry of the event queue.
@@ -56,6 +59,8 @@ pub(crate) enum Blow {
     Restore(restored::Step),
     Observers(observers::Step),
     ChangeVoters,
+    SpeedUpClock,
+    KillLeader,
 }
 
 /// What one site does to messages that are no signals.
@@ -95,6 +100,7 @@ impl Hardship {
                 scenario.plants_frames = true;
                 scenario.swarm.extend([Mischief::Blackout, Mischief::Strike(Fault::PowerLoss)]);
             }
+            Self::FastClock => fast_clock::shape(scenario, &mut rng),
             Self::LongPause | Self::FailedSyncs | Self::Observers | Self::Epochs => {}
         }
     }
@@ -111,6 +117,7 @@ impl World {
             Some(Hardship::LostMajority) => Blow::LoseMajority,
             Some(Hardship::FailedSyncs) => Blow::FailSyncs,
             Some(Hardship::RestoredMemory) => Blow::Restore(restored::Step::Prepare),
+            Some(Hardship::FastClock) => Blow::SpeedUpClock,
             _ => return,
         };
         let delay = ms(1000) + self.rng.up_to(self.scenario.storm - ms(1000));
@@ -127,6 +134,8 @@ impl World {
             Blow::Pause => self.pause_for_long(),
             Blow::LoseMajority => self.lose_majority(),
             Blow::FailSyncs => self.fail_syncs_of_a_worker(),
+            Blow::SpeedUpClock => self.speed_up_a_clock(),
+            Blow::KillLeader => self.kill_leader(),
             Blow::Blackout => self.blackout(),
             Blow::Restore(step) => self.step_restore(step),
         }

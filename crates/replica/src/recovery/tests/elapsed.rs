@@ -159,6 +159,67 @@ fn any_one_machine_whose_clocks_jump_ahead_takes_a_batch_and_moves_neither_time(
     }
 }
 
+/// Runs for a minute, with a batch each second, while one raw clock gains `step_ms` after each `interval_ms`.
+/// Returns the most by which the elapsed time was ahead of the true time, and how far it is behind in the end.
+fn under_a_gaining_clock(leads: bool, step_ms: u32, interval_ms: u128) -> (Duration, Duration) {
+    let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+    run(&mut machines, &mut now, 10, |_| ());
+    let (faulty, since) = ((leader_of(&machines, now) + usize::from(!leads)) % 3, now);
+    let clock = |id, now: Duration| {
+        let steps = ((now - since).as_millis() / interval_ms) as u32 * u32::from(id == faulty);
+        Clock { raw: now + steps * step_ms * SECOND / 1000, ..Clock::at(now) }
+    };
+    let (sound, mut ahead, mut counted) = ((faulty + 1) % 3, Duration::ZERO, Duration::ZERO);
+    for _ in 0..60 {
+        machines[sound].replica.handle(clock(sound, now), empty_batch());
+        let cut_by = now + 4 * STEP;
+        run_on(clock, &mut machines, &mut now, 1, |_| ());
+        let times = machines[sound].history.iter().filter_map(|it| it.executed.block.times());
+        counted = Duration::from_micros(times.map(|it| it.elapsed_us).sum());
+        ahead = ahead.max(counted.saturating_sub(cut_by));
+    }
+    let leader = machines[sound].replica.status(clock(sound, now)).leader;
+    assert_ne!(leader.map(ReplicaId::index), Some(faulty));
+    (ahead, (now - SECOND).saturating_sub(counted))
+}
+
+#[test]
+fn one_monotonic_clock_that_gains_is_outvoted() {
+    for (step_ms, interval_ms) in [(1, 20), (5, 5), (45, 5), (300, 1000), (900, 3000)] {
+        let (ahead, behind) = under_a_gaining_clock(false, step_ms, interval_ms);
+        assert!(ahead.is_zero() && behind < SECOND / 10, "{step_ms}: {ahead:?}, {behind:?}");
+        let (ahead, behind) = under_a_gaining_clock(true, step_ms, interval_ms);
+        assert!(
+            ahead <= SECOND * (550 + step_ms) / 1000 && behind < 3 * SECOND,
+            "{step_ms}: {ahead:?}, {behind:?}"
+        );
+    }
+}
+
+/// The leader's peers have new raw clocks when it reads its own again, which is then 30 s further on.
+#[test]
+fn wall_clocks_confirm_a_pause_that_rebooted_peers_cannot_and_add_nothing_to_it() {
+    for (passed_s, wall_error_s, counted_s) in [(30, 0, 30), (0, 0, 0), (30, 3600, 30)] {
+        let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+        run(&mut machines, &mut now, 10, |_| ());
+        let leader = leader_of(&machines, now);
+        now += passed_s * SECOND;
+        let booted_at = now;
+        let clock = |id, now| Clock {
+            raw: if id == leader { now + (30 - passed_s) * SECOND } else { now - booted_at },
+            wall: Clock::at(now + wall_error_s * SECOND).wall,
+            monotonic: now,
+        };
+        (0..3).filter(|id| *id != leader).for_each(|id| machines[id].restart(clock(id, now)));
+        run_on(clock, &mut machines, &mut now, 5, |_| ());
+        machines[leader].replica.handle(clock(leader, now), empty_batch());
+        run_on(clock, &mut machines, &mut now, 1, |_| ());
+        let times = machines[leader].history.iter().filter_map(|it| it.executed.block.times());
+        let counted = Duration::from_micros(times.map(|it| it.elapsed_us).sum());
+        assert!(counted.abs_diff((15 + counted_s) * SECOND) < SECOND / 10, "{counted:?}");
+    }
+}
+
 #[test]
 fn time_in_which_every_process_was_stopped_is_counted() {
     let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);

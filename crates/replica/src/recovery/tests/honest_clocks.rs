@@ -92,9 +92,8 @@ fn a_block_that_was_held_up_for_hours_does_not_stop_the_four_that_are_left() {
     assert!(cluster.settles_within(2));
 }
 
-/// The stall is in docs/known-issues.md: no voter can tell that block from a thief's. The rest is the runbook.
-#[test]
-fn a_block_from_clocks_that_were_all_ahead_stalls_the_ledger_until_no_four_agree() {
+/// Three replicas are down, and the leader holds a block that it cut while all clocks were an hour ahead.
+fn with_a_block_from_clocks_that_were_ahead() -> Cluster {
     let mut cluster = Cluster::new();
     let right = cluster.walls;
     cluster.is_running[4..].fill(false);
@@ -103,6 +102,33 @@ fn a_block_from_clocks_that_were_all_ahead_stalls_the_ledger_until_no_four_agree
     cluster.run(SECOND / 2);
     cluster.walls = right;
     cluster.run(SECOND / 2);
+    cluster
+}
+
+#[test]
+fn a_block_from_clocks_that_were_all_ahead_is_accepted_after_their_correction() {
+    for held_up_s in [0, 600] {
+        let mut cluster = with_a_block_from_clocks_that_were_ahead();
+        assert!(!cluster.settles_within(held_up_s));
+        cluster.loses_appends = false;
+        assert!(cluster.settles_within(20), "{held_up_s} s");
+        assert!((0..400).all(|_| cluster.settles_within(2)), "{held_up_s} s");
+    }
+}
+
+/// The stall is in docs/known-issues.md: such a voter cannot tell that block from a thief's. The rest is the runbook.
+#[test]
+fn voters_that_restart_after_the_correction_refuse_that_block_until_no_four_agree() {
+    let mut cluster = with_a_block_from_clocks_that_were_ahead();
+    let right = cluster.walls;
+    for id in 0..4 {
+        let clock = cluster.clock(id);
+        let status = cluster.machines[id].replica.status(clock);
+        if status.ordered == status.final_header.height {
+            cluster.machines[id].restart_as_one_of(7, clock);
+        }
+    }
+    cluster.run(3 * SECOND);
     cluster.loses_appends = false;
     assert!(!cluster.settles_within(200), "the known issue is gone");
 

@@ -84,6 +84,10 @@ impl Machine {
 
     /// Replaces the process of an idle replica of three, all of whose blocks are final.
     pub(super) fn restart(&mut self, clock: Clock) {
+        self.restart_as_one_of(3, clock);
+    }
+
+    pub(super) fn restart_as_one_of(&mut self, replicas: usize, clock: Clock) {
         let Status { id, incarnation, final_header, .. } = self.replica.status(clock);
         let certificate = self.history.last().and_then(|block| block.certificate.clone());
         let mut disk = Recovered { final_header, certificate, ..disk(Current) };
@@ -94,7 +98,8 @@ impl Machine {
                 _ => {}
             }
         }
-        self.replica = Replica::new(config(3, id.0, Incarnation(incarnation.0 + 100)), disk, clock);
+        self.replica =
+            Replica::new(config(replicas, id.0, Incarnation(incarnation.0 + 100)), disk, clock);
     }
 
     /// Does the workers' part for one step, and returns what the replica sends.

@@ -201,6 +201,23 @@ fn a_minority_of_clocks_that_jump_ahead_restarts_nobody() {
     }
 }
 
+#[test]
+fn within_a_bare_majority_those_that_one_clock_accuses_wait_for_a_fifth_replica() {
+    for has_jumped in [true, false] {
+        let mut cluster = Cluster::serving();
+        cluster.run(&ALL[..4], 3 * SECOND);
+        cluster.pass(if has_jumped { &ALL[3..4] } else { &ALL[3..] }, 3 * SECOND);
+        cluster.run(&ALL[..4], 10 * SECOND);
+        assert!((0..4).all(|id| cluster.evidence(id).is_none()));
+        cluster.machines[6] = Machine::one_of(7, 6, Incarnation(99), disk(DiskState::Unknown));
+        cluster.run(&[0, 1, 2, 3, 6], 3 * SECOND);
+        assert!(!cluster.serve(&[0]), "a machine that has rebooted cannot tell");
+        cluster.run(&ALL[..5], 5 * SECOND);
+        assert_eq!(cluster.serve(&ALL[..5]), has_jumped);
+        assert!((0..3).all(|id| cluster.evidence(id).is_none() == has_jumped));
+    }
+}
+
 /// The others have rebooted, and one of them holds the second block or a rival of it. Nobody else has the third.
 #[test]
 fn a_recovery_round_takes_back_withdrawn_blocks_unless_one_has_a_rival() {
