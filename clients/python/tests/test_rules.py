@@ -245,6 +245,32 @@ def test_only_what_a_retry_names_is_sent_again() -> None:
     assert batch.ends == {0: Answer(height=5), 1: Answer(height=6), 2: Answer(height=5)}
 
 
+def end_of(outbox: Outbox, request: Request, fails_over: bool, **reply: Any) -> object:
+    first, second, batch = Replica(0, credit=9), Replica(1, credit=9), outbox.add(0, [request])
+    if fails_over:
+        outbox.next_message(0, first)
+        outbox.recall(first)
+    outbox.next_message(0, second)
+    outbox.on_reply(0, second, BatchReply(id=batch.id, **reply))
+    return batch.ends[0]
+
+
+def test_an_answer_with_a_stray_copy_is_never_refused_for_want_of_an_offer() -> None:
+    outbox, accept = Outbox(), Request(accept={"payer": 1, "payment_id": "a"})
+    no_offer, settled = Answer(refusal="REFUSAL_UNKNOWN_OFFER", height=5), Answer(height=6)
+    assert end_of(outbox, accept, False, answers=[no_offer]) == no_offer
+    for fails_over in True, False:
+        assert isinstance(end_of(outbox, accept, fails_over, answers=[no_offer]), Unknown)
+    assert end_of(outbox, accept, False, answers=[settled]) == settled
+
+
+def test_a_retry_that_is_turned_away_for_good_leaves_the_outcome_unknown() -> None:
+    invalid, denied = {"code": "PROBLEM_CODE_INVALID"}, Answer(verdict="VERDICT_NOT_PERMITTED")
+    assert isinstance(end_of(Outbox(), Request(seq=1), True, problem=invalid), Unknown)
+    assert isinstance(end_of(Outbox(), Request(seq=1), True, answers=[denied]), Unknown)
+    assert end_of(Outbox(), Request(seq=1), False, answers=[denied]) == denied
+
+
 def test_a_problem_without_a_retry_ends_only_its_own_batch() -> None:
     outbox, gateway = Outbox(), Replica(0, credit=9)
     sound, malformed = add(outbox, 1), add(outbox, 2)

@@ -19,23 +19,28 @@ use crate::{
 
 pub(crate) const REQUEST_COUNT: Invalid = Invalid("a batch holds from 1 to 1024 requests");
 
-/// Checks and converts the requests of one batch.
+/// Checks and converts the requests of one batch, any of which may be a repeat.
 pub fn requests(requests: Vec<pb::Request>) -> Result<Vec<Request>, Invalid> {
     if !(1..=BATCH_REQUESTS_MAX).contains(&requests.len()) {
         return Err(REQUEST_COUNT);
     }
-    requests.into_iter().map(|it| it.try_into().and_then(require_iso_4217)).collect()
+    requests.into_iter().map(TryInto::try_into).collect()
 }
 
-/// Only a new request is held to this, since the history may have accounts from before the check.
-fn require_iso_4217(request: Request) -> Result<Request, Invalid> {
-    if let Operation::Admin(admin) = &request.operation
-        && let Admin::OpenAccount { currency, .. } = **admin
-        && !currency.is_iso_4217()
-    {
+/// Likewise for requests that are new.
+pub fn new_requests(wire: Vec<pb::Request>) -> Result<Vec<Request>, Invalid> {
+    let requests = requests(wire)?;
+    if requests.iter().any(opens_unlisted_currency) {
         return Err(Invalid(Currency::ISO_4217));
     }
-    Ok(request)
+    Ok(requests)
+}
+
+/// Whether it opens an account in a currency that ISO 4217 does not list. Only a repeat may, since release 0.1.0
+/// took any code.
+pub fn opens_unlisted_currency(request: &Request) -> bool {
+    let Operation::Admin(admin) = &request.operation else { return false };
+    matches!(**admin, Admin::OpenAccount { currency, .. } if !currency.is_iso_4217())
 }
 
 /// Checks and converts the date of a business day.

@@ -79,14 +79,12 @@ impl Error {
         if !matches!(self, Self::Invalid(_) | Self::Forbidden(_)) {
             return self;
         }
-        let (waited, troubles) = (Duration::ZERO, Troubles::default());
-        let obstacle = Obstacle::RepeatFailed(self.to_string().into());
-        Self::Unknown(Arc::new(Delay { waited, obstacle, troubles }))
+        Self::unknown(Obstacle::RepeatFailed(self.to_string().into()))
     }
 
-    pub(crate) fn mistimed() -> Self {
+    pub(crate) fn unknown(obstacle: Obstacle) -> Self {
         let (waited, troubles) = (Duration::ZERO, Troubles::default());
-        Self::Unknown(Arc::new(Delay { waited, obstacle: Obstacle::Mistimed, troubles }))
+        Self::Unknown(Arc::new(Delay { waited, obstacle, troubles }))
     }
 
     /// The error for a replica that serves a timeline which is known to have ended.
@@ -168,6 +166,11 @@ pub enum Obstacle {
     /// One attempt failed for good, but another may have been recorded.
     #[error("an earlier attempt may have been recorded, although the last was turned away ({0})")]
     RepeatFailed(Arc<str>),
+    /// The offer has not been made, but an earlier copy of an answer would end it if it were made now.
+    #[error(
+        "the offer has not been made so far, but an earlier attempt may still arrive after it is"
+    )]
+    StrayAnswer,
 }
 
 /// Why a replica is not fit to be asked.

@@ -1,29 +1,37 @@
 //! Signs each attempt to send a batch, if the client's key is a signing key.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
     time::{Duration, UNIX_EPOCH},
 };
 
 use kestrel_api::pb;
 use kestrel_types::{
     BatchSignature, ClusterId, Expiry, MemberKey, Operation, Order, Request, Signature,
-    SignedMessage, TimelineId,
+    SignedMessage, TimelineId, Timestamp,
 };
 
 type Sign = Arc<dyn Fn(&SignedMessage) -> Signature + Send + Sync>;
 
 /// A key with all else that its signatures bind. The default signs nothing, and reads no clock.
 #[derive(Clone, Default)]
-pub(crate) struct Signer(Option<(MemberKey, ClusterId, Duration, Option<Sign>)>);
+pub(crate) struct Signer {
+    key: Option<(MemberKey, ClusterId, Duration, Option<Sign>)>,
+    /// The newest date that the ledger has proved, or zero.
+    ledger_date_s: Arc<AtomicU32>,
+}
 
 impl Signer {
     pub(crate) fn new(key: &MemberKey, cluster: ClusterId, lifetime: Duration) -> Self {
-        Self(key.signer.is_some().then(|| (key.clone(), cluster, lifetime, accelerated(key))))
+        let key = key.signer.is_some().then(|| (key.clone(), cluster, lifetime, accelerated(key)));
+        Self { key, ledger_date_s: Arc::default() }
     }
 
     pub(crate) fn has_key(&self) -> bool {
-        self.0.is_some()
+        self.key.is_some()
     }
 
     /// Dates the payments with an id that have no date yet. Every retry keeps that date, so no gateway can
@@ -32,7 +40,7 @@ impl Signer {
         if !self.has_key() {
             return;
         }
-        let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32;
+        let now_s = clock_s().max(self.ledger_date_s.load(Ordering::Relaxed));
         for request in requests {
             if let Operation::Identified(payment) = &mut request.operation
                 && payment.created_s == 0
@@ -40,6 +48,13 @@ impl Signer {
                 payment.created_s = now_s;
             }
         }
+    }
+
+    /// Dates no later payment before this certified `date`, and says whether it is ahead of this machine's clock.
+    pub(crate) fn learn_date(&self, date: Timestamp) -> bool {
+        let date_s = (date.0 / 1_000_000) as u32;
+        self.ledger_date_s.store(date_s, Ordering::Relaxed);
+        date_s > clock_s()
     }
 
     /// The expiry goes by this machine's clock. If it went by a gateway's word, that gateway could get a
@@ -50,7 +65,7 @@ impl Signer {
         client: u64,
         requests: &[Request],
     ) -> Option<pb::BatchSignature> {
-        let &(ref key, cluster, lifetime, ref accelerated) = self.0.as_ref()?;
+        let &(ref key, cluster, lifetime, ref accelerated) = self.key.as_ref()?;
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let expires = Expiry(now.saturating_add(lifetime).as_secs());
         let order = Order { cluster, timeline, expires, client, requests };
@@ -60,6 +75,10 @@ impl Signer {
         };
         Some(signed.into())
     }
+}
+
+fn clock_s() -> u32 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32
 }
 
 /// Graviola makes the same signatures in a third of the time. It panics on a processor without these features.

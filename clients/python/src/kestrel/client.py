@@ -16,7 +16,7 @@ from . import errors, model
 from .continuity import Continuity, height_of
 from .driver import ROUND_PAUSE_S, Driver, M
 from .events import FeedPage, FoundPayments, feed_page
-from .finality import epoch_of
+from .finality import epoch_of, signers
 from .freshness import Freshness
 from .model import (
     Accept,
@@ -47,6 +47,9 @@ from .v1 import ledger_pb2, operation_pb2, proof_pb2
 
 # How long a replica waits for news before it sends an empty page of a feed.
 FEED_WAIT_S = 1.0
+# A gateway could have one call paid twice if two of its copies were dated over 15 s apart by the
+# ledger's date. So a call takes a new date only from a certified header, and only this soon.
+REDATED_WITHIN_S = 7.0
 
 FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
     operation_pb2.VERDICT_CONFLICT: (errors.Conflict, "was used for a different operation"),
@@ -64,6 +67,10 @@ FINAL_ERRORS: dict[int, tuple[type[errors.KestrelError], str]] = {
     ),
     operation_pb2.VERDICT_RETIRED: (errors.Retired, "was never used, and its client is retired"),
 }
+
+
+def _is_mistimed(end: End) -> bool:
+    return isinstance(end, operation_pb2.Answer) and end.verdict == operation_pb2.VERDICT_MISTIMED
 
 
 class Client(Reports):
@@ -107,7 +114,7 @@ class Client(Reports):
             own.sign,
             asks="observers first" if prefer_observers else "voters",
         )
-        self._date = own.date
+        self._date, self._learn_date = own.date, own.learn_date
         self._close = weakref.finalize(self, self._driver.close)
         # A signal handler may call the client while its own thread holds the lock.
         self._token, self._token_timeline, self._token_lock = 0, 0, threading.RLock()
@@ -308,11 +315,35 @@ class Client(Reports):
         if timeline in self._continuity.ended:
             detail = "the cluster has been recovered since the request's timeline"
             return [self._note_error(errors.Recovered(detail)) for _ in wire]
+        begun = time.monotonic()
         self._date(wire)
         ends = self._driver.submit(
             client, wire, self._deadline_s, timeline, after_height, since, batch_size
         )
+        mistimed = [at for at, end in enumerate(ends) if _is_mistimed(end)]
+        first_timeline = self._continuity.timeline if timeline is None else timeline
+        if mistimed and self._may_redate(begun):
+            self._date(redated := [wire[at] for at in mistimed])
+            left_s = self._deadline_s - (time.monotonic() - begun)
+            again = self._driver.submit(
+                client, redated, left_s, first_timeline, after_height, since, batch_size
+            )
+            for at, end in zip(mistimed, again, strict=True):
+                # Only a decision says more than that the outcome is not yet known.
+                if isinstance(end, operation_pb2.Answer) and end.height:
+                    ends[at] = end
         return [self._result(request, end) for request, end in zip(wire, ends, strict=True)]
+
+    def _may_redate(self, begun: float) -> bool:
+        """Learns the ledger's date, and says whether a mistimed call should be sent again."""
+        try:
+            request = ledger_pb2.GetHeaderRequest()
+            proof = self._read("Ledger/GetHeader", request, ledger_pb2.GetHeaderResponse).finality
+            signers(proof, self._profile_for(proof))
+        except errors.KestrelError:
+            return False
+        is_ahead = self._learn_date(proof.header.time_us)
+        return is_ahead and time.monotonic() - begun < min(REDATED_WITHIN_S, self._deadline_s)
 
     def _submit_in(
         self, timeline: int, client: int, seq: int, operation: Operation, after_height: int = 0

@@ -11,7 +11,8 @@ from dataclasses import dataclass, field
 
 from . import errors
 from .route import Replica
-from .v1 import ledger_pb2, problem_pb2
+from .strays import STRAY, Strays
+from .v1 import ledger_pb2, operation_pb2, problem_pb2
 from .v1.operation_pb2 import Answer, BatchSignature, Request, Verdict
 
 MESSAGE_BYTES_MAX = 2 << 20
@@ -24,6 +25,7 @@ OVERTAKEN = (
     "Send the request again only if you have not replaced it"
 )
 SECOND_LEDGER = "the replica serves a timeline from before the last recovery"
+DENIALS = (operation_pb2.VERDICT_FORGED, operation_pb2.VERDICT_NOT_PERMITTED)
 
 End = Answer | errors.KestrelError
 # Signs a timeline, a client number and requests.
@@ -56,6 +58,8 @@ class Batch:
     held_by: Replica | None = None
     # When it may be sent again. None until it has been sent.
     retry_at: float | None = None
+    # Whether an earlier attempt may have been recorded, or may yet be.
+    is_repeat: bool = False
     # Why it has no answer yet, for people.
     obstacle: str = "it has not been sent"
 
@@ -70,6 +74,7 @@ class Outbox:
         self._ids, self._sent_at = itertools.count(), -math.inf
         # Batches whose callers gave up. Their replicas still count them against the credit.
         self._given_up: dict[int, Batch] = {}
+        self._strays = Strays()
 
     def add(
         self,
@@ -108,6 +113,12 @@ class Outbox:
             batch.is_done.set()
             if batch.held_by:
                 self._given_up[batch.id] = batch
+                self._note_attempt(batch)
+
+    def _note_attempt(self, batch: Batch) -> None:
+        """An attempt has ended without an outcome."""
+        batch.is_repeat = True
+        self._strays.note(batch.requests.values())
 
     def recall(self, replica: Replica) -> None:
         """The stream to `replica` has ended, so the batches on it must be sent again."""
@@ -115,6 +126,7 @@ class Outbox:
         for batch in self.batches.values():
             if batch.held_by is replica:
                 batch.held_by = None
+                self._note_attempt(batch)
 
     def next_message(
         self, now: float, gateway: Replica, timeline: int = 0
@@ -200,6 +212,8 @@ class Outbox:
         elif not reply.HasField("retry"):
             code = problem_pb2.ProblemCode.Name(reply.problem.code)
             error = errors.LASTING.get(code.removeprefix("PROBLEM_CODE_").lower(), errors.Unknown)
+            if batch.is_repeat and error in (errors.Invalid, errors.Forbidden):
+                return self.fail(batch, _repeat_failed(reply.problem.detail))
             return self.fail(batch, error(reply.problem.detail))
         else:
             batch.obstacle = f"replica {replica.id} said: {reply.problem.detail}"
@@ -213,12 +227,27 @@ class Outbox:
                     f"number {batch.requests[index].seq}: {Verdict.Name(answer.verdict)}"
                 )
             else:
-                batch.ends[index] = answer
-                del batch.requests[index]
+                batch.ends[index] = self._end(batch, batch.requests.pop(index), answer)
         if batch.requests:
+            self._note_attempt(batch)
             self._insert(batch)
         else:
             batch.is_done.set()
+
+    def _end(self, batch: Batch, request: Request, answer: Answer) -> End:
+        """What one attempt's answer says of its request."""
+        if not self._strays.confirm(request, answer):
+            return errors.Unknown(f"not yet known: {STRAY}")
+        if batch.is_repeat and answer.verdict in DENIALS:
+            return _repeat_failed(Verdict.Name(answer.verdict))
+        return answer
+
+
+def _repeat_failed(why: str) -> errors.Unknown:
+    return errors.Unknown(
+        "not yet known: an earlier attempt may have been recorded, "
+        f"although the last was turned away ({why})"
+    )
 
 
 def _outside(batch: Batch, is_fork: bool, detail: str) -> errors.KestrelError:

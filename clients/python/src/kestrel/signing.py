@@ -31,10 +31,17 @@ class MemberKey:
             secret = blake3(secret, derive_key_context="kestrel bearer secret v1").digest()
         self._salt = blake3(secret, derive_key_context="kestrel member key v1").digest()
         self.bearer = f"kestrel_{self.member}_{self._id}_{secret.hex()}"
+        # The newest date that the ledger has proved, or zero.
+        self._ledger_date_s = 0
+
+    def learn_date(self, date_us: int) -> bool:
+        """Dates no later payment before this certified date. Says if it is ahead of the clock."""
+        self._ledger_date_s = date_s = date_us // 1_000_000
+        return self._signer is not None and date_s > time.time()
 
     def date(self, requests: Iterable[Request]) -> None:
         """Dates a call's payments. Retries keep the date, so no gateway can have one paid twice."""
-        now_s = int(time.time())
+        now_s = max(int(time.time()), self._ledger_date_s)
         for request in requests if self._signer else ():
             if request.payment_id:
                 request.created_s = now_s

@@ -36,6 +36,12 @@ enum Command {
 }
 
 pub(super) async fn run(Args { command, options }: Args, json: bool) -> Result<ExitCode> {
+    let is_read = matches!(command, Command::List);
+    let result = carry_out(command, &options, json).await;
+    if is_read { result } else { options.conclude(json, result) }
+}
+
+async fn carry_out(command: Command, options: &RosterOptions, json: bool) -> Result<ExitCode> {
     let current = options.read(json).await?;
     let (Current { layout, profile, .. }, mut roster) = (&current, current.roster.clone());
     let (id, dropped, next) = match command {

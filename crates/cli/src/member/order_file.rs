@@ -43,7 +43,7 @@ impl OrderFile {
             cluster: ClusterId(Digest(hex::FromHex::from_hex(cluster)?)),
             timeline: TimelineId(timeline),
             client: batch.client,
-            requests: kestrel_api::requests(batch.requests)?,
+            requests: kestrel_api::new_requests(batch.requests)?,
             approval: approval.try_into()?,
         };
         ensure!(order.commands().count() == order.requests.len(), "it holds more than commands");

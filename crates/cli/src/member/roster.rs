@@ -108,6 +108,12 @@ impl FromStr for Machine {
 }
 
 pub(super) async fn run(Args { command, options }: Args, json: bool) -> Result<ExitCode> {
+    let is_read = matches!(command, Command::Show);
+    let result = carry_out(command, &options, json).await;
+    if is_read { result } else { options.conclude(json, result) }
+}
+
+async fn carry_out(command: Command, options: &RosterOptions, json: bool) -> Result<ExitCode> {
     let current = options.read(json).await?;
     let wanted = match command {
         Command::Show => return show(&current).await,

@@ -6,18 +6,18 @@ use std::{fs, io, process::ExitCode};
 use anyhow::{Context, Result};
 use kestrel_api::handover;
 use kestrel_api::{json::encode, pb};
-use kestrel_client::{Profile, ReplicaProfile};
+use kestrel_client::{Error, Profile, ReplicaProfile};
 use kestrel_server::HANDOVERS_FILE;
 use kestrel_types::{Admin, MemberId, Operation, ReplicaId, Roster};
 use serde_json::{Value, json};
 
 use super::{
-    number::Numbering,
+    number::{Numbering, undecided},
     proposal::Proposal,
     roster::Holders,
     session::{Connection, Session},
 };
-use crate::{certificate, dropped::DroppedKeys, layout::Layout};
+use crate::{certificate, dropped::DroppedKeys, layout::Layout, output::show};
 
 pub(super) const KEY_FILE: &str = "signing.key";
 
@@ -72,6 +72,18 @@ impl RosterOptions {
         let session = self.connection.open(MemberId::OPERATOR, json)?;
         let (profile, roster) = fetch(&session).await?;
         Ok(Current { session, layout: self.connection.layout(), profile, roster })
+    }
+
+    /// Ends a change. Any run may repeat an earlier one, so one that the ledger does not answer has an unknown outcome.
+    pub(super) fn conclude(&self, json: bool, result: Result<ExitCode>) -> Result<ExitCode> {
+        let Err(failure) = &result else { return result };
+        let Some(error @ Error::Unknown(_)) = failure.downcast_ref() else { return result };
+        if self.proposal.is_wanted() {
+            return result;
+        }
+        let advice = "This change may have settled, or may yet. Run the same command again.";
+        _ = show(json, &undecided(error), format!("{error}\n{advice}"));
+        Ok(ExitCode::from(5))
     }
 
     /// Sends or proposes the roster unless it is in force, and updates the files.

@@ -242,6 +242,11 @@ fn look_up<D: Disk>(
         .map_or(if effect == Effect::Retired { Answer::Retired } else { Answer::TooOld }, compare))
 }
 
+/// No block records this refusal, so it stops no other copy of its request.
+fn found_no_offer(answer: &Answer) -> bool {
+    matches!(answer, Answer::Final(Outcome::Refused(Refusal::UnknownOffer), _))
+}
+
 impl Pending {
     fn answer_a_repeat<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
         if self.answer_up_to_a_repeat() {
@@ -311,16 +316,42 @@ impl Pending {
         out(Work::Replica(Event::Resolved(self.unresolved.call)));
     }
 
-    fn reply(self, out: &mut dyn FnMut(Work)) {
-        if self.has_new_evidence && self.unresolved.orderings < ORDERINGS_MAX {
+    /// Another ordering must not record a request after a later one of its batch.
+    fn may_be_ordered_again(&self) -> bool {
+        let Unresolved { effects, orderings, has_copies, .. } = &self.unresolved;
+        let last = effects.iter().rposition(|it| matches!(it, Effect::Recorded(_)));
+        let is_decided = |answer: &Answer| match answer {
+            Answer::Final(..) => !found_no_offer(answer),
+            Answer::Conflict | Answer::TooOld | Answer::Retired => true,
+            _ => false,
+        };
+        *orderings < ORDERINGS_MAX
+            && self.answers[..last.unwrap_or(0)].iter().all(is_decided)
+            && !(*has_copies && self.answers.iter().any(found_no_offer))
+    }
+
+    fn reply(mut self, out: &mut dyn FnMut(Work)) {
+        // A key that is revoked, or a signature that expires, between two orderings undoes no decision.
+        for (answer, earlier) in self.answers.iter_mut().zip(&self.unresolved.earlier) {
+            if matches!(earlier, Answer::Final(..)) && !found_no_offer(earlier) {
+                *answer = *earlier;
+            }
+        }
+        if self.has_new_evidence && self.may_be_ordered_again() {
             let Unresolved { call, first, weight, orderings, interest, .. } = self.unresolved;
             let again = Submission::new(call, &self.batch)
                 .weighted(weight)
                 .after(first.height)
-                .ordered(orderings)
+                .ordered(orderings, self.answers)
                 .while_wanted(interest);
             out(Work::Replica(Event::Resolved(call)));
             return out(Work::Replica(Event::Submit(again)));
+        }
+        if self.unresolved.has_copies {
+            // The offer may be made before the other copy is ordered, so the history cannot tell the outcome yet.
+            for answer in self.answers.iter_mut().filter(|it| found_no_offer(it)) {
+                *answer = Answer::HistoryMissing;
+            }
         }
         out(Work::Reply(Reply::Answered(self.unresolved.call, self.answers)));
         out(Work::Replica(Event::Resolved(self.unresolved.call)));

@@ -316,6 +316,8 @@ fn repeat(call: u64, heights: impl IntoIterator<Item = u64>) -> (Batch, Unresolv
         effects: vec![Effect::Duplicate; batch.requests.len()],
         weight: 1,
         orderings: 1,
+        earlier: Vec::new(),
+        has_copies: false,
         interest: Default::default(),
     };
     (batch, unresolved)

@@ -55,6 +55,8 @@ fn repeat(call: u64, batch: &Batch) -> Unresolved {
         effects: vec![Effect::Duplicate; batch.requests.len()],
         weight: 1,
         orderings: 1,
+        earlier: Vec::new(),
+        has_copies: false,
         interest: Default::default(),
     }
 }
@@ -229,4 +231,38 @@ fn a_return_that_is_ordered_again_keeps_its_members_weight() {
     };
     Resolver::new(history.reader()).run(Duration::ZERO, vec![job.into()], out).unwrap();
     assert!(matches!(&again[..], [one] if one.contains("weight: 7")), "{again:?}");
+}
+
+/// What the resolver replies at once from an empty history. `None` means that it has the batch ordered again.
+fn reply_to(job: Unresolved) -> Option<Vec<Answer>> {
+    let disk = SimDisk::new();
+    let history = History::open(disk.clone(), HistoryOptions::default()).unwrap();
+    resolve(&history, &disk, vec![job]).pop().map(|(_, answers, _)| answers)
+}
+
+#[test]
+fn a_second_ordering_neither_reverses_a_batch_nor_hides_a_decision() {
+    let mut sent = batch(0, 1..=3);
+    let of = ReturnOf { payment_id: PaymentId([1; 16]), reason: "AC04".parse().unwrap() };
+    let transfer = Transfer::new(AccountId(1), AccountId(2), Amount(1));
+    let back = Operation::Return(Return { transfer, payer: MemberId(2), of }.into());
+    sent.requests[2].operation = back.with_id(PaymentId([2; 16]));
+    let (settled, held_back) =
+        (Effect::Recorded(Outcome::Settled), Effect::HeldBack(PaymentStage::Unknown));
+    let ordered = |effects: [Effect; 3], earlier| {
+        reply_to(Unresolved { effects: effects.into(), earlier, ..repeat(0, &sent) })
+    };
+    assert_eq!(ordered([settled, settled, held_back], Vec::new()), None);
+    let first = ordered([Effect::Mistimed, settled, held_back], Vec::new()).unwrap();
+    assert!(matches!(first[..], [Answer::Mistimed, Answer::Final(..), Answer::OverBound]));
+    let second = ordered([Effect::KeyRevoked; 3], first.clone()).unwrap();
+    assert_eq!(second, [Answer::KeyRevoked, first[1], Answer::KeyRevoked]);
+}
+
+#[test]
+fn an_offer_is_not_called_unknown_while_another_copy_may_answer_it() {
+    let mut sent = batch(0, [0]);
+    sent.requests[0].operation = Operation::Accept { payer: MemberId(2), id: PaymentId([1; 16]) };
+    let job = Unresolved { has_copies: true, ..repeat(0, &sent) };
+    assert_eq!(reply_to(job), Some(vec![Answer::HistoryMissing]));
 }

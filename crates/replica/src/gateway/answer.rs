@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place};
+use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place, Term};
 
 use super::Gateway;
 use crate::{
@@ -47,7 +47,7 @@ impl Gateway {
                         Some(_) => &[Effect::Recorded(Outcome::Settled)],
                         None => &effects[index..][..read.requests.len()],
                     };
-                    self.answer_batch(batch, first, effects, cx);
+                    self.answer_batch(batch, (block.executed.header.term, first), effects, cx);
                 }
                 (number, index) = (number + 1, index + read.requests.len());
             }
@@ -70,10 +70,11 @@ impl Gateway {
     }
 
     /// Replies to a batch, unless it holds a repeat: only the history knows how that one ended.
+    /// The resolver also joins the answers of a batch that it has had ordered again.
     fn answer_batch(
         &mut self,
         batch: Submission,
-        first: Place,
+        (term, first): (Term, Place),
         effects: &[Effect],
         cx: &mut Context<'_>,
     ) {
@@ -91,12 +92,25 @@ impl Gateway {
             Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),
         });
         let call = batch.call;
-        if let Some(answers) = answers.collect() {
+        if batch.orderings == 0
+            && let Some(answers) = answers.collect()
+        {
             cx.reply(Reply::Answered(call, answers));
         } else {
-            let Submission { bytes: batch, weight, interest, orderings, .. } = batch;
+            let has_copies = term < batch.last_copy_term;
+            let Submission { bytes: batch, weight, interest, orderings, earlier, .. } = batch;
             let (effects, orderings) = (effects.into(), orderings + 1);
-            let job = Unresolved { call, batch, first, effects, weight, orderings, interest };
+            let job = Unresolved {
+                call,
+                batch,
+                first,
+                effects,
+                weight,
+                orderings,
+                earlier,
+                has_copies,
+                interest,
+            };
             if self.resolving.is_empty() {
                 self.on_resolving(cx.now);
             }

@@ -73,9 +73,9 @@ impl Gateway {
         cx: &mut Context<'_>,
     ) {
         if batch.rules_min > last.next_rules {
-            cx.reply(Reply::Retry(batch.call, Retry::NotInRules));
+            cx.reply(batch.turn_away(Retry::NotInRules));
         } else if batch.after > last.height {
-            cx.reply(Reply::Retry(batch.call, Retry::Stalled));
+            cx.reply(batch.turn_away(Retry::Stalled));
         } else {
             if batch.after > Height(0) {
                 self.forwarder.shun_terms_below(last.term.max(certified));

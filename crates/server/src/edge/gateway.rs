@@ -17,7 +17,7 @@ use kestrel_types::{
 use parking_lot::MutexGuard;
 use tokio::sync::{oneshot, watch};
 
-use super::bare_ids::BareIds;
+use super::{bare_ids::BareIds, currencies::UnlistedOpenings};
 use crate::{
     edge::snapshot_files::SnapshotFiles,
     net::{
@@ -125,12 +125,23 @@ impl Gateway {
         }
         let caller = Caller::Submitter(member, arrived_at, Box::new(done));
         self.dispatcher.calls.waiting.lock().insert(submission.call(), caller);
-        let Some(since) = submission.since.filter(|since| *since > self.final_height()) else {
+        let since = submission.since.filter(|since| *since > self.final_height());
+        let openings = UnlistedOpenings::of(member, &submission);
+        if since.is_none() && openings.is_none() {
             return self.search(submission);
-        };
+        }
         let gateway = self.clone();
         tokio::spawn(async move {
-            match gateway.reach_since(member, since).await {
+            let checked = async {
+                if let Some(since) = since {
+                    gateway.reach_since(member, since).await?;
+                }
+                if let Some(openings) = openings {
+                    openings.ensure_repeats(&gateway).await?;
+                }
+                Ok(())
+            };
+            match checked.await {
                 Ok(()) => gateway.search(submission),
                 Err(why) => {
                     gateway.dispatcher.route(Work::Reply(Reply::Retry(submission.call(), why)))

@@ -2,6 +2,7 @@
 
 pub(crate) mod api;
 mod bare_ids;
+mod currencies;
 pub(crate) mod gateway;
 pub(crate) mod grpc;
 pub(crate) mod http;

@@ -155,6 +155,7 @@ impl Metrics {
             Retry::Draining => "draining",
             Retry::Stalled => "stalled",
             Retry::SinceUnreached => "since_unreached",
+            Retry::UnlistedCurrency => "unlisted_currency",
             Retry::NotInRules => "not_in_rules",
             Retry::HistoryMissing => "history_missing",
             Retry::DateInDoubt => "date_in_doubt",

@@ -1,6 +1,9 @@
 use std::{sync::Arc, time::Duration};
 
-use kestrel_types::{BATCH_REQUESTS_MAX, HoldId, Operation, Outcome, Place, Request, Seq};
+use kestrel_types::{
+    BATCH_REQUESTS_MAX, HoldId, MemberId, Operation, Outcome, PaymentId, Place, Refusal, Request,
+    Seq,
+};
 use parking_lot::Mutex;
 
 use super::*;
@@ -227,4 +230,25 @@ fn a_retry_keeps_the_timeline_of_its_first_send_although_batches_are_merged() {
     });
     let sent = Vec::from_iter(sent.map(|it| (it.requests.len(), it.timeline)));
     assert_eq!(sent, [(2 * MERGED_FROM, Some(0)), (1, Some(7))]);
+}
+
+#[test]
+fn an_answer_with_a_stray_copy_is_never_refused_for_want_of_an_offer() {
+    let no_offer = Answer::Final(Outcome::Refused(Refusal::UnknownOffer), PLACE);
+    let mut bench = Bench::new(100);
+    let mut is_decided = |fails_over, answer| {
+        let operation = Operation::Accept { payer: MemberId(1), id: PaymentId([1; 16]) };
+        let request = Request { seq: Seq(0), operation };
+        bench.inbox.push(bench.now, &bench.sink, 0.into(), (request, 0));
+        if fails_over {
+            bench.flush(0, THERE);
+            bench.outbox.recall(THERE);
+        }
+        let id = bench.flush(0, HERE)[0].0;
+        bench.answer(id, &[answer])[0].1
+    };
+    assert!(is_decided(false, no_offer));
+    assert!(!is_decided(true, no_offer));
+    assert!(!is_decided(false, no_offer), "the copy outlives its call");
+    assert!(is_decided(false, SETTLED));
 }

@@ -9,6 +9,7 @@ use axum::{
     http::StatusCode,
 };
 use http_body_util::BodyExt;
+use kestrel_admission::retryable;
 use kestrel_api::{
     Problem, ProblemCode,
     json::{self, FieldDescriptor, MessageDescriptor},
@@ -28,10 +29,18 @@ fn malformed(detail: impl ToString) -> Rejection {
 }
 
 pub(crate) fn too_long() -> String {
-    format!("the body is cut short, or longer than {BATCH_BYTES_MAX} bytes")
+    format!("the body is longer than {BATCH_BYTES_MAX} bytes")
 }
 
-/// A whole body, or `None` if it is [`too_long`]. It fails if its caller cannot afford the memory.
+/// The line or this replica may be at fault, so the request is not called invalid.
+fn incomplete() -> Problem {
+    retryable(
+        ProblemCode::Stalled,
+        "the body was cut short, or did not arrive in time: send the same again",
+    )
+}
+
+/// A whole body, or `None` if it is [`too_long`]. It fails if it is cut short, or its caller cannot afford the memory.
 pub(crate) async fn read_body(
     mut body: Body,
     bytes_max: usize,
@@ -42,8 +51,8 @@ pub(crate) async fn read_body(
             Ok(data) if bytes.len() + data.len() <= bytes_max => bytes.extend_from_slice(&data),
             Ok(_) => return Ok(None),
             Err(error) => {
-                return Problem::from_status(&Status::from_error(error.into()))
-                    .map_or(Ok(None), Err);
+                let problem = Problem::from_status(&Status::from_error(error.into()));
+                return Err(problem.unwrap_or_else(incomplete));
             }
         }
     }
@@ -53,7 +62,7 @@ pub(crate) async fn read_body(
 /// The message in a POST's body, whatever type that claims to be: `curl -d` calls JSON a form.
 pub(super) async fn body<M: Name + Default>(request: Request) -> Result<M, Rejection> {
     let upload = timeout(UPLOAD_MAX, read_body(request.into_body(), BATCH_BYTES_MAX)).await;
-    let bytes = upload.map_err(|_| malformed("the body did not arrive in time"))??;
+    let bytes = upload.map_err(|_| incomplete())??;
     let bytes = bytes.ok_or_else(|| {
         Rejection::new(
             StatusCode::PAYLOAD_TOO_LARGE,

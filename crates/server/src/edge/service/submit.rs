@@ -110,7 +110,7 @@ impl Service {
                 format!("{denial}. Another attempt may have settled"),
             )),
             Answer::Retired => Err(retired()),
-            Answer::Mistimed => Err(Problem::new(ProblemCode::Invalid, kestrel_api::MISTIMED)),
+            Answer::Mistimed => Err(retryable(ProblemCode::Stalled, kestrel_api::MISTIMED)),
         }
     }
 
