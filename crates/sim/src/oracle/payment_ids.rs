@@ -91,7 +91,13 @@ impl PaymentIds {
                     needs_history && oldest > Height(1)
                         || uses.iter().any(|(.., place)| place.height < oldest)
                 }
-                Answer::Mistimed => sent.created_s != 0,
+                // Under rules 3 the rest of a batch shares this verdict, so only the first must be dated.
+                Answer::Mistimed => {
+                    let first = batch.requests.iter().zip(answers).find(|(_, it)| *it == answer);
+                    first
+                        .and_then(|(it, _)| it.operation.identified())
+                        .is_some_and(|it| it.created_s != 0)
+                }
                 // These say nothing of the id.
                 Answer::HistoryMissing | Answer::OverBound | Answer::Suspended => true,
                 _ => false,
