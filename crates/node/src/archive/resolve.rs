@@ -14,7 +14,9 @@ use std::{
     time::Duration,
 };
 
-use kestrel_replica::{Event, Reply, Retry, Submission, Unresolved};
+use kestrel_replica::{
+    Event, Reply, Retry, Submission, Unresolved, found_no_offer, keep_decisions,
+};
 use kestrel_store::{
     Disk, HistoryReader,
     history::{Attempt, Bookmark, Finder, Unavailable},
@@ -242,11 +244,6 @@ fn look_up<D: Disk>(
         .map_or(if effect == Effect::Retired { Answer::Retired } else { Answer::TooOld }, compare))
 }
 
-/// No block records this refusal, so it stops no other copy of its request.
-fn found_no_offer(answer: &Answer) -> bool {
-    matches!(answer, Answer::Final(Outcome::Refused(Refusal::UnknownOffer), _))
-}
-
 impl Pending {
     fn answer_a_repeat<D: Disk>(&mut self, finder: &mut Finder<'_, D>) {
         if self.answer_up_to_a_repeat() {
@@ -331,12 +328,7 @@ impl Pending {
     }
 
     fn reply(mut self, out: &mut dyn FnMut(Work)) {
-        // A key that is revoked, or a signature that expires, between two orderings undoes no decision.
-        for (answer, earlier) in self.answers.iter_mut().zip(&self.unresolved.earlier) {
-            if matches!(earlier, Answer::Final(..)) && !found_no_offer(earlier) {
-                *answer = *earlier;
-            }
-        }
+        keep_decisions(&mut self.answers, &self.unresolved.earlier);
         if self.has_new_evidence && self.may_be_ordered_again() {
             let Unresolved { call, first, weight, orderings, interest, .. } = self.unresolved;
             let again = Submission::new(call, &self.batch)

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place, Term};
+use kestrel_types::{Answer, Effect, FinalBlock, Outcome, Place, Refusal, Term};
 
 use super::Gateway;
 use crate::{
@@ -70,7 +70,6 @@ impl Gateway {
     }
 
     /// Replies to a batch, unless it holds a repeat: only the history knows how that one ended.
-    /// The resolver also joins the answers of a batch that it has had ordered again.
     fn answer_batch(
         &mut self,
         batch: Submission,
@@ -92,9 +91,8 @@ impl Gateway {
             Effect::OtherTimeline => unreachable!("all requests of a batch have one timeline"),
         });
         let call = batch.call;
-        if batch.orderings == 0
-            && let Some(answers) = answers.collect()
-        {
+        if let Some(mut answers) = answers.collect::<Option<Vec<_>>>() {
+            keep_decisions(&mut answers, &batch.earlier);
             cx.reply(Reply::Answered(call, answers));
         } else {
             let has_copies = term < batch.last_copy_term;
@@ -128,5 +126,19 @@ impl Gateway {
             cx.reply(Reply::Retry(batch.call, Retry::NotInRules));
         }
         self.forwarder.renumber(cx.now);
+    }
+}
+
+/// Whether it is the one refusal that no block records, and that therefore stops no other copy of its request.
+pub fn found_no_offer(answer: &Answer) -> bool {
+    matches!(answer, Answer::Final(Outcome::Refused(Refusal::UnknownOffer), _))
+}
+
+/// Restores the decisions of a batch's `earlier` ordering. A key that has been revoked since undoes none of them.
+pub fn keep_decisions(answers: &mut [Answer], earlier: &[Answer]) {
+    for (answer, earlier) in answers.iter_mut().zip(earlier) {
+        if matches!(earlier, Answer::Final(..)) && !found_no_offer(earlier) {
+            *answer = *earlier;
+        }
     }
 }
