@@ -17,15 +17,17 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
-| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | open |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
-| [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
+| [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
+| [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
+| [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
-| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
+| [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
+| [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
-| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
@@ -129,10 +131,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W13: `kestrel request` called the operator's number unused](command-line/W13-request-of-the-operator.md) | fixed |
 | [W14: a misspelt genesis column turned yen into euros](command-line/W14-genesis-columns.md) | fixed |
 | [W16: a funding without a name was paid twice when its command was run again](command-line/W16-funding-run-again.md) | fixed |
+| [A key that was added as an archiver's was a full key](command-line/archiver-key-from-a-file.md) | fixed |
 | [A command spoke of a settled payment as if nothing had been sent](command-line/command-invites-a-second-payment.md) | fixed |
 | [A confirmation with a retained `since` was too old](command-line/confirmation-ignores-its-since.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
+| [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
 | [A released voter's certificate could not be renewed](command-line/released-voter-has-no-certificate.md) | fixed |
@@ -184,18 +188,20 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 |---|---|
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
+| [An answer with a wrong amount accepted an old offer](files/answer-to-an-old-offer.md) | fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
-| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | open |
+| [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
-| [K31: A file that was cut short is paid in part](files/cut-file.md) | open |
+| [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
 | [A point between thousands paid a thousandth](files/dinars.md) | fixed |
 | [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
 | [An edited list refused an added row with an accent](files/edited-list-refused-an-accent.md) | fixed |
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
+| [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
@@ -206,6 +212,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A like row was paid beside a conflict](files/like-row-beside-a-conflict.md) | fixed |
 | [A listed account beside its BIC became the settlement account](files/listed-account.md) | fixed |
 | [A local time hid another customer's old payment](files/local-time.md) | fixed |
+| [A reused TxId of 32 digits, or RtrId, was called settled](files/long-transaction-id.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
@@ -214,11 +221,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
+| [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
 | [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
+| [A file with no name was paid again once its ids were respelt](files/respelt-ids.md) | fixed |
+| [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [A return was paid before its date](files/return-before-its-date.md) | fixed |
+| [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
+| [A settled return was rejected once its payment was past retention](files/return-outlives-its-payment.md) | fixed |
 | [A return went to a bank that it did not name](files/return-to-another-bank.md) | fixed |
 | [A repeated return within one bank was refused](files/return-within-a-bank.md) | fixed |
 | [The next day's TxId was called settled and not paid](files/reused-transaction-id.md) | fixed |
@@ -226,7 +238,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K16: A file was paid again while the floor rose](files/rising-floor.md) | fixed |
 | [Rows above the header were dropped](files/rows-above-the-header.md) | fixed |
 | [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
-| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | open |
+| [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | fixed |
 | [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
@@ -241,7 +253,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
 | [A total row counted as a payment](files/total-row.md) | fixed |
 | [K18: An edited file beside an unfinished run paid a row twice](files/unfinished-run.md) | fixed |
-| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | open |
+| [An unpaid transaction is refused under a new UETR](files/unpaid-transaction-under-a-new-uetr.md) | fixed |
 
 ## Recovery
 
@@ -273,6 +285,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
+| [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
 | [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
@@ -315,12 +328,14 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V6: `retention_days` frees nothing on a full disk soon after a restore](retention/V6-age-frees-nothing-after-a-restore.md) | fixed |
 | [W13: `retention_mib = N` kept as little as N - 32](retention/W13-retention-kept-less.md) | fixed |
 | [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | fixed |
+| [Another cluster's archiver made a cluster healthy](retention/another-clusters-archiver.md) | fixed |
 | [An archive that lost the record of its start forgot its history](retention/archive-forgets-its-start.md) | fixed |
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
 | [K13: An id without `since` was paid again past retention](retention/bare-id-paid-again.md) | fixed |
+| [A copy whose sync had failed counted as stored](retention/copy-whose-sync-failed.md) | fixed |
 | [A damaged record of an old alarm made the archive unreadable](retention/damaged-alarm-record.md) | fixed |
 | [A damaged handover made the whole archive unreadable](retention/damaged-handover.md) | fixed |
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
@@ -333,6 +348,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
+| [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
