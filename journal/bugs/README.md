@@ -31,10 +31,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
-| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
+| [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
+| [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
@@ -145,6 +147,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
+| [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 | [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
@@ -347,7 +350,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
-| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | open |
+| [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
+| [K22: An offer past retention could be made again as it ended](retention/offer-made-again-as-it-ends.md) | fixed |
 | [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
@@ -398,6 +402,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
+| [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
 | [A gateway that lagged denied the retry of a settled payment](security/lagging-gateway-denies-a-payment.md) | fixed |
 | [A member wrote 140 times its limit on history](security/long-commands-pass-the-limit-on-history.md) | fixed |
 | [One member's feeds took gigabytes](security/long-commands-pass-the-memory-budget.md) | fixed |
@@ -406,6 +411,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
+| [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |
 
 ## Server
 
@@ -432,15 +438,19 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
+| [K39: A day's sums of payments wrapped around](server/days-sum-wraps.md) | fixed |
 | [Later requests overtook one that was mistimed, or held back under a retired client](server/mistimed-request-is-overtaken.md) | fixed |
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
+| [K83: A program could close tomorrow by a slip](server/program-closes-tomorrow.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
-| [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | fixed |
+| [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
+| [No feed showed that the operator had released a hold](server/released-hold-is-in-no-feed.md) | fixed |
 | [A released voter failed an empty feed as out of touch](server/released-voter-fails-a-feed.md) | fixed |
 | [A roster that skipped an epoch got no answer](server/roster-that-skips-an-epoch-gets-no-answer.md) | fixed |
 | [The second ordering of a batch hid the first, or reversed it](server/second-ordering-hides-the-first.md) | fixed |
-| [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | fixed |
+| [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
+| [K60: Withdrawals and settlements used a currency up for good](server/supply-is-used-up.md) | fixed |
 
 ## Storage
 

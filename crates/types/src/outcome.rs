@@ -130,7 +130,7 @@ refusals! {
     UnknownAccount "unknown_account" Some("AC01"), "The account does not exist.";
     AccountExists "account_exists" None, "The account id is taken, or is zero.";
     AccountNotEmpty "account_not_empty" None, "The account has a balance or a hold.";
-    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit would overflow, or its money would go below zero.";
+    SupplyExceeded "supply_exceeded" Some("AM12"), "The currency's money and credit or a day's sum would overflow, or its money would go below zero.";
     OverdraftInUse "overdraft_in_use" None, "The account is already further below zero than that. Only the first rules refuse this.";
     InvalidName "invalid_name" None, "The member's name is too long.";
     LedgerFull "ledger_full" None, "The ledger has no room for more accounts, members or keys, or has the 100,000 positions that a day can be closed with. Each member has one for each currency.";
@@ -148,7 +148,7 @@ refusals! {
     InvalidOffer "invalid_offer" None, "An offer needs a payment id.";
     TooManyOffers "too_many_offers" None, "The member has made too many offers that are still open.";
     OfferExpired "offer_expired" Some("AB05"), "The offer has expired, and nothing was paid.";
-    OfferCancelled "offer_cancelled" Some("AC06"), "An account of the offer was frozen, blocked or closed, so it has ended unpaid.";
+    OfferCancelled "offer_cancelled" Some("AC06"), "An account of the offer was frozen, blocked or closed, or its payer was suspended, so it has ended unpaid.";
     OfferAccepted "offer_accepted" None, "The offer has already been accepted, and was paid.";
     OfferRejected "offer_rejected" None, "The offer has already been rejected.";
     UnknownOffer "unknown_offer" None, "That payer has made no such offer to the member.";

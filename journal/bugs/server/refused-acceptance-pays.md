@@ -1,6 +1,6 @@
 # An acceptance that was refused paid after all
 
-**Status:** fixed, except for a repeat from another process.
+**Status:** partly fixed. It remains for a repeat from another process.
 
 ## How it showed
 

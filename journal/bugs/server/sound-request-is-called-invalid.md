@@ -1,6 +1,6 @@
 # Requests that could settle, or had, were called invalid
 
-**Status:** fixed, except on the stream after a recovery.
+**Status:** partly fixed. It remains on the stream after a recovery.
 
 ## How it showed
 
