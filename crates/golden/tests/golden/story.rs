@@ -134,10 +134,6 @@ fn bounds(height: Height) -> Block {
         admin(Admin::SetRoster { roster: Roster::default() }),
         admin(Admin::ConfirmDate { date: Timestamp(4000) }),
     ]);
-    operations.extend([0, u32::MAX].map(|created_s| {
-        let (id, operation) = (PaymentId::from_name(&created_s.to_string()), pay(payer, payee));
-        Operation::Identified(Box::new(Identified { id, created_s, operation }))
-    }));
     let id = |nth| PaymentId([nth; 16]);
     let offer = |nth, lifetime_ms| Operation::offer(id(nth), transfer.clone(), lifetime_ms);
     let accept = |nth| Operation::Accept { payer: owner, id: id(nth) };
@@ -161,6 +157,11 @@ fn bounds(height: Height) -> Block {
         let name = "n".repeat(length).into();
         operations.push(admin(Admin::AddMember { member: MemberId(1000), name }));
     }
+    // These come last, since whatever follows a mistimed request is mistimed too.
+    operations.extend([0, u32::MAX].map(|created_s| {
+        let (id, operation) = (PaymentId::from_name(&created_s.to_string()), pay(payer, payee));
+        Operation::Identified(Box::new(Identified { id, created_s, operation }))
+    }));
     let late = Batch { timeline: TimelineId(1), ..operators_batch(0, operations[..1].to_vec()) };
     block(height, Timestamp(0), &[late, operators_batch(0, operations), returns(transfer)])
 }
