@@ -520,6 +520,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T20: a member's address became known only after its first answer](tests/T20-address-known-too-late.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
 | [A test lost its disks before its change of the voters was ordered](tests/change-not-yet-ordered.md) | fixed |
+| [A test read the status twice, and expected the same answer](tests/status-read-twice.md) | fixed |
 
 ## Upgrades
 

@@ -263,8 +263,9 @@ async fn blocks_that_every_replica_lacks_are_called_lost_until_the_floor_passes_
         sh(&cluster.data_dir(id), "rm history-0000000000.*")?;
     }
     cluster.start_all()?;
-    assert_eq!(status_says(&cluster, "blocks of history are lost").await, Some(0));
-    let said = text(&kestrel(&cluster.dir(), "status --dir .")?);
+    let status = status_saying(&cluster, "blocks of history are lost").await;
+    assert_eq!(status.status.code(), Some(0));
+    let said = text(&status);
     assert!(!said.contains("copying"), "{said}");
     let advice =
         said.split('`').find(|it| it.starts_with("kestrel floor")).expect("it names a way out");

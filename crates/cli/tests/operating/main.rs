@@ -170,10 +170,13 @@ fn kestrel_json(dir: &Path, arguments: &str) -> Result<Value> {
 
 /// Waits until `kestrel status` says this, and returns its exit code.
 async fn status_says(cluster: &Cluster, words: &str) -> Option<i32> {
+    status_saying(cluster, words).await.status.code()
+}
+
+async fn status_saying(cluster: &Cluster, words: &str) -> Output {
     let ask = || kestrel(&cluster.dir(), "status --dir .").expect("the binary runs");
     let said = eventually(|| async { Some(ask()).filter(|output| text(output).contains(words)) });
-    let said = said.await.unwrap_or_else(|| panic!("never said `{words}`:\n{}", text(&ask())));
-    said.status.code()
+    said.await.unwrap_or_else(|| panic!("never said `{words}`:\n{}", text(&ask())))
 }
 
 fn text(output: &Output) -> String {
