@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use kestrel_client::{Decision, Error, Freshness};
 use kestrel_server::sync_parent;
 use kestrel_types::{
-    Admin, Credential, Identity, KeyId, MemberId, MemberKey, Operation, Outcome, Role, Seq,
+    Admin, Credential, Identity, KeyId, MemberId, MemberKey, Operation, Outcome, Refusal, Role, Seq,
 };
 
 use super::{
@@ -295,7 +295,9 @@ impl StoredKey {
         if matches!(added, Ok(_) | Err(Error::Conflict)) {
             _ = fs::remove_file(pending_mark(&self.path));
         }
-        let is_refused = added.as_ref().is_ok_and(|it| it.outcome != Outcome::Settled);
+        // Another run may have added the very key in this file.
+        let may_be_in_force = [Outcome::Settled, Outcome::Refused(Refusal::KeyExists)];
+        let is_refused = added.as_ref().is_ok_and(|it| !may_be_in_force.contains(&it.outcome));
         if self.is_new && (is_refused || *added == Err(Error::Conflict)) {
             // A file that stays is harmless, and the answer must still be reported.
             _ = fs::remove_file(&self.path);
