@@ -13,6 +13,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 |---|---|
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
+| [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
@@ -48,6 +49,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
+| [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | open |
 
 ## Backup
 
@@ -111,10 +113,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Clients used replicas of an epoch that they knew to have ended](clients/ended-epoch-is-used.md) | fixed |
 | [After a recovery, the logbook of a daily key had sound commands forbidden](clients/filler-forbids-a-daily-key.md) | fixed |
 | [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
+| [A logbook called its own early close a conflict](clients/logbook-and-an-early-close.md) | fixed |
 | [A logbook dropped a damaged refusal, and paid the name](clients/logbook-drops-a-damaged-refusal.md) | fixed |
 | [A logbook with over 1,024 ranges never paid again](clients/logbook-with-many-gaps-stops.md) | fixed |
 | [A logbook with over 1,024 ranges paid a name that its copy had paid](clients/logbook-with-many-gaps.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
+| [A mistimed Python call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
@@ -151,6 +155,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
 | [A hung `member keys add` deleted a key that was in force](command-line/hung-addition-deletes-a-key.md) | fixed |
+| [An issue that paid was said to move no money](command-line/issue-is-said-to-move-no-money.md) | fixed |
 | [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
@@ -162,6 +167,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
 | [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
+| [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 | [After a restore, the repeat of an unanswered command paid again](command-line/unanswered-command-after-a-restore.md) | fixed |
@@ -199,6 +205,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
+| [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
@@ -238,6 +245,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A local time hid another customer's old payment](files/local-time.md) | fixed |
 | [A reused TxId of 32 digits, or RtrId, was called settled](files/long-transaction-id.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
+| [A message id past retention barred every later file](files/name-past-retention.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
 | [A run of 0.2.0 under a shared MsgId could not be finished](files/old-run-under-a-shared-message-id.md) | fixed |
@@ -245,6 +253,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
+| [A redated file was paid out of order](files/redated-file-is-paid-out-of-order.md) | fixed |
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
@@ -471,6 +480,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y4: Without a majority, a replica that was told to stop answered nothing that it held](server/Y4-drain-without-a-majority.md) | fixed |
 | [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
+| [An acceptance overtook its own waiting offer](server/acceptance-overtakes-its-offer.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
 | [K39: A day's sums of payments wrapped around](server/days-sum-wraps.md) | fixed |
 | [Later requests overtook one that was mistimed, or held back under a retired client](server/mistimed-request-is-overtaken.md) | fixed |
@@ -558,8 +568,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
 | [One flipped bit made the migration delete a segment](upgrades/migration-passes-over-a-damaged-segment.md) | fixed |
 | [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
+| [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | open |
 | [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |
 | [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
+| [No program of 0.2.0 could close a day ahead of UTC](upgrades/previous-release-cannot-close-early.md) | fixed |
 | [A repeated migration forgot that the disk was current](upgrades/repeated-migration-forgets-a-current-disk.md) | fixed |
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |
 | [New rules started under new voters that lacked them](upgrades/rules-start-under-new-voters.md) | fixed |

@@ -15,11 +15,18 @@ const REDATED_WITHIN: Duration = Duration::from_secs(PAYMENT_LEAD_MAX.as_secs() 
 impl Client {
     /// Learns the ledger's date, and says whether a mistimed call that began at `begun` should be sent again.
     pub(crate) async fn may_redate(&self, begun: Instant) -> bool {
-        let learned = tokio::time::timeout(REDATED_WITHIN, self.learn_date()).await;
+        let left = REDATED_WITHIN.saturating_sub(begun.elapsed());
+        let learned = tokio::time::timeout(left, self.learn_date()).await;
         matches!(learned, Ok(Ok(true))) && begun.elapsed() < REDATED_WITHIN
     }
 
-    async fn learn_date(&self) -> Result<bool, Error> {
+    /// Has a signing client date its payments no earlier than the ledger, and says whether that is ahead of its clock.
+    ///
+    /// Calls that are mistimed learn the date by themselves, but each alone, so they may lose their order.
+    pub async fn learn_date(&self) -> Result<bool, Error> {
+        if !self.signs() {
+            return Ok(false);
+        }
         let (_, Some(finality)) = self.header(None).await? else { return Ok(false) };
         let keys = self.keys_through(finality.certificate.claim.epoch).await?;
         Ok(finality.verify(&*keys).is_ok() && self.0.shared.signer.learn_date(finality.header.time))

@@ -179,8 +179,11 @@ impl LedgerClock {
     }
 
     /// This replica has just cut the stamp that it [follows](Self::follow).
-    pub(crate) fn on_cut(&mut self) {
+    pub(crate) fn on_cut(&mut self, clock: Clock) {
         self.stamp_age.on_cut();
+        if self.pace.is_slow(clock.raw) {
+            self.stamp_age.on_loss();
+        }
     }
 
     /// Whether [`block_time`](Self::block_time) can be relied on.

@@ -336,14 +336,17 @@ class Client(Reports):
 
     def _may_redate(self, begun: float) -> bool:
         """Learns the ledger's date, and says whether a mistimed call should be sent again."""
+        end = begun + min(REDATED_WITHIN_S, self._deadline_s)
+        if (left_s := end - time.monotonic()) <= 0:
+            return False
         try:
-            request = ledger_pb2.GetHeaderRequest()
-            proof = self._read("Ledger/GetHeader", request, ledger_pb2.GetHeaderResponse).finality
+            request, reply = ledger_pb2.GetHeaderRequest(), ledger_pb2.GetHeaderResponse
+            proof = self._driver.read("Ledger/GetHeader", request, reply, left_s).finality
             signers(proof, self._profile_for(proof))
         except errors.KestrelError:
             return False
         is_ahead = self._learn_date(proof.header.time_us)
-        return is_ahead and time.monotonic() - begun < min(REDATED_WITHIN_S, self._deadline_s)
+        return is_ahead and time.monotonic() < end
 
     def _submit_in(
         self, timeline: int, client: int, seq: int, operation: Operation, after_height: int = 0

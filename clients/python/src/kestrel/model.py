@@ -447,6 +447,10 @@ def _unstated(request: operation_pb2.Request) -> Operation:
         case "withdraw":
             it = request.withdraw
             return Withdraw(it.account, it.amount, it.reference)
+        case "admin" if request.admin.HasField("close_day"):
+            # The ledger does not record `ahead_of_utc`.
+            close = operation_pb2.CloseDay(date=request.admin.close_day.date)
+            return operation_pb2.Admin(close_day=close)
         case "admin":
             return request.admin
     raise Invalid("a request needs an operation")

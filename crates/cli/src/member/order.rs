@@ -167,7 +167,8 @@ async fn submit(
             ),
             Err(error) => return report(0, Err(error), None),
         }
-        earlier = earlier_funding(session, requests[0].operation.payment_id()).await;
+        let first = &requests[0].operation;
+        earlier = earlier_funding(session, first.payment_id(), first.is_issue()).await;
         for Request { operation, .. } in &requests {
             if let Operation::Admin(admin) = operation
                 && let Admin::SetRoster { roster } = &**admin

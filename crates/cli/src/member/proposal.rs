@@ -28,12 +28,15 @@ pub(crate) struct Proposal {
 pub(super) async fn earlier_funding(
     session: &Session,
     id: Option<PaymentId>,
+    is_issue: bool,
 ) -> Option<(&'static str, String)> {
     let first = session.client.payment(id?, Freshness::Linearizable);
     let first = session.wait("the funding", first).await.ok()??;
-    let is_funding =
-        first.operation.is_issue() || matches!(first.operation.inner(), Operation::Withdraw(_));
-    let Place { height, index } = is_funding.then_some(first.decision.place)?;
+    let is_same_kind = match is_issue {
+        true => first.operation.is_issue(),
+        false => matches!(first.operation.inner(), Operation::Withdraw(_)),
+    };
+    let Place { height, index } = is_same_kind.then_some(first.decision.place)?;
     let text = format!(
         "this funding was already decided at {height}:{index}, so this moves no more money. \
  Another funding needs its own --reference or --id"
@@ -58,7 +61,12 @@ impl Proposal {
         numbering: &Numbering,
         admin: Admin,
     ) -> Result<ExitCode> {
-        let earlier = earlier_funding(session, numbering.given().and_then(|it| it.id)).await;
+        let earlier = earlier_funding(
+            session,
+            numbering.given().and_then(|it| it.id),
+            admin.issue().is_some(),
+        )
+        .await;
         let more = earlier.as_slice();
         let Identity { member, key } = session.client.identity();
         if self.is_wanted() {

@@ -37,7 +37,7 @@ pub(super) async fn run(args: Args, json: bool) -> Result<ExitCode> {
         "nothing was sent: give the withdrawal a --reference or an --id, so that it is safe to repeat"
     );
     let session = connection.open(FIRST_MEMBER, json)?;
-    let earlier = earlier_funding(&session, numbering.given().and_then(|it| it.id)).await;
+    let earlier = earlier_funding(&session, numbering.given().and_then(|it| it.id), false).await;
     let operation = Operation::Withdraw(Box::new(Withdrawal { account, amount, reference }));
     numbering.submit(&session, operation).await?.report(&session, earlier.as_slice())
 }

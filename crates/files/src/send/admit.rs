@@ -82,6 +82,8 @@ impl Run<'_> {
             let version = claims.len();
             match self.submit(&[content.claim(&name, version)], drop).await.remove(0) {
                 Ok(decision) => return Ok(Ok(first.or(Some(decision.place)))),
+                // The name's claim is past retention, and these rows are guarded by their own ids.
+                Err(Error::TooOld) if content.has_stable_ids => return Ok(Ok(first)),
                 // Another run has claimed this version meanwhile.
                 Err(Error::Conflict) if lost_version < Some(version) => {
                     lost_version = Some(version);

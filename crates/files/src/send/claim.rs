@@ -20,7 +20,7 @@ pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Content {
     /// Whether every row has an id that no edit changes.
-    has_stable_ids: bool,
+    pub(super) has_stable_ids: bool,
     pub(super) count: usize,
     /// The digest of the rows' parties, references and dates, as they are written.
     written: String,

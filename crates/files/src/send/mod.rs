@@ -79,6 +79,7 @@ pub async fn send(
     let timeline = client.timeline();
     let ((), since) =
         try_join(check_paying_accounts(client, &file.items), age::check(client, file)).await?;
+    client.learn_date().await?;
     let items = file.items.iter().enumerate().inspect(|(done, _)| progress("checked", *done));
     let mut run =
         Run { client, file, operations: Vec::new(), timeline, since, start, progress: &progress };

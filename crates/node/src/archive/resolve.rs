@@ -337,6 +337,16 @@ impl Pending {
             out(Work::Replica(Event::Resolved(call)));
             return out(Work::Replica(Event::Submit(again)));
         }
+        // The request that waits may be the very offer that a later one answers.
+        if let Some(at) =
+            self.answers.iter().position(|it| matches!(it, Answer::OverBound | Answer::Mistimed))
+        {
+            let waiting = self.answers[at];
+            self.answers[at..]
+                .iter_mut()
+                .filter(|it| found_no_offer(it))
+                .for_each(|it| *it = waiting);
+        }
         if self.unresolved.has_copies {
             // The offer may be made before the other copy is ordered, so the history cannot tell the outcome yet.
             for answer in self.answers.iter_mut().filter(|it| found_no_offer(it)) {

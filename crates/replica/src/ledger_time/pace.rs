@@ -36,6 +36,7 @@ pub(super) struct Pace {
     awake: Duration,
     read_at: Duration,
     distrusted_until: Duration,
+    slow_until: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -74,8 +75,8 @@ impl PeerClock {
 
 impl Pace {
     pub(super) fn new(clock: Clock) -> Self {
-        let (peers, awake, distrusted_until) = Default::default();
-        Self { peers, awake, read_at: clock.monotonic, distrusted_until }
+        let (peers, awake, distrusted_until, slow_until) = Default::default();
+        Self { peers, awake, read_at: clock.monotonic, distrusted_until, slow_until }
     }
 
     pub(super) fn read(&mut self, Clock { monotonic, .. }: Clock) {
@@ -96,6 +97,11 @@ impl Pace {
     /// Whether this machine's clock has lately gained.
     pub(super) fn is_fast(&self, now: Duration) -> bool {
         now < self.distrusted_until
+    }
+
+    /// Whether this machine's clock has lately lost time.
+    pub(super) fn is_slow(&self, now: Duration) -> bool {
+        now < self.slow_until
     }
 
     /// Whether the peer's clock, which says `reading`, has gained on this machine's.
@@ -128,6 +134,7 @@ impl Pace {
         }
         if heard.is_ahead() && self.are_most(PeerClock::is_ahead, now) {
             self.forget_all();
+            self.slow_until = now + DISTRUSTED_FOR;
             return Some(Deviation::Lost);
         }
         None

@@ -300,8 +300,11 @@ impl Gateway {
     }
 
     /// The date against which this member's closes of days are checked. Only the operator can close one.
+    /// Before rules 3 there is none, since no program of 0.2.0 can confirm a date.
     pub(crate) fn date_for_closes(&self, member: MemberId) -> Option<kestrel_types::Timestamp> {
-        (member == MemberId::OPERATOR).then(|| self.dispatcher.process_clock.clock().wall)
+        (member == MemberId::OPERATOR
+            && self.current_status().final_header.next_rules >= kestrel_types::RulesVersion::V3)
+            .then(|| self.dispatcher.process_clock.clock().wall)
     }
 
     /// Keeps the ledger's globals for the replica's report.
