@@ -23,8 +23,10 @@ def opened(deadline_s=60):
             yield logbook
 
 
-# An outage leaves every name with a number, and only half are then paid.
+# With a logbook of 0.2.0, an outage leaves every name in the file. Only half are then paid.
 with opened(5) as logbook, contextlib.suppress(Unknown):
+    logbook._enter(invoices)
+    logbook._check()
     site.stop(0)
     logbook.submit_many(invoices)
 site.start(0, program=KESTREL if CONTROL else site.program)

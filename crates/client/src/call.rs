@@ -94,14 +94,19 @@ impl Client {
         let (timeline, read) = (session.timeline(), self.begin_read(freshness));
         // A linearizable read carries no token, so the session presents its own in a read before it.
         let checked = session.checked();
-        if freshness == Freshness::Session && read.token.is_none() && checked.is_checked() {
-            match self.call(message(Some(checked.0)), &method).await {
-                Err(error @ Error::Forked(_)) if session.note_fork(timeline, checked) => {
-                    return Err(error);
+        if freshness == Freshness::Session {
+            let own = (read.token.is_none() && checked.is_checked()).then_some(checked);
+            let replaced = session.replaced();
+            for &token in replaced.iter().chain(&own) {
+                match self.call(message(Some(token.0)), &method).await {
+                    Err(error @ Error::Forked(_)) if session.note_fork(timeline, token) => {
+                        return Err(error);
+                    }
+                    Err(error @ Error::Unknown(_)) => return Err(error),
+                    _ => {}
                 }
-                Err(error @ Error::Unknown(_)) => return Err(error),
-                _ => {}
             }
+            session.confirm(&replaced);
         }
         let response = self.call(message(read.token), &method).await;
         let is_void = match (&response, read.token.filter(|_| freshness == Freshness::Session)) {

@@ -9,6 +9,7 @@
 //! under another number. A gateway finds an id only in the retained history. So before it sends, the
 //! logbook reads the ledger's checksums of the ids under its client number. If they are those of the file,
 //! no name was paid under another number up to that height, and the payments name it as `since`.
+//! A new name is written only after that check. So a name in the file is one that it may have sent.
 //!
 //! The file and the memory grow by a name for each payment. When no old name can come up again, as
 //! after the close of a business day, start a new file with a new client number.
@@ -107,7 +108,7 @@ impl Logbook {
     /// Gives `operation` the number of `name`: one line of up to 256 bytes. A known name with a different
     /// operation ends in [`Error::Conflict`] if the first was applied.
     ///
-    /// [`Named::send`] first syncs the file and checks it against the ledger, once for all that wait. That
+    /// [`Named::send`] first checks the file against the ledger and syncs it, once for all that wait. That
     /// ends in [`Error::Logbook`] if a copy of this file has paid other names. The copy may then have
     /// made this payment, and this file is of no more use.
     pub fn number(&mut self, name: &str, operation: Operation) -> Result<Named, LogbookError> {

@@ -6,11 +6,20 @@
 //!
 //! Replicas also give checked tokens, which name a header. A session read presents the newest, so it fails
 //! on a ledger that has lost that header. A recovery is announced by a new timeline, and voids the token.
+//!
+//! A replica's tokens are of one ledger for as long as it serves on one stream. When that ends, a higher token
+//! may be of a fork. So the token of that moment is set aside, and the next session read presents it too.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    collections::HashSet,
+    sync::atomic::{AtomicU64, Ordering},
+};
 
-use kestrel_types::{Height, ReadToken, TimelineId};
+use kestrel_types::{Height, ReadToken, ReplicaId, TimelineId};
 use parking_lot::Mutex;
+
+/// Each costs the next session read a round trip. Beyond this, a new one takes the place of the last.
+const SET_ASIDE_MAX: usize = 64;
 
 /// The highest block that the application has been told of, and that no recovery is known to have lost.
 #[derive(Default)]
@@ -31,6 +40,10 @@ struct Heights {
     checked: ReadToken,
     /// Whether a replica has refused `checked`. It is then kept, so that the fork stays visible.
     is_forked: bool,
+    /// The replicas that serve on an open stream.
+    serving: HashSet<ReplicaId>,
+    /// Checked tokens that a higher one may not include.
+    set_aside: Vec<ReadToken>,
 }
 
 /// Shows that a read began while the token was in doubt.
@@ -63,6 +76,28 @@ impl Token {
         }
     }
 
+    /// Notes whether `replica` serves on an open stream.
+    pub(crate) fn note_serving(&self, replica: ReplicaId, is_serving: bool) {
+        let Heights { serving, set_aside, checked, .. } = &mut *self.0.lock();
+        if is_serving {
+            serving.insert(replica);
+        } else if serving.remove(&replica) && checked.is_checked() && !set_aside.contains(checked) {
+            set_aside.truncate(SET_ASIDE_MAX - 1);
+            set_aside.push(*checked);
+        }
+    }
+
+    /// Those that a higher token has replaced. The present one stays aside until that happens.
+    pub(crate) fn replaced(&self) -> Vec<ReadToken> {
+        let present = self.checked();
+        self.0.lock().set_aside.iter().copied().filter(|it| *it != present).collect()
+    }
+
+    /// A replica has accepted these, which were [replaced](Self::replaced).
+    pub(crate) fn confirm(&self, tokens: &[ReadToken]) {
+        self.0.lock().set_aside.retain(|it| !tokens.contains(it));
+    }
+
     pub(crate) fn timeline(&self) -> TimelineId {
         self.0.lock().timeline
     }
@@ -79,6 +114,7 @@ impl Token {
             coverage.miss();
             heights.ended.push(std::mem::replace(&mut heights.timeline, timeline));
             (heights.checked, heights.is_forked) = (ReadToken(0), false);
+            heights.set_aside.clear();
             heights.highest = height.0;
             heights.since_doubt = heights.since_doubt.map(|_| height.0);
         }
@@ -198,6 +234,24 @@ mod tests {
         assert_eq!((token.timeline(), token.checked()), (second, ReadToken(7)));
         token.raise_checked(second, at(30));
         assert_eq!(token.checked(), at(30));
+    }
+
+    #[test]
+    fn a_token_that_is_replaced_across_streams_is_presented_until_it_is_accepted() {
+        use kestrel_types::Header;
+        let at = |height| ReadToken::of(&Header { height: Height(height), ..Header::default() });
+        let token = Token::default();
+        for (height, is_serving) in [(5, true), (10, true), (20, false), (30, false), (40, true)] {
+            token.note_serving(ReplicaId(0), is_serving);
+            token.raise_checked(TimelineId::FIRST, at(height));
+        }
+        assert_eq!(token.replaced(), [at(10)]);
+        token.note_serving(ReplicaId(0), false);
+        token.confirm(&token.replaced());
+        token.raise_checked(TimelineId::FIRST, at(50));
+        assert_eq!(token.replaced(), [at(40)]);
+        token.enter(TimelineId(5), Height(7), &Coverage::new());
+        assert_eq!(token.replaced(), []);
     }
 
     #[test]

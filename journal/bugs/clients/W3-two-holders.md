@@ -1,6 +1,6 @@
 # W3: two holders of one logbook or lease were told a false "settled", or paid twice
 
-**Status:** fixed. A lease now [names its timeline](../../decisions/binding-to-timelines.md#leases). A sender that is cloned with its memory is a stated limit.
+**Status:** fixed. A lease now [names its timeline](../../decisions/binding-to-timelines.md#leases). A sender that is cloned with its memory has [its own page](restored-sender.md).
 
 The claims, bindings, marks and stars on this page have since been [replaced by payment ids](../../decisions/logbooks-on-ids.md).
 

@@ -617,6 +617,10 @@ class Client(Reports):
         """
         # The timeline is taken first, so that the token is of no earlier one.
         timeline, checked = self._continuity.timeline, self.checked_token
+        for earlier in self._continuity.set_aside() if freshness == "session" else []:
+            if earlier != checked:
+                self._present(timeline, earlier)
+                self._continuity.confirm(earlier)
         if freshness != "session" or not request.HasField("token"):
             if freshness == "session" and checked != height_of(checked):
                 self._present(timeline, checked)

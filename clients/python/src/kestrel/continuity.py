@@ -3,11 +3,17 @@
 Replicas give checked tokens, which hold part of a header's hash above its height. A session read
 presents the newest, and fails on a ledger that lacks that header. A recovery is announced by a new
 timeline, and voids the token.
+
+A replica's tokens are of one ledger for as long as it serves on one stream. When that ends, a
+higher token may be of a fork. So the token of that moment is set aside, and the next session read
+presents it too.
 """
 
 import threading
 
 HEIGHT_BITS, HASH_BITS, CHECKED_TAG = 40, 21, 0b010
+# Each costs the next session read a round trip. Beyond this, a new one takes the place of the last.
+SET_ASIDE_MAX = 64
 
 
 def height_of(token: int) -> int:
@@ -23,6 +29,8 @@ class Continuity:
         self.timeline, self._checked, self._is_forked = 0, 0, False
         # The timelines that it knows to have ended. Their names do not say which is the later.
         self.ended = set[int]()
+        # The replicas that serve on an open stream, and tokens that a higher one may not include.
+        self._serving, self._set_aside = set[int](), list[int]()
         # A signal handler may read while its own thread holds the lock.
         self._lock = threading.RLock()
 
@@ -32,6 +40,26 @@ class Continuity:
             if timeline != self.timeline and timeline not in self.ended:
                 self.ended.add(self.timeline)
                 self.timeline, self._checked, self._is_forked = timeline, 0, False
+                self._set_aside = []
+
+    def note_serving(self, replica: int, is_serving: bool) -> None:
+        """Notes whether `replica` serves on an open stream."""
+        with self._lock:
+            if is_serving:
+                self._serving.add(replica)
+            elif replica in self._serving:
+                self._serving.discard(replica)
+                if self._checked and self._checked not in self._set_aside:
+                    self._set_aside[SET_ASIDE_MAX - 1 :] = [self._checked]
+
+    def set_aside(self) -> list[int]:
+        with self._lock:
+            return self._set_aside.copy()
+
+    def confirm(self, token: int) -> None:
+        """A replica has accepted a token since a higher one replaced it."""
+        with self._lock:
+            self._set_aside = [it for it in self._set_aside if it != token]
 
     def observe(self, timeline: int, token: int) -> None:
         """Takes a checked token that was given in `timeline`."""

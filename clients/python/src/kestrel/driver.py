@@ -403,6 +403,7 @@ class Driver:
         if response.epoch < self._epoch and not self._asks_observers:
             response.not_serving |= replica.id not in self.directory.profile.voters(response.epoch)
         self._route.heard(now, replica, response)
+        self._continuity.note_serving(replica.id, not response.not_serving)
         if not response.not_serving:
             self._continuity.enter(response.timeline)
         self._continuity.observe(response.timeline, response.token)
@@ -434,7 +435,7 @@ class Driver:
             case Action.PING:
                 self._links[replica.id].unsent.put(SubmitRequest())
             case Action.REOPEN:
-                self._outbox.recall(replica)
+                self._end_stream(replica)
                 self._links[replica.id].reopen()
                 self._links[replica.id].unsent.put(SubmitRequest())
                 self._start_listening(replica)
@@ -494,8 +495,12 @@ class Driver:
         arguments = (replica, link, link.responses)
         threading.Thread(target=self._listen, args=arguments, daemon=True).start()
 
-    def _hang_up(self, replica: Replica) -> None:
+    def _end_stream(self, replica: Replica) -> None:
         self._outbox.recall(replica)
+        self._continuity.note_serving(replica.id, False)
+
+    def _hang_up(self, replica: Replica) -> None:
+        self._end_stream(replica)
         self._links.pop(replica.id).close()
 
     def _send(self, now: float, replica: Replica, message: SubmitRequest) -> None:

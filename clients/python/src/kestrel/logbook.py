@@ -7,6 +7,8 @@ file from paying it under another number.
 A gateway finds an id only in the retained history. So before it sends, the logbook reads the
 ledger's checksums of the ids under its client number. If they are those of the file, no name was
 paid under another number up to that height, and the payments name it as `since`.
+
+A new name is written only after that check. So a name in the file is one that it may have sent.
 """
 
 import bisect
@@ -22,7 +24,7 @@ from . import model
 from .client import Client
 from .errors import Conflict, Invalid, KestrelError, LogbookError, Recovered, Retired, TooOld
 from .logbook_file import CONVERSION, FIND_THEM, REFUSAL, WITH_ID, WITHOUT_ID, LogbookFile
-from .logbook_v4 import missing_fence
+from .logbook_v4 import MARKS, missing_fence
 from .model import Decision, Operation, Recorded, whole
 from .v1.ledger_pb2 import GetClientResponse, SeqRange
 from .v1.operation_pb2 import Request
@@ -109,7 +111,7 @@ class Logbook:
         If the call raises, some may have been paid: call it again.
         """
         named = list(payments)
-        flaws = [flaw_in(model.wire_request(0, operation)) for _, operation in named]
+        flaws = [_flaw_of(operation) for _, operation in named]
         sound = [it for it, flaw in zip(named, flaws, strict=True) if flaw is None]
         ends = iter(self._send_in_rounds(self._enter(sound)))
         return [next(ends) if flaw is None else Invalid(flaw) for flaw in flaws]
@@ -126,7 +128,8 @@ class Logbook:
 
     def _open(self) -> None:
         reply, file = self._all_used(), self._file
-        self._is_retired = reply.retired
+        # The last timeline in which the payments of release 0.1.0 were found to be this file's.
+        self._judged_timeline = 0
         # How many names the file held when the ledger last showed it to be current.
         self._names_checked = len(file.seqs)
         if reply.retired and not file.seqs:
@@ -148,7 +151,11 @@ class Logbook:
         names = len(self._file.seqs)
         while self._is_current(reply := self._all_used()):
             if not reply.retired:
-                self._names_checked = max(self._names_checked, names)
+                with self._lock:
+                    self._file.write_names(names)
+                    # A signal handler may have closed it meanwhile.
+                    self._file.require_open()
+                    self._names_checked = max(self._names_checked, names)
             needs_fence = self._file.old and not reply.retired
             if not needs_fence or not (fence := missing_fence(self._number, reply.used)):
                 return reply
@@ -200,16 +207,29 @@ class Logbook:
                 file.append(
                     [(CONVERSION, b" ".join(b"%d %d" % (it.first, it.last) for it in used))]
                 )
+            elif file.old and reply.timeline != self._judged_timeline and not reply.retired:
+                if not file.old.has_won(self._client, self._number, self._used_without_ids(reply)):
+                    return False
+            self._judged_timeline = reply.timeline
             differing = [it for it in used if file.id_sum(it.first, it.last) != it.id_sum]
             self._convert_late_payments(differing)
             return all(file.id_sum(it.first, it.last) == it.id_sum for it in differing)
 
+    def _old_names_in(self, used: Sequence[SeqRange]) -> Iterable[int]:
+        old = self._file.old
+        last_old = old.groups[-1].seq if old and old.groups else 0
+        return (seq for it in used for seq in range(it.first, min(it.last, last_old) + 1))
+
+    def _used_without_ids(self, reply: GetClientResponse) -> list[SeqRange]:
+        """What no checksum shows to be this file's: the last such name, marks and bindings."""
+        seqs = (it for it in self._old_names_in(reply.used) if not self._file.ids[it])
+        last = max(seqs, default=0)
+        return [SeqRange(first=last, last=last), *(it for it in reply.used if it.first >= MARKS)]
+
     def _convert_late_payments(self, used: Sequence[SeqRange]) -> None:
         """Notes those that release 0.1.0 sent, and the ledger recorded after the conversion."""
         file, late = self._file, list[bytes]()
-        last_old = file.old.groups[-1].seq if file.old and file.old.groups else 0
-        seqs = (seq for it in used for seq in range(it.first, min(it.last, last_old) + 1))
-        for seq in (it for it in seqs if file.ids[it]):
+        for seq in (it for it in self._old_names_in(used) if file.ids[it]):
             with contextlib.suppress(Retired, TooOld):
                 found = self._client.status(self._number, seq, "linearizable")
                 if found and self._is_old_payment(found):
@@ -231,21 +251,17 @@ class Logbook:
         )
 
     def _enter(self, payments: Sequence[tuple[str, Operation]]) -> list[Request]:
-        """Makes the new names durable, and gives each payment its number and its id."""
+        """Gives each payment its number and its id."""
         if self._file.is_forked():
             raise LogbookError("a logbook cannot be used after a fork: open one in each process")
         named = [(name.encode(), model.wire_request(0, operation)) for name, operation in payments]
         if not all(1 <= len(name) <= 256 and b"\n" not in name for name, _ in named):
             raise ValueError("a payment's name is one line of 1 to 256 bytes")
         with self._lock:
-            file, new = self._file, dict[bytes, bytes]()
+            file = self._file
             file.require_open()
-            for name, request in named:
-                if name not in file.seqs:
-                    new.setdefault(name, _kind_of(request))
-            if new and self._is_retired:
-                raise LogbookError(UNKNOWN_NAME)
-            file.append([(kind, name) for name, kind in new.items()])
+            new = [(_kind_of(request), name) for name, request in named if name not in file.seqs]
+            file.add_names(new)
             for name, request in named:
                 request.seq = file.seqs[name]
                 if (id := file.ids[request.seq]) and _kind_of(request) == WITH_ID:
@@ -312,6 +328,9 @@ class Logbook:
         return not (is_used or checked.retired or self._client.member == OPERATOR)
 
     def _look_up(self, request: Request, is_current: bool) -> End:
+        with self._lock:
+            if self._file.is_unsent_command(request.seq):
+                return self._behind()
         try:
             found = self._client.status(self._number, request.seq, "linearizable")
         except Retired:
@@ -341,7 +360,16 @@ class Logbook:
                 for it, end in zip(requests, ends, strict=True)
                 if isinstance(end, Decision) and end.refusal and it.seq not in self._file.refusals
             }
-            self._file.append([*lines.values()])
+            if lines:
+                self._file.write_names(max(lines))
+                self._file.append([*lines.values()])
+
+
+def _flaw_of(operation: Operation) -> str | None:
+    try:
+        return flaw_in(model.wire_request(0, operation))
+    except ValueError as error:
+        return str(error)
 
 
 def _kind_of(request: Request) -> bytes:

@@ -16,7 +16,7 @@ import contextlib
 import fcntl
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from blake3 import blake3
@@ -33,7 +33,10 @@ FIND_THEM = "Its payments may have been made: find them in the feed before you p
 
 
 class LogbookFile:
-    """All that it holds in memory is durable. Its owner must lock it against other threads."""
+    """All that it holds in memory is durable, except new names before `write_names`.
+
+    Its owner must lock it against other threads.
+    """
 
     def __init__(self, path: Path, member: int, number: int) -> None:
         self.path, self._number, self._pid = path, number, os.getpid()
@@ -47,6 +50,9 @@ class LogbookFile:
         self._first_link = self._link = ""
         # Where the next line goes. Whatever follows is torn.
         self._length = 0
+        # The lines of the last names, which are only in memory and so have never been sent.
+        self._unwritten = list[bytes]()
+        self._is_changing = False
         # A forked child would inherit a buffer, and write it out when it closes the file.
         self.raw = open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+b", buffering=0)
         try:
@@ -82,6 +88,7 @@ class LogbookFile:
         self._length = len(first) + 1
         for nth, line in enumerate(lines, 1):
             if self._read(line):
+                self._length += len(line) + 1
                 continue
             # A power cut may spoil the last line, or leave zeros anywhere in the last write.
             if nth < len(lines) and b"\0" not in line:
@@ -133,7 +140,6 @@ class LogbookFile:
             if self.old and kind in (OLD_NEW_GROUP, OLD_SAME_GROUP):
                 kept = len(self.old.groups) - (kind == OLD_SAME_GROUP)
                 self.old.groups[kept:] = [Group(len(self.seqs), link, star == b"*")]
-        self._length += len(line) + 1
         return True
 
     def _add_id(self, id: str | None) -> None:
@@ -153,26 +159,59 @@ class LogbookFile:
         """The ledger's checksum for a range of numbers, if this file's names have used them."""
         if first < 1 or last > len(self.seqs):
             return None
+        if any(map(self.is_unsent_command, range(max(first, self._written() + 1), last + 1))):
+            return None
         return (self._sums[last] - self._sums[first - 1]) % 2**64
 
+    def _written(self) -> int:
+        return len(self.seqs) - len(self._unwritten)
+
+    def is_unsent_command(self, seq: int) -> bool:
+        """If such a number is used, a copy has used it, and no id shows for which name."""
+        return seq > self._written() and not self.ids[seq]
+
+    def add_names(self, entries: Sequence[tuple[bytes, bytes]]) -> None:
+        """Gives each new name of that kind the next number, in memory."""
+        with self._changing():
+            for kind, name in entries:
+                if name not in self.seqs:
+                    self._unwritten.append(line := self._line(kind, name))
+                    self._read(line)
+
+    def write_names(self, last: int) -> None:
+        """Makes the names up to that number durable, with one sync."""
+        with self._changing():
+            count = max(last - self._written(), 0)
+            self._write_lines(self._unwritten[:count])
+            del self._unwritten[:count]
+
     def append(self, entries: Sequence[tuple[bytes, bytes]]) -> None:
-        """Makes a line of each kind and text durable, with one sync."""
-        if not entries:
-            return
-        self.require_open()
-        lines, last_link = [], self._link
-        for kind, text in entries:
-            link = self._hash(last_link, kind, text)
-            last_link = link if kind in (WITH_ID, WITHOUT_ID) else last_link
-            lines.append(link[:8].encode() + b" " + kind + text)
-        try:
-            self._write(b"\n".join(lines) + b"\n")
+        """Makes each refusal or conversion durable, with one sync."""
+        with self._changing():
+            self._write_lines(lines := [self._line(kind, text) for kind, text in entries])
             for line in lines:
                 self._read(line)
+
+    def _line(self, kind: bytes, text: bytes) -> bytes:
+        return self._hash(self._link, kind, text)[:8].encode() + b" " + kind + text
+
+    @contextlib.contextmanager
+    def _changing(self) -> Iterator[None]:
+        self.require_open()
+        try:
+            self._is_changing = True
+            yield
         except BaseException:
             # The file may hold what the memory lacks, and a later sync may hide lost bytes.
             self.close()
             raise
+        finally:
+            self._is_changing = False
+
+    def _write_lines(self, lines: Sequence[bytes]) -> None:
+        if lines:
+            self._write(data := b"\n".join(lines) + b"\n")
+            self._length += len(data)
 
     def _write(self, data: bytes) -> None:
         """Puts `data`, if there is any, in place of all that follows the last sound line."""
@@ -184,6 +223,11 @@ class LogbookFile:
         os.fsync(self.raw.fileno())
 
     def require_open(self) -> None:
+        if self._is_changing:
+            raise LogbookError(
+                f"this call has interrupted a change to {self.path}, as a signal handler can: "
+                "make it again once the handler has returned"
+            )
         if self.raw.closed:
             raise LogbookError(f"{self.path} is closed, or a write has failed: open it again")
 

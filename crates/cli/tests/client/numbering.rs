@@ -141,6 +141,34 @@ async fn a_logbook_that_is_retired_while_open_calls_a_new_name_unknown() {
     retire_client_7(&cluster).await;
     assert_eq!(pay_invoice(&mut logbook, "new").await, Err(LogbookError::UnknownName.into()));
     assert_eq!(pay_invoice(&mut logbook, "paid").await, Ok(Outcome::Settled));
+    drop(logbook);
+    let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await.unwrap();
+    assert!(matches!(logbook.number("new", pay(5)), Err(LogbookError::UnknownName)));
+}
+
+#[tokio::test]
+async fn a_standby_is_never_told_the_outcome_of_its_copys_command() {
+    let cluster = launch(1).await;
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    let open = async |name| Logbook::open(&operator, 7, cluster.dir().join(name)).await;
+    let (mut active, mut standby) = (open("active").await.unwrap(), open("standby").await.unwrap());
+    let command =
+        || Operation::Admin(Admin::RetireClients { member: BANK, first: 9, last: 9 }.into());
+    _ = active.number("first", command()).unwrap().send().await.unwrap();
+    let second = standby.number("second", command()).unwrap().send().await;
+    assert_eq!(second, Err(LogbookError::Behind.into()));
+    drop(standby);
+    assert!(matches!(open("standby").await, Err(LogbookError::Behind)));
+}
+
+#[tokio::test]
+async fn a_senders_payment_is_repeated_by_a_number_that_was_saved_before_it_was_sent() {
+    let cluster = launch(1).await;
+    let bank = cluster.client(BANK).unwrap();
+    let payment = bank.sender().await.unwrap().number(pay(5));
+    let (number, seq) = (payment.client_number(), payment.seq());
+    let decision = payment.send().await.unwrap();
+    assert_eq!(bank.submit(number, seq, pay(5)).await, Ok(decision));
 }
 
 /// `Error::Retired` says that a payment was never made, and may be sent under another number.

@@ -25,7 +25,7 @@ use kestrel_types::{MemberId, Outcome, PaymentId, Place, Refusal, Seq};
 
 use super::{
     LogbookError,
-    version4::{Group, Version4},
+    version4::{Group, MARKS, Version4},
 };
 use crate::{Decision, locked::LockedFile};
 
@@ -53,9 +53,15 @@ pub(super) struct LogbookFile {
     pub(super) needs_conversion: bool,
     /// How many names it held when the ledger last showed it to be current.
     pub(super) names_checked: u64,
+    /// The last timeline in which the payments of release 0.1.0 were found to be this file's.
+    pub(super) judged_timeline: u64,
+    /// Whether the last check failed to show that it may take new names.
+    pub(super) is_in_doubt: bool,
+    /// The lines of the last names, which are only in memory and so have never been sent.
+    unwritten: Vec<String>,
     first_link: String,
     last_link: String,
-    /// Where the next line goes. Whatever follows is torn, and is cut off only then.
+    /// Where the sound lines ended at the opening. Whatever follows is torn, and the first write cuts it off.
     length: u64,
     is_torn: bool,
     is_unsynced: bool,
@@ -90,6 +96,7 @@ impl LogbookFile {
         }
         while let Some((line, nth)) = lines.next() {
             if own.read(line).is_some() {
+                own.length += line.len() as u64 + 1;
                 continue;
             }
             // A power cut may spoil the last line, or leave zeros in any that was not synced.
@@ -161,7 +168,6 @@ impl LogbookFile {
                 self.last_link = link;
             }
         }
-        self.length += line.len() as u64 + 1;
         Some(())
     }
 
@@ -203,6 +209,8 @@ impl LogbookFile {
         names.iter().all(|range| {
             (1..=range.last).contains(&range.first)
                 && range.last <= self.ids.len() as u64
+                && !(range.first.max(self.written() + 1)..=range.last)
+                    .any(|seq| self.is_unsent_command(Seq(seq)))
                 && sum_through(range.last).wrapping_sub(sum_through(range.first - 1))
                     == range.id_sum()
         })
@@ -210,14 +218,46 @@ impl LogbookFile {
 
     /// The used numbers of names that release 0.1.0 wrote, and that were unused at the conversion.
     pub(super) fn old_names_with_ids(&self, used: &[SeqRange]) -> Vec<Seq> {
-        let last_old = self.old.as_ref().and_then(|old| old.groups.last()).map_or(0, |it| it.seq.0);
-        let seqs = used.iter().flat_map(|it| it.first.max(1)..=it.last.min(last_old));
-        seqs.map(Seq).filter(|seq| self.payment_id(*seq).is_some()).collect()
+        self.old_names_in(used).filter(|seq| self.payment_id(*seq).is_some()).collect()
     }
 
+    /// What no checksum shows to be this file's: the last such name, marks and bindings.
+    pub(super) fn used_without_ids(&self, used: &[SeqRange]) -> Vec<SeqRange> {
+        let last = self.old_names_in(used).filter(|seq| self.payment_id(*seq).is_none()).max();
+        let last = last.map(|Seq(seq)| SeqRange { first: seq, last: seq, id_sum: None });
+        last.into_iter().chain(used.iter().copied().filter(|it| it.first >= MARKS)).collect()
+    }
+
+    fn old_names_in(&self, used: &[SeqRange]) -> impl Iterator<Item = Seq> {
+        let last_old = self.old.as_ref().and_then(|old| old.groups.last()).map_or(0, |it| it.seq.0);
+        used.iter().flat_map(move |it| it.first.max(1)..=it.last.min(last_old)).map(Seq)
+    }
+
+    fn written(&self) -> u64 {
+        (self.ids.len() - self.unwritten.len()) as u64
+    }
+
+    /// If such a number is used, a copy has used it, and no id shows for which name.
+    pub(super) fn is_unsent_command(&self, seq: Seq) -> bool {
+        seq.0 > self.written() && self.payment_id(seq).is_none()
+    }
+
+    /// Gives it the next number, in memory.
     pub(super) fn add_name(&mut self, name: &str, has_id: bool) -> io::Result<Seq> {
-        self.append(if has_id { WITH_ID } else { WITHOUT_ID }, name)?;
+        self.file.as_ref().ok_or_else(closed)?;
+        let line = self.take_in(if has_id { WITH_ID } else { WITHOUT_ID }, name);
+        self.unwritten.push(line);
         Ok(self.seqs[name])
+    }
+
+    /// Makes the names up to the number `last` durable.
+    pub(super) fn write_names(&mut self, last: u64) -> io::Result<()> {
+        let count = last.saturating_sub(self.written()) as usize;
+        if count > 0 {
+            self.write(&self.unwritten[..count].concat())?;
+            self.unwritten.drain(..count);
+        }
+        self.sync()
     }
 
     /// Makes a decision durable, if it is a refusal.
@@ -226,6 +266,7 @@ impl LogbookFile {
             return Ok(());
         };
         if !self.refusals.contains_key(&seq) {
+            self.write_names(seq.0)?;
             self.append(
                 REFUSAL,
                 &format!("{seq} {} {} {}", place.height, place.index, refusal.code()),
@@ -243,16 +284,32 @@ impl LogbookFile {
     }
 
     fn append(&mut self, kind: &str, text: &str) -> io::Result<()> {
-        let line = format!("{} {kind}{text}\n", &self.link(kind, text)[..CHECK_DIGITS]);
+        let line = self.line(kind, text);
+        self.write(&line)?;
+        self.take_in(kind, text);
+        Ok(())
+    }
+
+    fn line(&self, kind: &str, text: &str) -> String {
+        format!("{} {kind}{text}\n", &self.link(kind, text)[..CHECK_DIGITS])
+    }
+
+    /// Adds a new line to the memory, and gives it.
+    fn take_in(&mut self, kind: &str, text: &str) -> String {
+        let line = self.line(kind, text);
+        self.read(&line.as_bytes()[..line.len() - 1]).expect("a new line is sound");
+        line
+    }
+
+    fn write(&mut self, lines: &str) -> io::Result<()> {
         let (length, is_torn) = (self.length, std::mem::take(&mut self.is_torn));
         self.change(|file| {
             if is_torn {
                 file.set_len(length)?;
             }
-            file.write_all(line.as_bytes())
+            file.write_all(lines.as_bytes())
         })?;
         self.is_unsynced = true;
-        self.read(&line.as_bytes()[..line.len() - 1]).expect("a new line is sound");
         Ok(())
     }
 
@@ -266,20 +323,22 @@ impl LogbookFile {
     }
 
     fn change(&mut self, change: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
-        let mut file = self
-            .file
-            .take()
-            .ok_or_else(|| io::Error::other("it is closed, or a write has failed"))?;
+        let mut file = self.file.take().ok_or_else(closed)?;
         change(&mut file.0)?;
         self.file = Some(file);
         Ok(())
     }
 
-    /// Lets another process open it. If its last names cannot be synced, nothing more is sent.
+    /// Lets another process open it. Names that await their check may still be sent, and so are written.
+    /// If its last names cannot be synced, nothing more is sent.
     pub(super) fn close(&mut self) {
-        _ = self.sync();
+        _ = self.write_names(if self.is_in_doubt { 0 } else { self.ids.len() as u64 });
         self.file = None;
     }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("it is closed, or a write has failed")
 }
 
 #[cfg(test)]
@@ -297,7 +356,10 @@ mod tests {
     }
 
     fn seq(file: &mut LogbookFile, name: &str) -> u64 {
-        file.seqs.get(name).copied().unwrap_or_else(|| file.add_name(name, true).unwrap()).0
+        let seq =
+            file.seqs.get(name).copied().unwrap_or_else(|| file.add_name(name, true).unwrap());
+        file.write_names(seq.0).unwrap();
+        seq.0
     }
 
     /// A file with these names, and its text.
@@ -396,7 +458,8 @@ mod tests {
             ..LogbookFile::default()
         };
         file.add_name("a", true).unwrap();
-        assert!(file.sync().is_err() && file.sync().is_err() && file.add_name("b", true).is_err());
+        assert!(file.write_names(1).is_err() && file.write_names(1).is_err());
+        assert!(file.sync().is_err() && file.add_name("b", true).is_err());
     }
 
     #[test]

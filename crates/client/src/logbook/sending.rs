@@ -45,6 +45,7 @@ impl Queue {
             let mut waiting = Vec::new();
             while payments.recv_many(&mut waiting, usize::MAX).await > 0 {
                 let checked = book.check_before_sending().await.map_err(Error::from);
+                book.file.lock().is_in_doubt = !matches!(&checked, Ok(Some(it)) if !it.retired());
                 for payment in waiting.drain(..) {
                     match &checked {
                         Ok(checked) => book.attempt(payment, checked.as_ref()),
@@ -102,7 +103,9 @@ impl Book {
         let names = self.file.lock().seqs.len() as u64;
         while let Some(reply) = self.check().await? {
             if !reply.retired() {
-                self.file.lock().names_checked = names;
+                let mut file = self.file.lock();
+                file.write_names(names)?;
+                file.names_checked = names;
             }
             let needs_fence = self.file.lock().old.is_some() && !reply.retired();
             let Some((seq, fence)) =
@@ -132,6 +135,9 @@ impl Book {
         self.file.lock().sync()?;
         loop {
             let reply = self.client.all_used(self.number).await?;
+            if !self.still_owns_old_payments(&reply).await? {
+                return Ok(None);
+            }
             let old = {
                 let file = self.file.lock();
                 match &file.old {
@@ -155,9 +161,30 @@ impl Book {
             }
             // A lookup names no timeline, so it may be from after a recovery.
             if self.client.used(self.number, true).await?.timeline == reply.timeline {
-                self.file.lock().convert(&old.names_in(&reply.used))?;
+                let mut file = self.file.lock();
+                file.convert(&old.names_in(&reply.used))?;
+                file.judged_timeline = reply.timeline();
             }
         }
+    }
+
+    /// In another timeline, a copy may have used the numbers that the conversion left without ids.
+    async fn still_owns_old_payments(&self, reply: &GetClientResponse) -> Result<bool, Error> {
+        let (old, used) = {
+            let file = self.file.lock();
+            let is_due = !file.needs_conversion && file.judged_timeline != reply.timeline();
+            match &file.old {
+                Some(old) if is_due && !reply.retired() => {
+                    (old.clone(), file.used_without_ids(&reply.used))
+                }
+                _ => return Ok(true),
+            }
+        };
+        let has_won = old.has_won(&self.client, self.number, &used).await?;
+        if has_won {
+            self.file.lock().judged_timeline = reply.timeline();
+        }
+        Ok(has_won)
     }
 
     /// Notes those that release 0.1.0 sent, and the ledger recorded after the conversion.
@@ -253,6 +280,9 @@ impl Book {
 
     async fn look_up(&self, payment: &Payment, is_current: bool) -> Result<Decision, Error> {
         let Payment { seq, operation, .. } = payment;
+        if self.file.lock().is_unsent_command(*seq) {
+            return Err(LogbookError::Behind.into());
+        }
         let refusal = self.file.lock().refusals.get(seq).copied().filter(|_| is_current);
         match self.status(*seq).await {
             Ok(Some(found)) if *found.operation.without_id() == filler() => {

@@ -16,7 +16,7 @@ use kestrel_types::{Operation, PaymentId, Seq, TimelineId};
 
 use crate::{Client, Error, Freshness, sender::remark};
 
-const MARKS: u64 = 1 << 51;
+pub(super) const MARKS: u64 = 1 << 51;
 const BINDINGS: u64 = 1 << 52;
 /// Each recovery may have left one binding above another copy's, so several are compared.
 const BINDINGS_CHECKED: usize = 8;

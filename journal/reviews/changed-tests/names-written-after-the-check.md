@@ -1,0 +1,9 @@
+# Tests that relied on a logbook writing a name at once
+
+**Status:** a second reading is still to come.
+
+**Summary:** A logbook now writes a new name only after its check, so tests that need the name in the file write it explicitly.
+
+The unit tests of `crates/client/src/logbook/file.rs` call `write_names` after `add_name`. They assert all that they did.
+
+`logbook_with_many_gaps_is_too_old_at_the_previous_release.py` made its gaps by an outage, which no longer leaves any in the file. It now writes the names first, as a logbook of 0.2.0 does, and still fails.
