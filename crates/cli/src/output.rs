@@ -37,5 +37,9 @@ pub(crate) fn show_error(as_json: bool, error: &anyhow::Error) {
 /// Writes a line to standard error if it can. `eprintln!` would panic, and so replace the exit code
 /// that tells what became of a request.
 pub(crate) fn note(text: impl Display) {
-    _ = writeln!(io::stderr(), "{}", escape_controls(&text.to_string()));
+    _ = try_note(text);
+}
+
+pub(crate) fn try_note(text: impl Display) -> io::Result<()> {
+    writeln!(io::stderr(), "{}", escape_controls(&text.to_string()))
 }

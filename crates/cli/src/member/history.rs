@@ -165,6 +165,10 @@ pub(super) async fn feed(args: FeedArgs, json: bool) -> Result<ExitCode> {
         (cursor, _) => session.client.feed(cursor.unwrap_or(now)),
     };
     let begins_at = (args.cursor.is_none() && !args.follow).then_some(feed.cursor().height);
+    if args.follow && args.cursor.is_none() {
+        // It may end before its first page.
+        note(format_args!("following from --cursor {}", place_text(now)));
+    }
     loop {
         let FeedPage { mut entries, mut events } =
             session.wait("the feed", feed.next_page()).await?;

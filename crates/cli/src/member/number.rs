@@ -23,7 +23,7 @@ use super::{
     state::state_directory,
     unanswered::Unanswered,
 };
-use crate::output::{digits, note};
+use crate::output::{digits, try_note};
 
 /// The client numbers of later steps lie from here to twice this, as those of orders do.
 const STEP_CLIENTS: u64 = kestrel_types::ORDER_CLIENTS.start;
@@ -312,10 +312,12 @@ impl Submitted {
             text += &format!("\n  {}: {value}", name.replace('_', " "));
         }
         // The exit code speaks of the request, whatever becomes of the output.
-        if let Err(error) = session.show(&json, &text) {
-            note(format_args!("cannot write the result ({error}): {text}"));
-        }
-        if let Some(unanswered) = self.unanswered.filter(|_| is_decided) {
+        let written = session
+            .show(&json, &text)
+            .map(drop)
+            .or_else(|error| try_note(format_args!("cannot write the result ({error}): {text}")));
+        let is_shown = written.is_ok() && !session.has_hung_up();
+        if let Some(unanswered) = self.unanswered.filter(|_| is_decided && is_shown) {
             unanswered.forget(key);
         }
         Ok(ExitCode::from(code))

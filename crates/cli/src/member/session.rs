@@ -99,7 +99,7 @@ impl Connection {
     /// Connects with the key that was named, or else with that of `default`.
     pub(crate) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
         let (client, _) = self.connect(&self.layout().key(default))?;
-        Ok(Session { client, json, stop: OnceCell::new() })
+        Ok(Session { client, json, stop: OnceCell::new(), hangup: OnceCell::new() })
     }
 
     /// Makes a client with the key that was named, or else with the one in the file `default`.
@@ -144,17 +144,19 @@ pub(crate) struct Session {
     pub(super) json: bool,
     /// Ends when the user has asked the command to stop. Unset while a signal may just kill it.
     stop: OnceCell<Shared<BoxFuture<'static, ()>>>,
+    /// Ends when its terminal has hung up.
+    hangup: OnceCell<Shared<BoxFuture<'static, ()>>>,
 }
 
 impl Session {
     /// From now on a signal to stop ends every [`wait`](Self::wait) as unknown, so that the command
-    /// can still say what it has sent. A hangup is ignored.
+    /// can still say what it has sent. A hangup does not stop it.
     pub(super) fn catch_signals(&self) -> io::Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut quit = signal(SignalKind::quit())?;
-        // Tokio never uninstalls a handler.
-        drop(signal(SignalKind::hangup())?);
+        let mut hangup = signal(SignalKind::hangup())?;
+        self.hangup.get_or_init(|| async move { _ = hangup.recv().await }.boxed().shared());
         let stop = async move {
             tokio::select! {
                 _ = interrupt.recv() => {}
@@ -164,6 +166,10 @@ impl Session {
         };
         self.stop.get_or_init(|| stop.boxed().shared());
         Ok(())
+    }
+
+    pub(super) fn has_hung_up(&self) -> bool {
+        self.hangup.get().is_some_and(|hangup| hangup.clone().now_or_never().is_some())
     }
 
     /// Waits for `call`, and says on standard error why, if that takes long.

@@ -1,0 +1,33 @@
+"""The SSH session of a `kestrel transfer` drops while it waits. The user logs in again, and repeats the command.
+
+Promised (docs/integrating.md): there is a record "for each command that has not shown an outcome", so that "an equal
+command sends nothing". What happens: the command ignores the hangup, fails to show its outcome, and deletes the record
+all the same. The repeat pays again. In the control the first command is killed instead.
+"""
+
+import os
+import signal
+import subprocess
+import threading
+
+from cluster import KESTREL, PATIENCE_S
+from desk import PATIENT
+from known_kit import IS_CONTROL, Site, SlowPath, until, verdict
+
+site, resumed = Site(replicas=1).open(), threading.Event()
+command = f"transfer --from 101 --to 201 --amount 700 --reference invoice-17 {PATIENT}"
+path = SlowPath(site, back=lambda _: site.received(201) and resumed.wait())
+session, terminal = os.openpty()
+first = subprocess.Popen(
+    [KESTREL, *command.split(), "--profile", path.profile, "--key", site.key(1)],
+    env=os.environ | {"XDG_STATE_HOME": str(site.home / "state")},
+    stdout=terminal,
+    stderr=terminal,
+)
+until("the payment", lambda: site.received(201))
+os.close(session)
+first.send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGHUP)
+resumed.set()
+first.wait(2 * PATIENCE_S)
+site.attempt(command, 1)
+verdict((paid := site.received(201)) != 700 and f"a command that showed no outcome and its repeat have paid {paid}")
