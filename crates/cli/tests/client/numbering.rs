@@ -283,9 +283,9 @@ async fn an_old_copy_of_a_logbook_takes_no_number_that_may_be_in_flight() {
     let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
     let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
     let sent = logbook.number("sent", pay(5)).unwrap();
+    assert_eq!(sent.send().await.unwrap().outcome, Outcome::Settled);
     let old_copy = fs::read(&path).unwrap();
     drop(logbook.number("in flight", pay(5)).unwrap());
-    assert_eq!(sent.send().await.unwrap().outcome, Outcome::Settled);
     drop(logbook);
 
     fs::write(&path, old_copy).unwrap();
