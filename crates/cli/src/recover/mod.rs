@@ -6,7 +6,9 @@
 //! the [`uncertified`] requests of a revoked key. A lost disk counts as lost until it has the best log, so
 //! the command can be interrupted and run again.
 
+mod archives;
 mod gate;
+mod lost_revocations;
 mod mandate;
 mod observers;
 mod plan;
@@ -25,7 +27,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb;
-use kestrel_client::{Profile, recover_replica, refresh_profile};
+use kestrel_client::{Profile, ping_replica, recover_replica, refresh_profile};
 use kestrel_types::{
     BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
     SigningKey, Term, Timeline, Verifier, quorum,
@@ -43,6 +45,7 @@ use crate::{
     certificate::replace,
     layout::Layout,
     output::show,
+    revocations,
     stragglers::{Progress, Unreachable, wait_for_stragglers},
     warrant::WarrantOptions,
 };
@@ -53,7 +56,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STANDSTILL: Duration = Duration::from_secs(1);
 
 const VOTERS_CHANGED: &str = "\n\nThe best log ended in a change of the voters, which has now taken effect. \
-    The new voters are closed too, but were open to members for a moment. After `kestrel open`, run that \
+    The new voters are closed too, though any of release 0.2.0 was open for a moment. After `kestrel open`, run that \
     `kestrel roster change` again, to update the profile.";
 const UNCLOSED: &str = "the ledger is recovered. But if its best log ended in a change of the voters, the new \
     ones may be open to members";
@@ -76,11 +79,20 @@ pub(crate) struct Args {
     /// that holds more, or does not answer.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     without_observer: Vec<u8>,
+    /// A copy of the archive, to compare with the disks. Repeat it for each that `archive-locations` in --dir
+    /// does not list.
+    #[arg(long, value_name = "LOCATION")]
+    archive: Vec<String>,
+    /// Give up whatever this copy of the archive holds beyond the disks. It is needed for each one that holds
+    /// more, or cannot be read.
+    #[arg(long, value_name = "LOCATION")]
+    without_archive: Vec<String>,
     /// A key that you have revoked, as MEMBER:KEY or as its file. The command lists its uncertified
     /// requests, which the recovery would execute. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
     revoked: Vec<Identity>,
-    /// Give up the first uncertified block that holds a request of a revoked key, and all after it.
+    /// Leave out the uncertified requests of the revoked keys. Before rules 3, this gives up the first block that
+    /// holds one, and all after it.
     #[arg(long, requires = "revoked", conflicts_with = "keep")]
     cut: bool,
     /// Execute the uncertified requests of the revoked keys all the same.
@@ -97,7 +109,7 @@ pub(crate) struct Args {
 }
 
 impl Args {
-    /// The options for `kestrel open`, which needs the key only with an order.
+    /// The options for `kestrel open`, which always needs the key with an order.
     fn for_opening(&self) -> String {
         match self.warrant.order {
             Some(_) => self.credentials(),
@@ -119,19 +131,18 @@ impl Args {
     }
 }
 
-pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
+pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
     if let Some(proposed) =
         args.warrant.propose(|| mandate::subject(&layout, args.key.as_deref()), as_json)?
     {
         return Ok(proposed);
     }
-    let find_voters = || Replicas::of(&layout, &args.warrant, args.key.as_deref());
-    let mut replicas = find_voters().await?;
+    let mut replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
     let deadline = Instant::now() + Duration::from_secs(args.timeout.into());
     let mut disks = replicas.inspect().await?;
     if let Some(confirmed) = args.continue_from
-        && let Plan::Branch { best, .. } = replicas.plan(&disks)?
+        && let Plan::Branch { best, timeline } = replicas.plan(&disks)?
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
         let elsewhere = replicas.ask_observers().await.advice(&disks, &args.without_observer);
@@ -139,9 +150,9 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             elsewhere.is_empty(),
             "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
         );
-        let uncertified =
-            replicas.uncertified(&disks, disk_of(&disks, best), &args.revoked).await?;
-        ensure_choice(disk_of(&disks, best), &uncertified, &args, "nothing was changed")?;
+        let best = disk_of(&disks, best);
+        let uncertified = replicas.uncertified(&disks, best, &mut args).await?;
+        replicas.order(&disks, (best, timeline), &uncertified, &args, "nothing was changed")?;
         let closed = replicas.close(&layout, args.key.as_deref()).await;
         closed.context("these replicas may still be open to members, so nothing was recovered")?;
         disks = replicas.inspect_at_rest(deadline).await?;
@@ -156,12 +167,15 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     }
     let mut text = match plan.map_err(|error| anyhow!("{error}{elsewhere}"))? {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
-        Plan::Branch { best, mut timeline } => {
+        Plan::Branch { best, timeline } => {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
-            let uncertified = replicas.uncertified(&disks, best, &args.revoked).await?;
+            let uncertified = replicas.uncertified(&disks, best, &mut args).await?;
             summary["continue_from"] = height.0.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
+                let archives = replicas.archive_advice(&disks, &timeline, &args)?;
+                summary["archive_may_hold_more"] = (!archives.is_empty()).into();
+                elsewhere += &archives;
                 let text = format!(
                     "{table}{elsewhere}\n\n{}",
                     proposal(&disks, best, &uncertified, &args)
@@ -170,26 +184,23 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             };
             let effect = "the replicas were only closed to members";
             ensure_height(&disks, confirmed, effect)?;
-            ensure_choice(best, &uncertified, &args, effect)?;
+            let order = replicas.order(&disks, (best, timeline), &uncertified, &args, effect)?;
             let mut text = aftermath(height, &args);
-            let cut_after = uncertified.cut_after().filter(|_| args.cut).or(best.cut_after());
-            if let Some(kept) = cut_after {
-                timeline = timeline.inheriting_through(kept);
+            if let Some(kept) = order.cut_through.and(order.timeline.branch_points.last()) {
                 summary["cut_after"] = kept.height.0.into();
                 text += &format!("\n\nThe blocks above height {} were cut.", kept.height);
+                if order.cut_only.is_some() {
+                    text += " The requests of other keys in them were kept, in new blocks.";
+                }
             }
-            let order = RecoveryOrder {
-                timeline,
-                incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
-                cut_through: cut_after.map(|_| best.log_end),
-                read_after: None,
-            };
-            match replicas.enter(&disks, &order, deadline).await? {
+            match replicas.enter(&disks, best.replica, &order, deadline).await? {
                 Entry::Made => {
                     replicas.note_timeline(&layout, &order.timeline)?;
                     summary["recovered"] = true.into();
                     // The best log may have ended in a change of the voters, which is final now.
-                    let next = find_voters().await.context(UNCLOSED)?;
+                    let next = Replicas::of(&layout, &args.warrant, args.key.as_deref())
+                        .await
+                        .context(UNCLOSED)?;
                     if next.keys.ids() != replicas.keys.ids() {
                         next.close(&layout, args.key.as_deref()).await.context(UNCLOSED)?;
                         text += VOTERS_CHANGED;
@@ -211,6 +222,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         if replicas.note_timeline(&layout, &timeline)? && !text.contains(NEW_PROFILE) {
             text += NEW_PROFILE;
         }
+        text += &replicas.list_lost_revocations(&layout, args.key.as_deref()).await;
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -241,9 +253,10 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
     }
     ensure!(
         uncertified.cut_after().is_none() || args.cut || args.keep,
-        "a revoked key has uncertified requests, so {effect}. Run this command again, and add --cut \
-         or --keep\n\n{}",
-        uncertified.text(true).trim_end()
+        "a revoked key has uncertified requests, so {effect}. Run this command again with --revoked for each \
+         of {}, and add --cut or --keep\n\n{}",
+        revocations::name(&args.revoked),
+        uncertified.text(best, true).trim_end()
     );
     Ok(())
 }
@@ -300,12 +313,43 @@ impl Replicas {
             ensure!(
                 plan == Plan::Nothing || disks.iter().any(|disk| disk.log_end >= began),
                 "none of these disks reaches block {}, which made their replicas the voters. Give one \
-                 of them an earlier voter's blocks with `kestrel salvage --from`, or restore a backup",
+                 of them an earlier voter's blocks with `kestrel salvage --from`. Failing that, stop every \
+                 replica, and give `kestrel restore` the replica.toml of the one whose disk is final furthest, or \
+                 a backup that goes further: see docs/backup.md",
                 began.height
             );
             Ok(plan)
         });
         plan.map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))
+    }
+
+    /// The order to go on from the `best` log. It fails with this `effect` if the operator has yet to choose.
+    fn order(
+        &self,
+        disks: &[Disk],
+        (best, mut timeline): (&Disk, Timeline),
+        uncertified: &Uncertified,
+        args: &Args,
+        effect: &str,
+    ) -> Result<RecoveryOrder> {
+        ensure_choice(best, uncertified, args, effect)?;
+        let cut_after = best.cut_after().or(uncertified.cut_after().filter(|_| args.cut));
+        if let Some(kept) = cut_after {
+            timeline = timeline.inheriting_through(kept);
+        }
+        let advice = self.archive_advice(disks, &timeline, args)?;
+        ensure!(
+            advice.is_empty(),
+            "this could give up blocks that an archive holds, so {effect}.{advice}"
+        );
+        let revoked = if args.cut { args.revoked.clone() } else { Vec::new() };
+        Ok(RecoveryOrder {
+            timeline,
+            incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
+            cut_through: cut_after.map(|_| best.log_end),
+            read_after: None,
+            cut_only: (cut_after.is_some() && best.can_cut_by_key).then_some(revoked),
+        })
     }
 
     /// Writes the timeline that serves into the profile. Returns whether that changed it.
@@ -339,15 +383,24 @@ impl Replicas {
             // The others may hear a replica that this command cannot reach.
             let is_heard =
                 |id| answers.iter().flatten().any(|it| it.recovering_peers.contains(&id));
-            let progress = |(id, answer): (ReplicaId, &Result<Disk>)| match answer {
+            let progress = async |(id, answer): (ReplicaId, &Result<Disk>)| match answer {
                 Ok(disk) => Progress::of(disk.is_serving),
+                // An open replica takes the ledger's approvers, and may then refuse the order.
+                Err(_) if self.warrant.is_some() && self.serves_members(id).await => {
+                    Progress::Serving
+                }
                 Err(_) if is_heard(id) => Progress::Straggling,
                 Err(_) => Progress::Unreachable,
             };
-            self.keys.ids().iter().zip(&answers).map(progress).collect()
+            join_all(self.keys.ids().iter().zip(&answers).map(progress)).await
         };
         let unreachable = wait_for_stragglers(deadline, self.keys.ids(), probe).await?;
         Ok((unreachable, newest.into_inner()))
+    }
+
+    async fn serves_members(&self, id: ReplicaId) -> bool {
+        let ping = ping_replica(&self.profile, self.certificate.as_deref(), id);
+        matches!(timeout(CALL_TIMEOUT, ping).await, Ok(Ok(it)) if it.serving)
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {
@@ -384,15 +437,21 @@ impl Replicas {
     async fn enter(
         &self,
         disks: &[Disk],
+        best: ReplicaId,
         order: &RecoveryOrder,
         deadline: Instant,
     ) -> Result<Entry> {
         let timeline = &order.timeline;
         // By each one's last answer. One that has been told may stop, and a majority still serve.
         let mut is_told = self.keys.ids().map(|_| false);
+        // A shorter log that is cut would outrank the best one, so that must have its copies on disk first.
+        let (mut is_best_first, nothing) = (order.cut_only.is_some(), RecoveryOrder::default());
         loop {
-            let answers = join_all(disks.iter().map(|disk| self.call(disk.replica, order))).await;
+            let tell =
+                |id| self.call(id, if is_best_first && id != best { &nothing } else { order });
+            let answers = join_all(disks.iter().map(|disk| tell(disk.replica))).await;
             let entered = || answers.iter().flatten().filter(|it| it.timeline == *timeline);
+            is_best_first &= !entered().any(|disk| disk.replica == best && disk.is_synced);
             let serving = entered().filter(|disk| disk.is_serving).count();
             for disk in answers.iter().flatten() {
                 is_told[disk.replica] = disk.timeline == *timeline;
@@ -444,6 +503,7 @@ impl Replicas {
             warrant: self.warrant.clone(),
             cut_through: order.cut_through.map(Into::into),
             read_after: order.read_after.map(|height| height.0),
+            cut_only: order.cut_only.as_deref().map(Into::into),
         };
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
         let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer");
@@ -467,6 +527,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         is_serving: status.serving,
         recovering_peers: recovering.map(|peer| ReplicaId(peer.replica as u8)).collect(),
         is_lost,
+        is_synced: status.durable >= status.ordered,
         is_blank: response.blank,
         stranded: Some(stranded).filter(|_| response.stranded_height > 0),
         disputed: Some(Height(response.disputed_height)).filter(|_| response.disputed_height > 0),
@@ -479,6 +540,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         },
         final_term: header.term,
         final_epoch: header.epoch,
+        can_cut_by_key: header.next_rules.can_cut_by_key(),
         final_height: header.height,
         final_time: header.time,
         history_missing_blocks: response.history_missing_blocks,
@@ -501,6 +563,8 @@ mod tests {
                 dir,
                 continue_from,
                 without_observer: Vec::new(),
+                archive: Vec::new(),
+                without_archive: Vec::new(),
                 revoked,
                 cut,
                 keep,

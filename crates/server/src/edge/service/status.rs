@@ -63,19 +63,20 @@ impl Service {
     }
 
     /// Says what the disk holds, and passes on an order that bears its own signature.
-    pub(crate) fn recover(
+    pub(crate) async fn recover(
         &self,
         request: &pb::RecoverRequest,
     ) -> Result<pb::RecoverResponse, Problem> {
+        let commanding_key = self.commanding_key(request.warrant.as_ref()).await?;
         let (status, keys) = (self.gateway.current_status(), self.gateway.keys());
         let order = RecoveryOrder {
             timeline: request.timeline.clone().unwrap_or_default().into(),
             incarnations: request.incarnations.iter().copied().map(Incarnation).collect(),
             cut_through: request.cut_through.map(Into::into),
             read_after: request.read_after.map(Height),
+            cut_only: request.cut_only.as_ref().map(Into::into),
         };
         let message = order.message(keys.cluster);
-        let commanding_key = self.commanding_key(request.warrant.as_ref())?;
         Signature::from_slice(&request.signature)
             .and_then(|signature| commanding_key.verify_strict(&message, &signature))
             .map_err(|_| {
@@ -103,11 +104,11 @@ impl Service {
         })
     }
 
-    pub(crate) fn set_closed(
+    pub(crate) async fn set_closed(
         &self,
         request: &pb::SetClosedRequest,
     ) -> Result<pb::SetClosedResponse, Problem> {
-        let commanding_key = self.commanding_key(request.warrant.as_ref())?;
+        let commanding_key = self.commanding_key(request.warrant.as_ref()).await?;
         let challenge = self.lockout().obey(request, self.gateway.cluster(), &commanding_key)?;
         Ok(pb::SetClosedResponse { challenge })
     }
