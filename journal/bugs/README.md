@@ -12,6 +12,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
+| [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
 | [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
 | [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
@@ -110,6 +111,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
+| [K23: A converted logbook missed its copy after a restore](clients/converted-logbook-after-a-restore.md) | fixed |
 | [Clients used replicas of an epoch that they knew to have ended](clients/ended-epoch-is-used.md) | fixed |
 | [After a recovery, the logbook of a daily key had sound commands forbidden](clients/filler-forbids-a-daily-key.md) | fixed |
 | [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
@@ -117,17 +119,23 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A logbook dropped a damaged refusal, and paid the name](clients/logbook-drops-a-damaged-refusal.md) | fixed |
 | [A logbook with over 1,024 ranges never paid again](clients/logbook-with-many-gaps-stops.md) | fixed |
 | [A logbook with over 1,024 ranges paid a name that its copy had paid](clients/logbook-with-many-gaps.md) | fixed |
+| [K23: A logbook took its copy's command, or a retirement, for its own answer](clients/logbook-wrote-names-before-its-check.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
+| [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
 | [A mistimed Python call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
+| [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
+| [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
+| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | fixed |
 | [One bad call of the Rust client failed the sound ones beside it](clients/rust-fails-sound-commands.md) | fixed |
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
+| [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 
 ## Command line
 
@@ -154,6 +162,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A confirmation with a retained `since` was too old](command-line/confirmation-ignores-its-since.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
+| [A followed feed that ended before its first entry gave no cursor](command-line/followed-feed-without-a-cursor.md) | fixed |
+| [A command that lost its terminal deleted its record, and its repeat paid again](command-line/hangup-deletes-the-record.md) | fixed |
 | [A hung `member keys add` deleted a key that was in force](command-line/hung-addition-deletes-a-key.md) | fixed |
 | [An issue that paid was said to move no money](command-line/issue-is-said-to-move-no-money.md) | fixed |
 | [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
