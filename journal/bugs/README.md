@@ -27,6 +27,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
+| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | open |
@@ -243,10 +244,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
+| [Sound rows were refused as split amounts](files/full-rows-are-called-split.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
+| [A whole file was refused as cut short](files/id-that-ends-like-its-amount.md) | fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
+| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
 | [Ctrl-C said nothing of what was sent](files/interrupted.md) | fixed |
 | [A late file with added rows was paid again](files/late-file-with-more-rows.md) | fixed |
 | [A paid offer was reported as RJCT](files/late-rejection.md) | fixed |
@@ -260,6 +264,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
 | [A run of 0.2.0 under a shared MsgId could not be finished](files/old-run-under-a-shared-message-id.md) | fixed |
 | [A run of 0.2.0 with like rows and a listed number could not be finished](files/old-run-with-a-listed-number.md) | fixed |
+| [A message without one of two like rows was refused](files/one-of-two-like-rows.md) | fixed |
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
@@ -294,6 +299,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A statement in an unlisted currency was a hundred times too large](files/statement-currency.md) | fixed |
 | [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |
 | [A statement named an IBAN that was not paid](files/statement-iban.md) | fixed |
+| [One stray answer stopped a file of answers](files/stray-answer-stops-a-file.md) | fixed |
 | [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
 | [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |

@@ -5,13 +5,9 @@
 //! has not seen what is still in flight, and after a restore it has forgotten what came last. It
 //! can show that a number is taken, but never that one is free.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::UNIX_EPOCH,
-};
+use std::time::UNIX_EPOCH;
 
-use kestrel_types::{AccountId, Amount, Operation, PaymentId, Seq, TimelineId, Transfer};
-use rand::{TryRng, rngs::SysRng};
+use kestrel_types::{AccountId, Amount, Operation, Seq, TimelineId, Transfer};
 
 use crate::{Client, Decision, Error, Lease, lease::Numbers};
 
@@ -39,10 +35,6 @@ pub struct Numbered {
     number: u64,
     seq: Seq,
     operation: Operation,
-    /// It tells this operation from an equal one to which a clone of the process gives the same number.
-    id: Option<PaymentId>,
-    /// Whether the id is sent. Every attempt must be the same, so the first `send` or `seq` decides.
-    sends_id: Arc<OnceLock<bool>>,
 }
 
 impl Client {
@@ -138,40 +130,20 @@ pub(crate) fn remark(reference: String) -> Operation {
     Operation::Transfer(Transfer { reference: Some(reference.into()), ..nothing })
 }
 
-/// It comes from the kernel, since a clone of the process has the same generator in its memory.
-fn fresh_id() -> PaymentId {
-    let mut bytes = [0; 16];
-    SysRng.try_fill_bytes(&mut bytes).expect("the kernel gives random bytes");
-    PaymentId::from_random(bytes)
-}
-
 impl Sender {
     /// Ends the sender, and leaves its client number to no later holder of its lease.
     pub fn abandon(mut self) {
         self.lease.iter_mut().for_each(|lease| lease.numbers = None);
     }
 
-    /// Binds `operation` to the next number, and to a random payment id if it takes one and has none.
-    ///
-    /// If the process was cloned or restored with its memory, and has used that number in its other life,
-    /// sending ends in [`Error::Conflict`]. Read in the feed what that life paid before you go on.
+    /// Binds `operation` to the next number.
     pub fn number(&mut self, operation: Operation) -> Numbered {
         let Numbers { client: number, next: seq, .. } = self.numbers;
         self.numbers.next = Seq(seq.0 + 1);
         if let Some(lease) = &mut self.lease {
             lease.numbers = Some(self.numbers);
         }
-        // An offer or a return needs an id that its caller knows.
-        let is_named = matches!(operation.inner(), Operation::Offer { .. } | Operation::Return(_));
-        let id = (operation.takes_id() && !is_named).then(fresh_id);
-        Numbered {
-            client: self.client.clone(),
-            number,
-            seq,
-            operation,
-            id,
-            sends_id: Arc::default(),
-        }
+        Numbered { client: self.client.clone(), number, seq, operation }
     }
 }
 
@@ -181,17 +153,13 @@ impl Numbered {
         self.number
     }
 
-    /// Its sequence number. To repeat the operation with [`Client::submit`], ask for this before the first
-    /// [`send`](Self::send). It then goes without a random id, which that repeat would lack.
+    /// Its sequence number.
     pub fn seq(&self) -> Seq {
-        _ = self.sends_id.set(false);
         self.seq
     }
 
     /// Sends it, as [`Client::submit`] does. After [`Error::Unknown`], call this again.
     pub fn send(&self) -> impl Future<Output = Result<Decision, Error>> + Send + use<> {
-        let id = self.id.filter(|_| *self.sends_id.get_or_init(|| true));
-        let operation = id.into_iter().fold(self.operation.clone(), Operation::with_id);
-        self.client.submit(self.number, self.seq, operation)
+        self.client.submit(self.number, self.seq, self.operation.clone())
     }
 }

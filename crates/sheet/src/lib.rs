@@ -181,6 +181,11 @@ impl Row<'_> {
         str::from_utf8(self.cell(column)).ok().filter(|text| !text.is_empty())
     }
 
+    /// Whether the row's last cell is in this column.
+    pub fn ends_in(&self, column: &str) -> bool {
+        self.names.iter().take(self.record.len()).next_back() == Some(&Some(column))
+    }
+
     /// The first of the header's columns that the row ends before, if any.
     pub fn first_absent(&self) -> Option<&'static str> {
         self.names.iter().skip(self.record.len()).find_map(|name| *name)

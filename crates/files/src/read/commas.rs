@@ -1,5 +1,7 @@
 //! Amounts that an export has split, by writing their commas without quotation marks.
 
+use std::collections::BTreeMap;
+
 use kestrel_sheet::Row;
 
 use super::table::digits_of;
@@ -8,8 +10,8 @@ use crate::FileError;
 /// Whether the cells `1,250` are one amount, or the amount 1 before the number 250. Only other rows can show that.
 #[derive(Default)]
 pub(super) struct Commas {
-    /// The error of the first row that can be read in both ways.
-    doubtful: Option<FileError>,
+    /// The lines that can be read in both ways, unless they have quotation marks, each with its two cells.
+    doubtful: BTreeMap<u64, (String, String)>,
     /// Whether a row has a whole amount before a number, or thousands in one cell.
     are_amounts_whole: bool,
 }
@@ -28,8 +30,13 @@ impl Commas {
         match next {
             Some(("id", _)) if needs_id && cells.next().is_none() => {}
             Some(("id" | "reference", cell)) if cell.len() == 3 && may_be_first_group(amount) => {
-                self.doubtful
-                    .get_or_insert_with(|| split(row, amount, &format!("{amount},{cell}")));
+                // A split would have moved another cell into the currency's place, which the reader refuses.
+                if !row
+                    .after_commas("amount")
+                    .any(|(column, it)| column == "currency" && !it.is_empty())
+                {
+                    self.doubtful.insert(row.line, (amount.into(), format!("{amount},{cell}")));
+                }
             }
             Some(_) => self.are_amounts_whole = true,
             None => {
@@ -41,8 +48,18 @@ impl Commas {
     }
 
     /// Refuses a file that has left a row in doubt.
-    pub(super) fn finish(self) -> Result<(), FileError> {
-        self.doubtful.filter(|_| !self.are_amounts_whole).map_or(Ok(()), Err)
+    pub(super) fn finish(self, text: &str) -> Result<(), FileError> {
+        if self.are_amounts_whole {
+            return Ok(());
+        }
+        let lines = Vec::from_iter(text.lines());
+        self.doubtful.into_iter().try_for_each(|(line, (amount, whole))| {
+            let marks = [",\"", "\",", "\",\""].map(|comma| whole.replace(',', comma));
+            let written = lines.get(line as usize - 1).copied().unwrap_or_default();
+            let is_quoted =
+                !written.contains(&whole) && marks.iter().any(|it| written.contains(it));
+            if is_quoted { Ok(()) } else { Err(split(line, &amount, &whole)) }
+        })
     }
 }
 
@@ -73,7 +90,7 @@ fn check_unsplit(row: &Row<'_>, amount: &str) -> Result<(), FileError> {
             }
         };
         if is_end {
-            return Err(split(row, amount, &whole));
+            return Err(split(row.line, amount, &whole));
         } else if cell.len() != 3 || !is_digits(cell) {
             break;
         }
@@ -81,11 +98,11 @@ fn check_unsplit(row: &Row<'_>, amount: &str) -> Result<(), FileError> {
     Ok(())
 }
 
-fn split(row: &Row<'_>, amount: &str, whole: &str) -> FileError {
+fn split(line: u64, amount: &str, whole: &str) -> FileError {
     let why = format!(
         "the amount may be `{whole}`: put that in quotation marks, or write {amount} with its decimals"
     );
-    FileError::At(row.line, why)
+    FileError::At(line, why)
 }
 
 fn may_be_first_group(amount: &str) -> bool {

@@ -42,7 +42,10 @@ pub(super) fn read(
         // An amount has its currency's decimals, unless a row above it has fewer.
         let usual = item.action.money().and_then(|(_, currency)| currency.decimals());
         let expected = decimals_min.or(usual.map(usize::from));
-        let is_short = terms.total.is_none() && text.ends_with(amount) && Some(decimals) < expected;
+        let is_short = terms.total.is_none()
+            && row.ends_in("amount")
+            && text.ends_with(amount)
+            && Some(decimals) < expected;
         is_cut = row.first_absent().is_some() || is_short;
         decimals_min = Some(decimals.min(decimals_min.unwrap_or(decimals)));
         items.push(item);
@@ -51,7 +54,7 @@ pub(super) fn read(
     })?;
     // A total shows that each amount was read whole.
     if terms.total.is_none() {
-        commas.finish()?;
+        commas.finish(text)?;
     }
     // Many programs end a whole file without a line break, so that alone proves nothing.
     if let Some(last) = items.last().filter(|_| is_cut && !text.ends_with(['\n', '\r'])) {

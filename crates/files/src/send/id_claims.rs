@@ -45,6 +45,7 @@ impl Run<'_> {
         let is_offer = matches!(item.action, Action::Pay { lifetime_ms: Some(_), .. });
         if kind == claim::id_kind(item) && (is_offer || item.origin.source.is_made())
             || self.file.items.iter().any(|it| it.id == id)
+            || self.find(item.id).await?.is_some()
         {
             return Ok(false);
         }

@@ -3,7 +3,7 @@
 use std::{cell::Cell, future::ready};
 
 use futures_util::{FutureExt, StreamExt, stream};
-use kestrel_client::{Decision, Error};
+use kestrel_client::{Decision, Error, Obstacle};
 use kestrel_types::{Operation, Seq};
 
 use super::{Run, age};
@@ -12,6 +12,14 @@ use super::{Run, age};
 const IN_FLIGHT_MAX: usize = 32_768;
 
 pub(super) type Answer = Result<Decision, Error>;
+
+/// Whether a repeat would end in the same way, and the other rows can go on.
+fn concerns_one_row(error: &Error) -> bool {
+    match error {
+        Error::Unknown(delay) => delay.obstacle == Obstacle::StrayAnswer,
+        error => *error == Error::Conflict,
+    }
+}
 
 impl Run<'_> {
     /// One answer for each operation. Those that were never sent share the error that ended the run.
@@ -31,14 +39,14 @@ impl Run<'_> {
                 .buffered(window);
             while let Some((at, answer)) = sent.next().await {
                 match answer {
-                    Ok(_) | Err(Error::Conflict) => {
+                    Err(error) if !concerns_one_row(&error) => {
+                        has_failed.set(true);
+                        failures.push((at, error));
+                    }
+                    _ => {
                         answers[at] = Some(answer);
                         progress(answered);
                         answered += 1;
-                    }
-                    Err(error) => {
-                        has_failed.set(true);
-                        failures.push((at, error));
                     }
                 }
             }
