@@ -13,6 +13,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 |---|---|
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
+| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | open |
 | [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
 | [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
@@ -133,7 +134,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
-| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | fixed |
+| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | open |
 | [One bad call of the Rust client failed the sound ones beside it](clients/rust-fails-sound-commands.md) | fixed |
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |

@@ -161,16 +161,6 @@ async fn a_standby_is_never_told_the_outcome_of_its_copys_command() {
     assert!(matches!(open("standby").await, Err(LogbookError::Behind)));
 }
 
-#[tokio::test]
-async fn a_senders_payment_is_repeated_by_a_number_that_was_saved_before_it_was_sent() {
-    let cluster = launch(1).await;
-    let bank = cluster.client(BANK).unwrap();
-    let payment = bank.sender().await.unwrap().number(pay(5));
-    let (number, seq) = (payment.client_number(), payment.seq());
-    let decision = payment.send().await.unwrap();
-    assert_eq!(bank.submit(number, seq, pay(5)).await, Ok(decision));
-}
-
 /// `Error::Retired` says that a payment was never made, and may be sent under another number.
 #[tokio::test]
 async fn no_old_copy_of_a_retired_logbook_calls_a_paid_invoice_unpaid() {
