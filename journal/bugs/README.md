@@ -177,6 +177,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
+| [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 

@@ -4,7 +4,9 @@
 //! its cluster. None of them can detect that. So the voters of an earlier epoch must not all remain once they are
 //! few enough to be a minority, whose disks may go back.
 
-use crate::{ClusterKeys, Epoch, ReplicaId, ReplicaRole, ReplicaSet, Roster};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterKeys, Epoch, Height, ReplicaId, ReplicaRole, ReplicaSet, Roster};
 
 /// A change of the voters that the ledger's rules allow, and that could lose acknowledged payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +39,23 @@ pub struct TooFewAwake {
     needed: usize,
 }
 
+/// An earlier epoch whose end more of its voters must store than it took to close it. Otherwise a minority of
+/// old disks could undo all that followed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Growth {
+    /// That epoch's voters, of which none has been dropped.
+    pub voters: ReplicaSet,
+    /// How many of them must store it.
+    pub needed: usize,
+    /// The height of the block that closed the epoch.
+    pub closing_height: Height,
+}
+
+/// How many of the `old` voters must store a change, so that no minority of the `new` covers them all.
+fn witnesses_needed(old: ReplicaSet, new: ReplicaSet) -> usize {
+    new.quorum().min(old.len())
+}
+
 fn listed(ids: ReplicaSet) -> String {
     Vec::from_iter(ids.iter().map(|id| id.to_string())).join(", ")
 }
@@ -65,10 +84,23 @@ impl ClusterKeys {
         if new.len() <= self.roster().voters().len() {
             return Ok(());
         }
-        self.intact(next, next.replicas.ids()).try_for_each(|old| {
-            let needed = new.quorum().min(old.len());
+        self.intact(next, next.replicas.ids()).try_for_each(|(_, old)| {
+            let needed = witnesses_needed(old, new);
             let awake = old.iter().filter(|id| ready.contains(*id)).count();
             if awake < needed { Err(TooFewAwake { voters: old, needed }) } else { Ok(()) }
+        })
+    }
+
+    /// The growths that have led to `roster`, and that no drop has made safe.
+    pub fn growths<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = Growth> + 'a {
+        self.intact(roster, roster.replicas.ids()).filter_map(|(epoch, voters)| {
+            let closing = self.handovers().iter().find(|it| it.header.epoch == epoch)?;
+            let needed = witnesses_needed(voters, roster.voters());
+            (needed > voters.quorum()).then_some(Growth {
+                voters,
+                needed,
+                closing_height: closing.header.height,
+            })
         })
     }
 
@@ -78,7 +110,9 @@ impl ClusterKeys {
         last: &'a Roster,
         kept: ReplicaSet,
     ) -> impl Iterator<Item = ReplicaSet> + 'a {
-        self.intact(last, kept).filter(|voters| voters.len() < last.voters().quorum())
+        self.intact(last, kept)
+            .map(|(_, voters)| voters)
+            .filter(|voters| voters.len() < last.voters().quorum())
     }
 
     /// Each epoch's voters, if they are all among the replicas `kept` of `last`.
@@ -86,7 +120,7 @@ impl ClusterKeys {
         &'a self,
         last: &'a Roster,
         mut kept: ReplicaSet,
-    ) -> impl Iterator<Item = ReplicaSet> + 'a {
+    ) -> impl Iterator<Item = (Epoch, ReplicaSet)> + 'a {
         let mut later = last;
         let epochs = (0..=self.roster().epoch.0).rev().map(Epoch);
         epochs.filter_map(move |epoch| {
@@ -94,7 +128,7 @@ impl ClusterKeys {
             kept = kept.iter().filter(|id| is_same_replica(*id, roster, later)).collect();
             later = roster;
             let voters = roster.voters();
-            voters.iter().all(|id| kept.contains(id)).then_some(voters)
+            voters.iter().all(|id| kept.contains(id)).then_some((epoch, voters))
         })
     }
 }

@@ -16,6 +16,7 @@ mod console;
 mod copies;
 pub(crate) mod diagnosis;
 mod gauges;
+pub(crate) mod growths;
 mod hosts;
 mod traffic;
 
@@ -41,7 +42,7 @@ use prometheus_client::{encoding::text, registry::Registry};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use self::{copies::Copies, gauges::Gauges, hosts::Hosts};
+use self::{copies::Copies, gauges::Gauges, growths::GrowthReport, hosts::Hosts};
 use crate::{
     Config, Gateway, LinkDown, Report, Reports,
     edge::port,
@@ -221,6 +222,9 @@ impl Admin {
         let members_without_since = self.gateway.members_without_since();
         let membership = self.gateway.identity().membership();
         let outgrown = membership.keys.outgrown_voters(&membership.roster);
+        let growths = membership.keys.growths(&membership.roster);
+        let growths =
+            growths.map(|it| GrowthReport::new(it, |id| dispatcher.peers.final_height(id)));
         Report {
             id: status.id,
             at: dispatcher.process_clock.clock().wall,
@@ -245,6 +249,7 @@ impl Admin {
             source: status.source,
             closing_height: membership.keys.handovers().last().map(|it| it.header.height),
             outgrown_voters: outgrown.unwrap_or_default().iter().collect(),
+            growths: Some(growths.collect()),
             ordered: status.ordered,
             executed: status.executed,
             durable: status.durable,
@@ -352,6 +357,10 @@ async fn replaceable(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static s
         && !Copies(&admin.reports(), &[]).is_needless(Some(&admin.report(None)))
     {
         (StatusCode::SERVICE_UNAVAILABLE, "the voters may still need this disk's history\n")
+    } else if admin.gateway.identity().is_released()
+        && growths::unstored(admin.reports().values().flatten()).is_some()
+    {
+        (StatusCode::SERVICE_UNAVAILABLE, "too few of the earlier voters have stored a growth\n")
     } else if admin.status().role == ReplicaRole::Observer {
         (StatusCode::OK, "no promise rests on an observer's disk\n")
     } else if Copies(&admin.reports(), &admin.dispatcher.peers.observer_reports())

@@ -148,7 +148,7 @@ impl Peers {
                 if was_dialed {
                     self.tls.members.set_required_by(id, report.requires_member_certificates);
                 }
-                *self.peers[id].report.lock() = Some((std::time::Instant::now(), report));
+                self.peers[id].keep_report(report);
             }
         }
     }

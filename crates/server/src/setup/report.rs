@@ -14,7 +14,10 @@ use kestrel_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::net::usage::{Late, Summary};
+use crate::{
+    admin::growths::GrowthReport,
+    net::usage::{Late, Summary},
+};
 
 /// Each voter's report, or `None` if nobody has reached it.
 pub type Reports = ReplicaMap<Option<Report>>;
@@ -78,6 +81,9 @@ pub struct Report {
     /// The voters of an earlier epoch that all remain, although they are now fewer than a majority.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outgrown_voters: Vec<ReplicaId>,
+    /// The growths that old disks could undo, unless enough earlier voters have stored them.
+    #[serde(default)]
+    pub growths: Option<Vec<GrowthReport>>,
     /// Whether a client should use it.
     pub serving: bool,
     /// Its Raft term.

@@ -13,7 +13,7 @@ use kestrel_replica::Standing;
 use kestrel_types::{DiskState, ReplicaId, Term, Timestamp, quorum};
 use serde::Serialize;
 
-use super::copies::Copies;
+use super::{copies::Copies, growths};
 use crate::{
     ObserverReport, Report, Reports,
     net::{tls::in_words, usage::Late},
@@ -107,7 +107,7 @@ impl Diagnosis {
         diagnosis.note_room(&cluster);
         diagnosis.note_history(&Copies(reports, observers));
         diagnosis.note_date(&cluster, leaders.last().copied());
-        diagnosis.note_observers(&Copies(reports, observers), observers);
+        diagnosis.note_observers(&cluster);
         diagnosis
     }
 
@@ -408,7 +408,19 @@ impl Cluster<'_> {
         }
         troubles.extend(self.ending_certificates());
         troubles.extend(self.unfinished_growth());
+        troubles.extend(self.unstored_growth());
         troubles
+    }
+
+    fn unstored_growth(&self) -> Option<String> {
+        let observers = self.1.iter().flat_map(|it| &it.report);
+        let (lacking, others) = growths::unstored(self.reached().chain(observers))?;
+        Some(format!(
+            "The cluster has grown, and a minority of old disks could undo that until it is stored by \
+             {lacking} more of the earlier voters: {}. Start those, and mend any disk that hangs. If one \
+             is gone for good, drop it with `kestrel roster change --drop`, and destroy its signing key.",
+            name_replicas(&others)
+        ))
     }
 
     fn unfinished_growth(&self) -> Option<String> {

@@ -2,18 +2,18 @@
 
 use kestrel_types::ReplicaId;
 
-use super::{Diagnosis, Health};
+use super::{Cluster, Diagnosis, Health};
 use crate::{ObserverReport, Report, admin::copies::Copies};
 
 impl Diagnosis {
     /// Adds a paragraph for each observer that does not serve, unless the cluster's stall explains that.
-    pub(super) fn note_observers(&mut self, copies: &Copies<'_>, observers: &[ObserverReport]) {
+    pub(super) fn note_observers(&mut self, cluster: &Cluster<'_>) {
         if self.health == Health::Stalled {
             return;
         }
-        for ObserverReport { id, address, is_released, report } in observers {
+        for ObserverReport { id, address, is_released, report } in cluster.1 {
             if *is_released {
-                self.note_released(*id, report.as_ref(), copies);
+                self.note_released(*id, report.as_ref(), cluster);
                 continue;
             }
             self.advice.push(match report {
@@ -32,8 +32,12 @@ impl Diagnosis {
         }
     }
 
-    fn note_released(&mut self, id: ReplicaId, report: Option<&Report>, copies: &Copies<'_>) {
-        if copies.is_needless(report) {
+    fn note_released(&mut self, id: ReplicaId, report: Option<&Report>, cluster: &Cluster<'_>) {
+        if Copies(cluster.0, cluster.1).is_needless(report) {
+            // The advice on that growth says what to do.
+            if cluster.unstored_growth().is_some() {
+                return;
+            }
             self.erasable.push(id);
             return self.advice.push(format!(
                 "Replica {id} votes no more, and the voters hold all its history. It may be switched \

@@ -55,6 +55,7 @@ fn cluster(sketch: &str) -> Reports {
             history_copy: Default::default(),
             closing_height: None,
             outgrown_voters: Vec::new(),
+            growths: None,
             history_gaps: Vec::new(),
             history_floor: Height(1),
             members_without_since: Vec::new(),
@@ -281,6 +282,28 @@ fn voters_are_copying_the_history_that_only_a_released_voter_holds() {
         let Diagnosis { advice, replaceable, erasable, .. } = Diagnosis::of(&voters, &[other]);
         assert_eq!(advice.iter().filter(|it| it.contains(says)).count(), 3, "{advice:?}");
         assert_eq!((replaceable.is_empty(), erasable), (is_released, Vec::new()));
+    }
+}
+
+/// Five voters have grown to seven, and have released replica 7.
+#[test]
+fn a_growth_is_healthy_only_once_enough_earlier_voters_have_stored_it() {
+    let voters = [0, 1, 2, 7, 8].map(ReplicaId).into_iter().collect();
+    let growth = kestrel_types::Growth { voters, needed: 4, closing_height: Height(500) };
+    for (released, remembered, is_safe) in
+        [("F", 0, true), ("C", 400, false), ("-", 400, false), ("-", 500, true)]
+    {
+        let mut reports = cluster("FFFLFFF");
+        for (id, height) in [(0, remembered), (1, 0)] {
+            let known = growths::GrowthReport::new(growth, |_| Height(height));
+            reports[ReplicaId(id)].as_mut().unwrap().growths = Some(vec![known]);
+        }
+        let id = ReplicaId(7);
+        let report = cluster(released)[ReplicaId(0)].clone().map(|it| Report { id, ..it });
+        let other = ObserverReport { id, address: "there".into(), is_released: true, report };
+        let Diagnosis { health, erasable, advice, .. } = Diagnosis::of(&reports, &[other]);
+        assert_eq!([health == Health::Healthy, erasable == [id]], [is_safe; 2], "{advice:?}");
+        assert_eq!(advice[0].contains("1 more of the earlier voters: replicas 7 and 8"), !is_safe);
     }
 }
 
