@@ -62,6 +62,7 @@ The bugs were switched on in one build, and the counts move with any change to t
 - It seemed acceptable to drop those blocks for good, and to count a paused leader as a stale disk. [A review](../reviews/review-of-memory-and-time.md) then lost a payment with one pause and a minority of old disks.
   Now the leader answers no other roll call until its own has copied the best log. If that log is a prefix of the withdrawn blocks, byte for byte, nobody holds a rival, and it takes them back. So does a vouch.
   The model checker does not cover this rule.
+- Withdrawing at the halt seemed to be enough. A leader that was restarted or rebooted first kept its blocks, so [it now doubts them at every start](../bugs/recovery/restored-leader-keeps-rivals.md) instead.
 - Holding messages back after every silence seemed harmless. On seven starved machines the longest stall of 32 seeds rose to 61 s, where the test allows 15. It fell to 15.2 s once a greeting that arrives
   in time released them, and within the limit once the silence that is challenged grew with the other timeouts.
 - `rustix` reads clocks from the vDSO, past `LD_PRELOAD`. The first run of `restored_clock_loses_payment.py` therefore lost its payment. The raw clock is read through libc.

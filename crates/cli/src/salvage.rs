@@ -12,8 +12,8 @@ use crate::{old_files::refuse_old_files, output::show, start::Settings};
     after_help = "Use it when `kestrel recover` advises it. Stop the replica first, and run \
     this as its owner. It executes the history from the newest sound snapshot, or else from the \
     genesis, which may take long. It adds one snapshot, and can be interrupted and run again. \
-    It also takes back the blocks that a leader withdrew after a pause of its machine. If that machine \
-    was restored from a snapshot with its memory, use --give-up-unreachable from the start."
+    It also takes back the blocks that a leader of 0.2.0 withdrew after a pause of its machine. If that \
+    machine was restored from a snapshot with its memory, use --give-up-unreachable from the start."
 )]
 pub(crate) struct Args {
     #[command(flatten)]

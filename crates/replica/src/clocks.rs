@@ -28,8 +28,8 @@ pub struct ClockReading {
 pub struct Clocks {
     /// That of this machine's own readings.
     pub(crate) series: u32,
-    /// The last term that the replica has led. Lost time puts the blocks that it cut in doubt.
-    pub(crate) led: Option<Term>,
+    /// Unused. It keeps the encoding that release 0.2.0 reads and writes.
+    led: Option<Term>,
     /// Each peer's latest reading, and this machine's clock when that arrived.
     peers: [Option<(ClockReading, Duration)>; REPLICA_IDS],
 }

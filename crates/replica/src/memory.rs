@@ -17,7 +17,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet, Term};
+use kestrel_types::{ReplicaId, ReplicaMap, ReplicaSet};
 
 use crate::{
     clocks::{ClockReading, Clocks, LOST_TIME_MAX},
@@ -64,6 +64,8 @@ struct Peer {
     held_bytes: u64,
     /// When its clock was last further ahead than this machine's clock explains.
     ahead_at: Option<Duration>,
+    /// When it was last found to have rebooted or recovered, so that no earlier reading could be compared.
+    rebooted_at: Option<Duration>,
 }
 
 /// A peer has said that this machine has lost time.
@@ -109,15 +111,6 @@ impl MemoryCheck {
         for peer in self.peers.values_mut() {
             (peer.held, peer.held_bytes) = Default::default();
         }
-    }
-
-    pub(crate) fn on_elected(&mut self, term: Term) {
-        self.clocks.led = Some(term);
-    }
-
-    /// The last term that this replica has led since its machine booted.
-    pub(crate) fn led(&self) -> Option<Term> {
-        self.clocks.led
     }
 
     /// A link to or from the peer is new, as those of a restored machine are.
@@ -218,6 +211,12 @@ impl MemoryCheck {
         self.peers[peer].ahead_at.is_some_and(|at| now - at < DOUBT_TIMEOUT)
     }
 
+    /// Whether the peer was met just before this time, or since, for the first time after its reboot. Its clock
+    /// cannot show whether this machine has lost time.
+    pub(crate) fn abstains(&self, peer: ReplicaId, at: Duration) -> bool {
+        self.peers[peer].rebooted_at.is_some_and(|met| at < met + DOUBT_TIMEOUT)
+    }
+
     /// Runs whenever heartbeats are sent. Returns the clocks if they are to be saved.
     pub(crate) fn on_heartbeats_sent(&mut self, clock: Clock) -> Option<Clocks> {
         if self.sent.len() == HEARTBEATS_MAX {
@@ -262,11 +261,12 @@ impl MemoryCheck {
         else {
             return Ok(());
         };
+        let abstains = self.doubt.as_ref().is_some_and(|it| self.abstains(from, it.since));
         if let Some(lost) = own.lost_against(least) {
             let new = || Doubt { since: clock.monotonic, lost, agrees: self.voters.map(|_| None) };
             self.doubt.get_or_insert_with(new).agrees[from] = Some(false);
         } else if let Some(doubt) =
-            self.doubt.as_mut().filter(|it| greeting.heard >= Some(it.since))
+            self.doubt.as_mut().filter(|it| greeting.heard >= Some(it.since) && !abstains)
         {
             doubt.agrees[from].get_or_insert(true);
         }
@@ -284,6 +284,10 @@ impl MemoryCheck {
         let (peer, most) = (&mut self.peers[from], self.clocks.most(from, raw));
         if most.is_some_and(|most| most.lost_against(reading).is_some()) {
             peer.ahead_at = Some(now);
+        }
+        // A machine that has only dealt with a doubt begins the very next series.
+        if most.is_some_and(|old| reading.series.wrapping_sub(old.series) > 1) {
+            peer.rebooted_at = Some(now);
         }
         let least = self.clocks.least(from, raw).filter(|least| least.series == reading.series);
         let is_in_time = least.is_some_and(|least| reading.lost_against(least).is_none());

@@ -41,9 +41,19 @@ impl Recency {
     }
 
     /// Runs at every heartbeat. This replica's own log counts only if it `is_trusted`.
-    pub(crate) fn review(&mut self, is_trusted: bool, chain: &Chain, cx: &Context<'_>) {
+    ///
+    /// A replica that was restored unnoticed may have forgotten its part in a certificate. So no survey ends
+    /// below the height that is known to be `certified`.
+    pub(crate) fn review(
+        &mut self,
+        is_trusted: bool,
+        certified: Height,
+        chain: &Chain,
+        cx: &Context<'_>,
+    ) {
+        let survey = survey(is_trusted.then(|| chain.end().height), cx);
         // A goal may lie in a tail that a new leader has since cut off.
-        if let Some(survey) = survey(is_trusted.then(|| chain.end().height), cx)
+        if let Some(survey) = survey.map(|it| Survey { height: it.height.max(certified), ..it })
             && self.goal.is_none_or(|goal| survey.height <= goal.height)
         {
             self.goal = Some(survey);

@@ -101,14 +101,6 @@ fn a_machine_that_restarts_during_a_pause_has_a_running_clock() {
     replay(None, 2_077_487);
 }
 
-/// The leader reaches only a bare majority, and one of those has miscomputed. Any change to the protocol
-/// may move this seed.
-#[test]
-#[should_panic(expected = "no progress for 15s")]
-fn a_wrong_result_during_a_partial_partition_does_not_stall_the_ledger() {
-    replay(None, 2_192_803);
-}
-
 /// This one is fixed. The leader's only peer cannot bear out its pause, and the time since must still count.
 #[test]
 fn a_leader_counts_the_time_around_a_pause_that_it_doubts() {
@@ -116,24 +108,16 @@ fn a_leader_counts_the_time_around_a_pause_that_it_doubts() {
     replay(None, 2_182_536);
 }
 
-/// No peer in touch can tell that the machine has been restored.
+/// This seed and the next are fixed. A restored leader kept blocks that rivalled those which it had forgotten.
 #[test]
-#[should_panic(expected = "and not current")]
-fn a_restored_machine_does_not_count_as_current() {
-    replay(Some(Hardship::RestoredMemory), 1_005_770);
-}
-
-/// In this seed and the next, a restored leader keeps blocks that rival those which it has forgotten.
-#[test]
-#[should_panic(expected = "diverged at height")]
 fn a_restored_leader_does_not_diverge() {
     replay(Some(Hardship::RestoredMemory), 1_006_179);
 }
 
 #[test]
-#[should_panic(expected = "got another result")]
 fn a_restored_leader_that_restarts_gives_up_its_rival_blocks() {
     replay(Some(Hardship::RestoredMemory), 1_007_242);
+    replay(Some(Hardship::RestoredMemory), 1_007_247);
 }
 
 /// In this seed and the next, a block counts none of a few microseconds or milliseconds. The cause is not traced.

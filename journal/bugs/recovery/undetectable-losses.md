@@ -34,7 +34,7 @@ None is possible from what the replicas hold, short of giving up the promise tha
 Evidence from outside could narrow two cases, and neither has been tried. Some hypervisors tell a guest that it was restored from a snapshot, which could void the boot marker.
 A counter in hardware that never goes back could expose an old disk.
 
-Restored memory has since been [made detectable](../../decisions/restored-memory.md): its twin differs in elapsed time. That script now holds.
+Restored memory has since been [made detectable](../../decisions/restored-memory.md): its twin differs in elapsed time. That script now holds. [The cases that remain](restores-that-no-peer-can-tell.md) have their own proof.
 Members do hold evidence. [Timelines in requests and checked tokens](../../decisions/binding-to-timelines.md) stop a refused request from settling, and make old disks, a false vouch and a second ledger loud.
 
 ## Test

@@ -2,11 +2,13 @@
 //!
 //! Every change goes through [`Log`], which keeps its two halves in step: `speculate` holds the
 //! blocks that are not final and has them executed, and `persist` has them written to disk.
-//! `earlier` keeps it from contradicting a header that an earlier life may have signed.
+//! `earlier` keeps it from contradicting a header that an earlier life may have signed, and
+//! `unconfirmed` from relying on a block that an earlier life may have cut twice.
 
 mod earlier;
 mod persist;
 mod speculate;
+mod unconfirmed;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -40,6 +42,8 @@ pub(crate) struct Log {
     /// Blocks that followed the chain's end, and that the replica withdrew as a leader that may have been
     /// restored. Each is either a rival of a block that it has forgotten, or perhaps the last copy of a final one.
     withdrawn: VecDeque<Block>,
+    /// The chain's blocks above this height are [`unconfirmed`], unless they are final.
+    unconfirmed_above: Option<Height>,
     /// Set if the replica started from it, and not from a certified state.
     genesis: Option<BlockId>,
     pub(crate) writer: Writer,
@@ -67,6 +71,7 @@ impl Log {
             chain,
             earlier,
             withdrawn: VecDeque::new(),
+            unconfirmed_above: None,
             genesis,
             writer,
             unarchived,
@@ -104,6 +109,7 @@ impl Log {
         self.chain.set_closing(None);
         self.earlier.truncate(entry.kept_through);
         self.withdrawn.clear();
+        self.confirm_all();
         self.epoch = entry.epoch;
         self.writer.write(Record::Epoch(entry));
         self.set_hard_state(HardState {
@@ -154,8 +160,10 @@ impl Log {
     pub(crate) fn append(&mut self, block: Block, cx: &mut Context<'_>) {
         assert!(block.id.term <= self.term(), "a term is recorded before its blocks");
         if self.chain.contains(block.id) {
-            return;
+            return self.confirm(&block);
         }
+        // Its parent is confirmed, and nothing else stays above that.
+        self.confirm_all();
         if self.withdrawn.pop_front().is_some_and(|own| own != block) {
             self.withdrawn.clear();
         }

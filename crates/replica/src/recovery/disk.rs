@@ -74,7 +74,7 @@ impl Disks {
                 voted_for: log.hard_state().voted_for.map(|id| cx.peers.seat(id)),
                 ..log.hard_state()
             },
-            log_end: log.chain().end(),
+            log_end: log.confirmed_end(),
         }
     }
 

@@ -30,6 +30,8 @@ use crate::{
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time between repeats of a question that has not been answered.
 const ASK_INTERVAL: Duration = Duration::from_millis(250);
+/// The number of a question that belongs to no round.
+pub(crate) const NO_ROUND: u64 = 0;
 
 pub(crate) struct Recovery {
     protocol: Protocol,
@@ -105,6 +107,9 @@ impl Recovery {
         // A round has given it the best log, or the operator says that it was only paused. A barrier leaves none.
         if !self.is_fencing() {
             log.take_back_withdrawn(cx);
+        }
+        if matches!(self.protocol.stage, Stage::Announcing { .. } | Stage::Trusted) {
+            log.confirm_all();
         }
         if self.protocol.stage != Stage::Trusted {
             self.ask(log, cx);
@@ -206,6 +211,9 @@ impl Recovery {
             RecoveryRound::Raised { call, term, end } if call == self.round => {
                 self.protocol.on_raised(from, term, end);
             }
+            RecoveryRound::Tail { call: NO_ROUND, blocks, .. } => {
+                blocks.iter().for_each(|block| log.confirm(block));
+            }
             RecoveryRound::Tail { call, parent, blocks, end } if call == self.round => {
                 return self.on_tail(parent, blocks, end, log, cx);
             }
@@ -224,7 +232,7 @@ impl Recovery {
         cx: &mut Context<'_>,
     ) -> bool {
         let Stage::Copying { survey, .. } = self.protocol.stage else { return false };
-        if log.chain().end() >= survey.best {
+        if log.confirmed_end() >= survey.best {
             return false;
         }
         // Only a log that ranks with the best is sure to hold every committed block, and so only
@@ -233,7 +241,9 @@ impl Recovery {
             self.start_afresh();
             return false;
         }
-        let follows = log.chain().contains(parent) && Block::form_chain(parent, &blocks, end.term);
+        let follows = log.chain().contains(parent)
+            && !log.is_unconfirmed(parent.height)
+            && Block::form_chain(parent, &blocks, end.term);
         let last = blocks.last().filter(|_| follows).map(|last| last.id.height);
         self.copied = last.unwrap_or_default();
         if last.is_some() {
@@ -304,6 +314,7 @@ impl Recovery {
 pub(crate) fn answer(
     from: ReplicaId,
     question: &RecoveryRound,
+    is_fencing: bool,
     log: &mut Log,
     cx: &mut Context<'_>,
 ) {
@@ -312,7 +323,11 @@ pub(crate) fn answer(
             cx.send(from, Message::RecoveryRound(RecoveryRound::Term { call, term: log.term() }));
         }
         // The caller asks again. By then this replica's own round has decided where its log ends.
-        RecoveryRound::Raise { .. } if may_take_back_blocks(log, cx) => {}
+        // That round needs every link, so the caller's log may confirm the blocks sooner.
+        RecoveryRound::Raise { .. } if is_end_undecided(is_fencing, log, cx) => {
+            let after = log.confirmed_end().height;
+            cx.send(from, Message::RecoveryRound(RecoveryRound::AskTail { call: NO_ROUND, after }));
+        }
         RecoveryRound::Raise { call, above } => {
             log.set_hard_state(raised_above(above, log.hard_state()));
             let report = RecoveryRound::Raised { call, term: log.term(), end: log.chain().end() };
@@ -334,11 +349,13 @@ pub(crate) fn answer(
     }
 }
 
-/// Whether withdrawn blocks may be the last copies of final ones. A log of a later term would hold those, and
-/// so two former leaders never wait for each other.
-fn may_take_back_blocks(log: &Log, cx: &Context<'_>) -> bool {
-    let term = log.chain().end().term;
-    log.has_withdrawn() && cx.peers.live(cx.now).all(|(_, peer)| peer.ordered_term <= term)
+/// Whether withdrawn blocks may be the last copies of final ones, or unconfirmed ones may outrank those. A log
+/// of a later term would hold the final ones, and so two former leaders never wait for each other.
+/// A replica that is not fencing holds no round of its own to wait for.
+fn is_end_undecided(is_fencing: bool, log: &Log, cx: &Context<'_>) -> bool {
+    let BlockId { term, height } = log.chain().end();
+    (log.has_withdrawn() || is_fencing && log.is_unconfirmed(height))
+        && cx.peers.live(cx.now).all(|(_, peer)| peer.ordered_term <= term)
 }
 
 /// Sends the blocks that are not final here. The caller pulls those that are.

@@ -4,6 +4,7 @@ mod elapsed;
 mod flapping;
 mod honest_clocks;
 mod lies;
+mod miscomputed;
 mod replicas;
 mod restored;
 mod star;

@@ -246,7 +246,8 @@ impl Replica {
         };
         let ours =
             chain.header(handover.header.height).filter(|it| it.id() == handover.header.id());
-        let Some(&ours) = ours else { return };
+        let is_comparable = !self.log.may_hold_rival_of(&handover.certificate.claim);
+        let Some(&ours) = ours.filter(|_| is_comparable) else { return };
         let theirs = handover.certificate.clone();
         if ours != handover.header {
             return self.halt(Halt::Diverged(Box::new(Divergence { ours, theirs })));

@@ -1,11 +1,11 @@
 //! Wires in the check that the replica's [memory](crate::memory) has not gone back.
 
-use kestrel_types::Block;
+use kestrel_types::Height;
 
 use super::Replica;
 use crate::{
     interface::{Command, Halt, LogJob},
-    message::{Envelope, Message},
+    message::{Envelope, Message, RecoveryRound},
 };
 
 impl Replica {
@@ -43,20 +43,34 @@ impl Replica {
         }
     }
 
-    /// A restored leader cuts blocks until it hears from a peer, under the same terms and heights as blocks
-    /// that it has forgotten. Logs are compared by those alone, so it must take its own out of its log.
-    /// It cannot tell at which block it was restored, and so withdraws all that are not final. A recovery
-    /// round takes back those that turn out to have no rival.
-    pub(super) fn give_up_own_blocks(&mut self) {
-        let chain = self.log.chain();
-        let led = self.memory.led().filter(|led| *led == chain.end().term);
-        // A term's first block is empty, and so is the same each time.
-        let is_own = |block: &&Block| Some(block.id.term) == led && !block.bytes.is_empty();
-        if self.shell.peers.voters().len() > 1
-            && let Some(first) = chain.blocks_after(chain.final_height()).find(is_own)
-        {
-            self.shell.commands.push(Command::Log(LogJob::GiveUpAbove(first.id.height.previous())));
-        }
+    /// Whether a heartbeat tells of a later process of this replica, from a peer that cannot tell a restore
+    /// from a replacement. The first must restart and the second must stay down, so another peer gets a moment
+    /// to speak first. Until then the heartbeat is dropped, as a link may do.
+    pub(super) fn awaits_better_witness(&self, Envelope { route, message, .. }: &Envelope) -> bool {
+        let Message::Heartbeat(heartbeat) = message else { return false };
+        let is_superseded = || {
+            let me = self.shell.peers.seat(self.shell.peers.me().replica);
+            heartbeat.generations[me] > self.disks.generations()[me]
+        };
+        self.mode.is_trusted()
+            && is_superseded()
+            && self.memory.abstains(route.from.replica, self.shell.clock.monotonic)
+    }
+
+    /// The first height at which a peer's blocks show that this log holds a rival of one that it has forgotten.
+    pub(super) fn first_rival(&self, message: &Message) -> Option<Height> {
+        let blocks = match message {
+            Message::FinalBlocks(run) => &run.blocks,
+            Message::RecoveryRound(RecoveryRound::Tail { blocks, .. }) => blocks,
+            _ => return None,
+        };
+        blocks.iter().find(|it| self.log.holds_rival_of(it)).map(|it| it.id.height)
+    }
+
+    /// The blocks above a rival were cut after the restore too. They go before the next start, since the workers
+    /// know a block by its id alone.
+    pub(super) fn give_up_blocks_from(&mut self, rival: Height) {
+        self.shell.commands.push(Command::Log(LogJob::GiveUpAbove(rival.previous())));
     }
 
     pub(super) fn remember_heartbeat(&mut self) {

@@ -95,7 +95,8 @@ impl Replica {
         {
             return voter.on_tail(from, (parent, blocks, end), &self.log, cx);
         }
-        recovery::answer(from, &step, &mut self.log, cx);
+        let is_fencing = self.mode.recovery_mut().is_some_and(|it| it.is_fencing());
+        recovery::answer(from, &step, is_fencing, &mut self.log, cx);
         if self.mode.voter().is_some() && self.log.term() > term {
             if matches!(step, RecoveryRound::Raise { call: 2.., .. }) {
                 self.health.await_round(from, cx.now);

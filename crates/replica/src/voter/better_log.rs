@@ -16,6 +16,7 @@ use crate::{
     context::Context,
     log::Chain,
     message::{Message, RecoveryRound},
+    recovery::NO_ROUND,
 };
 
 /// The time between repeats of a question. The owner answers none while its last answer is on its way.
@@ -104,8 +105,7 @@ impl BetterLog {
     fn ask(&mut self, (owner, end): (ReplicaId, BlockId), own: &Chain, cx: &mut Context<'_>) {
         let begun = self.fetched.as_ref().filter(|it| it.end == end);
         let after = begun.map_or(own.final_height(), |it| it.last().height);
-        // No recovery round has this number.
-        cx.send(owner, Message::RecoveryRound(RecoveryRound::AskTail { call: 0, after }));
+        cx.send(owner, Message::RecoveryRound(RecoveryRound::AskTail { call: NO_ROUND, after }));
         self.ask_due = cx.now + ASK_INTERVAL;
     }
 }

@@ -196,11 +196,12 @@ impl World {
         past.run().expect("this run has come that far");
         // A peer that has rebooted has no reading of the victim's clock. That is a stated limit. One that
         // ran on despite a disk fault could keep no boot marker, and so restarts as after a reboot.
+        // A generation counter needs no peer.
         let has_rebooted = |id: ReplicaId| {
             let (now, then) = (&self.machines[id.index()], &past.machines[id.index()]);
             now.boot != then.boot || then.failing.is_some() && now.lives != then.lives
         };
-        if self.replicas().filter(|id| *id != victim).any(has_rebooted) {
+        if plot != Plot::Counted && self.replicas().filter(|id| *id != victim).any(has_rebooted) {
             self.machines[victim.index()].abandoned = false;
             return self.kill(victim, Death::Machine);
         }

@@ -9,16 +9,16 @@ use kestrel_types::*;
 use super::replicas::{Machine, SECOND, STEP, disk};
 use crate::*;
 
-const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
+pub(super) const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
 
-struct Cluster {
-    machines: Vec<Machine>,
+pub(super) struct Cluster {
+    pub(super) machines: Vec<Machine>,
     /// What each machine's clocks say.
     clocks: [Duration; 7],
 }
 
 impl Cluster {
-    fn serving() -> Self {
+    pub(super) fn serving() -> Self {
         let start =
             |id| Machine::one_of(7, id, Incarnation(u64::from(id) + 1), disk(DiskState::Current));
         let mut cluster =
@@ -42,7 +42,7 @@ impl Cluster {
         self.run_with(group, duration, |_| true);
     }
 
-    fn run_with(
+    pub(super) fn run_with(
         &mut self,
         group: &[usize],
         duration: Duration,
@@ -72,7 +72,13 @@ impl Cluster {
         (self.machines[id], self.clocks[id]) = (past.machines.swap_remove(id), past.clocks[id]);
     }
 
-    fn status(&self, id: usize) -> Status {
+    /// Gives a machine a new boot and an empty disk.
+    fn reboot(&mut self, id: usize) {
+        let life = Incarnation(100 + id as u64);
+        self.machines[id] = Machine::one_of(7, id as u8, life, disk(DiskState::Unknown));
+    }
+
+    pub(super) fn status(&self, id: usize) -> Status {
         self.machines[id].replica.status(self.clock(id))
     }
 
@@ -81,13 +87,13 @@ impl Cluster {
     }
 
     /// The leader, and then the others.
-    fn by_role(&self) -> Vec<usize> {
+    pub(super) fn by_role(&self) -> Vec<usize> {
         let leader = self.status(0).leader.expect("it serves").index();
         (0..7).map(|offset| (leader + offset) % 7).collect()
     }
 
     /// A linearizable read orders a block.
-    fn read(&mut self, id: usize) {
+    pub(super) fn read(&mut self, id: usize) {
         self.tell(id, Event::Read(CallId(0), Freshness::Linearizable));
     }
 
@@ -157,6 +163,117 @@ fn a_machine_that_was_rebooted_after_its_snapshot_restarts_and_does_not_stop_for
 }
 
 #[test]
+fn such_a_machine_restarts_although_the_first_peer_that_it_hears_has_rebooted() {
+    let mut cluster = Cluster::serving();
+    [0, 6].into_iter().for_each(|id| cluster.reboot(id));
+    cluster.run(ALL, 5 * SECOND);
+    assert!(cluster.serve(ALL));
+    cluster.restore(6);
+    cluster.run(&[0, 6], SECOND / 2);
+    cluster.run(ALL, SECOND);
+    assert_eq!(cluster.evidence(6), Some(Restored::Successor));
+}
+
+#[test]
+fn rebooted_peers_do_not_outvote_one_that_can_tell() {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    for id in &ids[3..6] {
+        cluster.reboot(*id);
+        cluster.run(&ids[..6], 3 * SECOND);
+    }
+    cluster.restore(ids[6]);
+    cluster.run(&ids[2..], 3 * SECOND);
+    assert!(!cluster.serve(&ids[6..]));
+    cluster.run(ALL, 3 * SECOND);
+    assert!(matches!(cluster.evidence(ids[6]), Some(Restored::LostTime(_))));
+}
+
+/// Four make a block final. The last of them is restored, and has lost too little time for any peer to tell.
+fn restored_unnoticed() -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    cluster.read(ids[0]);
+    let is_forgotten = |it: &Envelope| it.route.from.replica.index() == ids[3] && is_heartbeat(it);
+    cluster.run_with(&ids[..4], SECOND / 10, |it| !is_forgotten(it));
+    cluster.restore(ids[3]);
+    assert!(cluster.status(ids[0]).final_header.height > cluster.status(ids[3]).ordered);
+    (cluster, ids)
+}
+
+#[test]
+fn a_replica_is_not_current_below_a_certificate_that_it_knows() {
+    let (mut cluster, ids) = restored_unnoticed();
+    let restored_at = cluster.clocks[ids[3]];
+    cluster.run_with(ALL, SECOND / 2, is_heartbeat);
+    assert!(cluster.status(ids[3]).current_at <= Some(restored_at));
+}
+
+#[test]
+#[should_panic(expected = "it lacks a final block")]
+fn a_restored_machine_does_not_count_as_current() {
+    let (mut cluster, ids) = restored_unnoticed();
+    let restored_at = cluster.clocks[ids[3]];
+    cluster.run_with(&ids[3..], SECOND / 2, is_heartbeat);
+    assert!(cluster.status(ids[3]).current_at <= Some(restored_at), "it lacks a final block");
+}
+
+#[test]
+#[should_panic(expected = "a final block is lost")]
+fn a_restored_machine_that_no_peer_can_tell_makes_no_majority() {
+    let (mut cluster, ids) = restored_unnoticed();
+    cluster.run(&ids[3..], 3 * SECOND);
+    assert!(!cluster.serve(&ids[3..]), "a final block is lost");
+}
+
+/// Three reboot in turn while the fourth replica is away, and then the other three crash.
+fn left_with_rebooted_peers(is_restored: bool) -> bool {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    for id in &ids[4..] {
+        cluster.reboot(*id);
+        cluster.run(&[&ids[..3], &ids[4..]].concat(), 3 * SECOND);
+    }
+    if is_restored {
+        cluster.read(ids[0]);
+        cluster.run(&ids[..4], 3 * SECOND);
+        assert!(cluster.status(ids[0]).final_header.height > cluster.status(ids[4]).ordered);
+        cluster.restore(ids[3]);
+    }
+    cluster.run(&ids[3..], 10 * SECOND);
+    cluster.serve(&ids[3..])
+}
+
+#[test]
+fn a_sound_replica_makes_a_majority_with_peers_that_have_all_rebooted() {
+    assert!(left_with_rebooted_peers(false));
+}
+
+#[test]
+#[should_panic(expected = "a final block is lost")]
+fn a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted() {
+    assert!(!left_with_rebooted_peers(true), "a final block is lost");
+}
+
+#[test]
+#[should_panic(expected = "two blocks are final")]
+fn a_leader_that_loses_a_moment_makes_no_second_block_final() {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    let height = cluster.machines[ids[0]].history.len();
+    let [first, second] = [&ids[1..4], &ids[4..]].map(|followers| {
+        cluster.restore(ids[0]);
+        cluster.read(followers[0]);
+        cluster.run(&[&ids[..1], followers].concat(), 2 * SECOND / 5);
+        cluster.machines[followers[0]].history.get(height).map(|it| it.executed.block.clone())
+    });
+    assert!(
+        first.zip(second).is_none_or(|(first, second)| first == second),
+        "two blocks are final"
+    );
+}
+
+#[test]
 fn stopped_processes_and_drifting_clocks_restart_nobody_in_a_bare_majority() {
     let (mut cluster, day) = (Cluster::serving(), Duration::from_hours(24));
     let majority = &ALL[..4];
@@ -199,6 +316,78 @@ fn a_minority_of_clocks_that_jump_ahead_restarts_nobody() {
         cluster.run(ALL, 3 * SECOND);
         assert!(cluster.serve(ALL), "{jumping} have jumped");
     }
+}
+
+/// The blocks of the first term, in one run of its leader.
+fn cut_by(leader: u8, run: u8, through: u64) -> Vec<Block> {
+    let salt = authorship::tagged([run; 32], ReplicaId(leader));
+    let bytes = |height| match height {
+        1 => Default::default(),
+        _ => Block::pack(BlockTime::default(), &salt, &[]),
+    };
+    (1..=through)
+        .map(|height| Block { id: super::block(1, height), bytes: bytes(height) })
+        .collect()
+}
+
+fn rebooted(id: u8, life: u64, blocks: Vec<Block>) -> Machine {
+    let hard_state = HardState { term: Term(1), voted_for: None };
+    let disk = Recovered { hard_state, blocks, ..disk(DiskState::Unknown) };
+    Machine::one_of(7, id, Incarnation(10 * life + u64::from(id)), disk)
+}
+
+/// All have rebooted. Replica 3 holds two blocks of the leader's first run, and the leader those of `own`.
+fn blackout(leader: u8, own: &[Block]) -> Cluster {
+    let log =
+        |id| if id == leader { own.to_vec() } else { cut_by(leader, 0, 1 + u64::from(id == 3)) };
+    let machines = (0..7).map(|id| rebooted(id, 1, log(id))).collect();
+    Cluster { machines, clocks: Default::default() }
+}
+
+fn assert_final(cluster: &Cluster, group: &[usize], blocks: &[Block]) {
+    assert!(cluster.serve(group));
+    for id in group {
+        let history = cluster.machines[*id].history.iter().map(|it| it.executed.block.clone());
+        assert_eq!(Vec::from_iter(history.take(blocks.len())), blocks);
+    }
+}
+
+#[test]
+fn a_recovery_round_prefers_no_rival_that_a_rebooted_leader_has_kept() {
+    for leader in [0, 6] {
+        let mut cluster = blackout(leader, &cut_by(leader, 1, 3));
+        cluster.run(ALL, 5 * SECOND);
+        assert_eq!(cluster.evidence(leader.into()), Some(Restored::Block(Height(2))));
+        cluster.machines[usize::from(leader)] = rebooted(leader, 2, cut_by(leader, 1, 1));
+        cluster.run(ALL, 10 * SECOND);
+        assert_final(&cluster, ALL, &cut_by(leader, 0, 2));
+    }
+}
+
+#[test]
+fn a_recovery_round_keeps_the_blocks_that_only_their_leader_holds() {
+    for leader in [0, 6] {
+        let mut cluster = blackout(leader, &cut_by(leader, 0, 3));
+        cluster.machines[usize::from(leader)].sync_time = SECOND / 2;
+        cluster.run(ALL, 10 * SECOND);
+        assert_final(&cluster, ALL, &cut_by(leader, 0, 3));
+    }
+}
+
+#[test]
+fn a_leader_with_a_broken_link_holds_up_no_round_for_blocks_that_a_peer_has() {
+    let mut cluster = blackout(0, &cut_by(0, 0, 2));
+    cluster.run_with(ALL, 10 * SECOND, |it| it.route.from.replica.0 + it.route.to.replica.0 != 1);
+    assert_final(&cluster, &ALL[2..], &cut_by(0, 0, 2));
+}
+
+#[test]
+fn a_leader_that_starts_with_rivals_of_final_blocks_does_not_diverge() {
+    let mut cluster = blackout(0, &cut_by(0, 0, 2));
+    cluster.run(ALL, 5 * SECOND);
+    cluster.machines[0] = rebooted(0, 2, cut_by(0, 1, 3));
+    cluster.run(ALL, 3 * SECOND);
+    assert_eq!(cluster.evidence(0), Some(Restored::Block(Height(2))));
 }
 
 /// The others have rebooted, and one of them holds the second block or a rival of it. Nobody else has the third.
