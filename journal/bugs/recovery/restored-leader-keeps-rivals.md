@@ -15,6 +15,7 @@ That was saved beside the boot marker up to 5 s late, and a reboot lost it.
 ## Fix
 
 The last eight bytes of a block's salt are a hash of the other 24 and of the leader's id. At every start, a replica counts its own blocks that are not final as *unconfirmed*. They stay in its log.
+It does the same when it learns that its epoch has closed. In `epochs` seed 42, a restored leader heard that first, and stopped as diverged.
 
 - A block is confirmed once a peer sends the same bytes, or a certificate matches. All are confirmed once the replica's own roll call has copied the best other log, or once it is trusted in another way.
 - Without a boot marker it answers no other roll call until then, unless a peer's log is of a later term. When it answers, it reports its whole log.

@@ -1,4 +1,4 @@
-//! The blocks that an earlier life cut as the leader, and did not see become final.
+//! The blocks that a replica cut as the leader, in an earlier life or epoch, and did not see become final.
 //!
 //! A leader that is [restored](crate::memory) cuts new blocks under terms and heights that it has forgotten.
 //! No peer takes these *rivals*, but logs are compared by term and height alone, and a start cannot tell
@@ -14,10 +14,10 @@ use crate::authorship::is_cut_by;
 
 impl Log {
     /// Blocks below those of a later term were confirmed before that term's were taken.
-    pub(crate) fn doubting_blocks_of(self, me: ReplicaId) -> Self {
+    pub(crate) fn doubt_blocks_of(&mut self, me: ReplicaId) {
         let is_own = |it: &&Block| it.id.term == self.chain.end().term && is_cut_by(it, me);
         let first = self.chain.blocks_after(self.chain.final_height()).find(is_own);
-        Self { unconfirmed_above: first.map(|it| it.id.height.previous()), ..self }
+        self.unconfirmed_above = first.map(|it| it.id.height.previous());
     }
 
     /// The last block that cannot be a rival.

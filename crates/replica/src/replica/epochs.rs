@@ -194,6 +194,7 @@ impl Replica {
         if self.mode.observer().is_none() {
             let catch_up = self.mode.catch_up_mut().map(mem::take).unwrap_or_default();
             self.mode = Mode::Observing(Observer::default(), catch_up);
+            self.log.doubt_blocks_of(self.shell.peers.me().replica);
         }
         self.log.writer.write(Record::Transitions(self.epochs.known().to_vec()));
         self.certifier.set_verifier(self.epochs.verifier().clone());
