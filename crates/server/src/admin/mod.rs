@@ -225,6 +225,7 @@ impl Admin {
         let growths = membership.keys.growths(&membership.roster);
         let growths =
             growths.map(|it| GrowthReport::new(it, |id| dispatcher.peers.final_height(id)));
+        let globals = *dispatcher.metrics.globals.lock();
         Report {
             id: status.id,
             at: dispatcher.process_clock.clock().wall,
@@ -234,7 +235,7 @@ impl Admin {
             timeline: status.timeline.first_term,
             awaits_bootstrap: dispatcher.awaits_bootstrap(),
             is_closed: dispatcher.lockout.is_closed(),
-            policy: *dispatcher.metrics.policy.lock(),
+            policy: globals.map(|it| it.policy),
             forgers: dispatcher.metrics.forgeries.gateways(),
             only_key: dispatcher.lockout.only_key(),
             lacks_boot_marker: !self.keeps_boot_marker,
@@ -269,6 +270,7 @@ impl Admin {
             history_floor: self.gateway.history().extent().oldest,
             ids_lack_since: !members_without_since.is_empty(),
             members_without_since,
+            id_table_is_filling_up: globals.is_some_and(|it| it.payment_ids.is_filling_up()),
             room: status.storage.room,
             refuses_members: status.storage.refuses_members,
             history_copy: self.gateway.history().copy_progress(),
