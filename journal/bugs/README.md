@@ -11,10 +11,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
+| [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | stated limit |
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
-| [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
+| [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
@@ -36,6 +37,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
+| [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
+| [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
@@ -53,8 +56,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V8: Increments could not fill a hole if one of them ended inside it](backup/V8-increment-that-ends-in-a-hole.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
+| [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
+| [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
+| [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
+| [A restore forgot the dropped replicas' keys](backup/restore-forgets-dropped-replicas.md) | fixed |
+| [`restore` overlooked what only the old disks' logs held](backup/restore-overlooks-the-logs.md) | fixed |
 
 ## Clients
 
@@ -105,6 +113,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
+| [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
@@ -145,9 +154,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A removed observer's key was admitted again](command-line/removed-key-is-admitted-again.md) | fixed |
 | [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
+| [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
 | [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
+| [After a restore, the repeat of an unanswered command paid again](command-line/unanswered-command-after-a-restore.md) | fixed |
 | [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
 
 ## Consensus
@@ -172,17 +183,23 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H17: The pace of a backlog kept followers from new blocks long after they had caught up](consensus/H17-backlog-pace-starves-followers.md) | fixed |
 | [H18: Votes that wrong clocks had withheld stayed withheld once the clocks were right](consensus/H18-votes-withheld-after-clocks-are-right.md) | fixed |
 | [H19: A peer that the leader had never heard made it forget a pause](consensus/H19-new-peer-voids-a-pause.md) | fixed |
-| [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | open |
+| [H20: Blocks that were pulled while the date was ahead counted as a lead of the elapsed time](consensus/H20-catch-up-counts-as-a-lead.md) | fixed |
 | [Q2: A dead replica and long round trips were taken for a full link](consensus/Q2-dead-replica-taken-for-a-full-link.md) | fixed |
 | [Q3: One faulty gateway unseated one leader after another](consensus/Q3-gateway-unseats-every-leader.md) | fixed |
 | [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
 | [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
+| [Clocks that were ahead and were corrected stalled the ledger](consensus/corrected-clocks-stall-the-ledger.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
+| [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
+| [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
+| [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
+| [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
+| [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
 
 ## Files
 
@@ -286,14 +303,21 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [`recover --cut` dropped other members' payments](recovery/cut-drops-other-members-payments.md) | fixed |
+| [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
+| [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
+| [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
+| [`recover` gave up what the archive held](recovery/recover-gives-up-archived-blocks.md) | fixed |
 | [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
+| [A recovery voided its own order](recovery/recovery-voids-its-own-order.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
 | [A restored leader that restarted or rebooted kept its rival blocks](recovery/restored-leader-keeps-rivals.md) | fixed |
 | [A restored replica stayed down if the first peer that it heard had rebooted](recovery/restored-replica-stays-down.md) | fixed |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
+| [A recovery or a restore brought back keys that were known to be revoked](recovery/revocations-are-known-only-to-the-ledger.md) | fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
@@ -355,6 +379,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [K22: An offer past retention could be made again as it ended](retention/offer-made-again-as-it-ends.md) | fixed |
 | [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
+| [The kept half of a pack that a recovery had cut was miscounted](retention/pack-that-a-recovery-cut.md) | fixed |
 | [A device that was mounted again lacked blocks unnoticed](retention/remounted-copy-lacks-blocks.md) | fixed |
 | [`archive resolve` brought back a broken snapshot](retention/resolve-lists-a-broken-snapshot.md) | fixed |
 | [A restore failed at an accepted loss below the floor](retention/restore-fails-at-an-accepted-loss.md) | fixed |
@@ -412,6 +437,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
+| [A revoked key closed a healthy cluster](security/revoked-key-closes-the-cluster.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
 | [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |
 
@@ -441,13 +467,17 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
 | [K39: A day's sums of payments wrapped around](server/days-sum-wraps.md) | fixed |
+| [Later requests overtook one that was mistimed, or held back under a retired client](server/mistimed-request-is-overtaken.md) | fixed |
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
 | [K83: A program could close tomorrow by a slip](server/program-closes-tomorrow.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
+| [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |
 | [No feed showed that the operator had released a hold](server/released-hold-is-in-no-feed.md) | fixed |
 | [A released voter failed an empty feed as out of touch](server/released-voter-fails-a-feed.md) | fixed |
 | [A roster that skipped an epoch got no answer](server/roster-that-skips-an-epoch-gets-no-answer.md) | fixed |
+| [The second ordering of a batch hid the first, or reversed it](server/second-ordering-hides-the-first.md) | fixed |
+| [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
 | [K60: Withdrawals and settlements used a currency up for good](server/supply-is-used-up.md) | fixed |
 
 ## Storage
@@ -523,5 +553,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
 | [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |
 | [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
+| [A repeated migration forgot that the disk was current](upgrades/repeated-migration-forgets-a-current-disk.md) | fixed |
 | [A repeated migration overwrote the last copy of history](upgrades/repeated-migration-overwrites-history.md) | fixed |
 | [New rules started under new voters that lacked them](upgrades/rules-start-under-new-voters.md) | fixed |

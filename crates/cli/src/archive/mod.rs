@@ -3,6 +3,7 @@
 mod follow;
 mod maintain;
 mod query;
+pub(crate) mod register;
 
 use std::{path::PathBuf, process::ExitCode};
 
@@ -70,7 +71,7 @@ impl Copies {
     }
 }
 
-fn open(names: &[String], cluster: ClusterId) -> Result<Archive> {
+pub(crate) fn open(names: &[String], cluster: ClusterId) -> Result<Archive> {
     Archive::open(names.iter().map(|it| Location::open(it)).collect::<Result<_>>()?, cluster)
 }
 
@@ -82,6 +83,10 @@ pub(crate) struct TimelineChoice {
 }
 
 impl TimelineChoice {
+    pub(crate) fn is_given(&self) -> bool {
+        self.timeline.is_some()
+    }
+
     fn read(&self, mut archive: Archive, keys: ClusterKeys) -> Result<Reader> {
         if let Some(nth) = self.timeline {
             let mut timelines = archive.timelines_by_recoveries()?;

@@ -200,6 +200,9 @@ async fn submit(
         }
     }
     let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
+    for (request, decision) in requests.iter().zip(result.iter().flatten()) {
+        session.remember(&request.operation, *decision).await;
+    }
     let nth = result.as_ref().ok().and_then(|all| all.iter().position(is_refused)).unwrap_or(0);
     report(nth, result.map(|all| all[nth]), earlier)
 }

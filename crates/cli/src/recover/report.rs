@@ -4,7 +4,7 @@ use kestrel_types::{Height, quorum};
 use serde_json::{Value, json};
 
 use super::{Args, kept_for_sure, plan::Disk, uncertified::Uncertified};
-use crate::member::time;
+use crate::{member::time, revocations::ASK_MEMBERS};
 
 pub(super) const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recovery kept. Give it \
     to every member, and to whoever checks receipts: an older one still takes those of lost payments.";
@@ -42,7 +42,7 @@ pub(super) fn proposal(
             kept.height
         )
     });
-    let requests = uncertified.text(!args.revoked.is_empty());
+    let requests = uncertified.text(best, !args.revoked.is_empty());
     let revoked = args.revoked.iter().map(|it| format!(" --revoked {}:{}", it.member, it.key));
     let choice = match uncertified.cut_after() {
         None => "",
@@ -50,11 +50,15 @@ pub(super) fn proposal(
         Some(_) => " --cut",
     };
     let without = args.without_observer.iter().map(|id| format!(" --without-observer {id}"));
+    let archives = args.archive.iter().map(|it| format!(" --archive {it}"));
+    let given_up = args.without_archive.iter().map(|it| format!(" --without-archive {it}"));
+    let without = without.chain(archives).chain(given_up);
     let (best, options) = (best.replica, String::from_iter(without.chain(revoked)) + choice);
     format!(
         "All up to height {height} is final, and would be kept. So would the rest of the best log, \
          that of replica {best}, which ends at height {end}. {loss}{dispute}{cut}\n\n\
          {requests}Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
+         an archiver runs on another machine, name its archive with --archive. If \
          a backup goes beyond height {height}, it may hold more: consider restoring that instead. \
          Otherwise run this. It keeps the members out until you have made again each revocation, \
          freeze, suspension and retirement that is lost:\n\n    \
@@ -67,7 +71,7 @@ pub(super) fn aftermath(height: Height, args: &Args) -> String {
     let options = args.for_opening();
     format!(
         "The cluster serves again, but only the operator. It has kept all up to height {height}. \
-         First do again whatever you did after that: revoke, freeze, suspend and retire. Then let \
+         First do again whatever you did after that: revoke, freeze, suspend and retire. {ASK_MEMBERS} Then let \
          the members in, with `kestrel open {options}`. Tell every member that height. \
          Every answer above it is void, and some of those requests may now have another outcome. So a \
          member must first look up each of them, also those that were refused or retired. It then \

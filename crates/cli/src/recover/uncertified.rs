@@ -13,18 +13,19 @@ use kestrel_types::{
 };
 use serde_json::{Value, json};
 
-use super::{Replicas, kept_for_sure, plan::Disk};
-use crate::member::{describe_request, session::read_key};
+use super::{Args, Replicas, kept_for_sure, plan::Disk};
+use crate::{
+    layout::Layout,
+    member::{describe_request, session::read_key},
+    revocations::{Revocations, parse_ids},
+};
 
 /// The text lists this many requests of revoked keys. The JSON has them all.
 const REQUESTS_SHOWN_MAX: usize = 50;
 
 /// Reads `MEMBER:KEY`, or else the key in the file of that name.
 pub(super) fn parse_key(text: &str) -> Result<Identity> {
-    let ids = |(member, key): (&str, &str)| {
-        Some(Identity { member: member.parse().ok()?, key: key.parse().ok()? })
-    };
-    if let Some(identity) = text.split_once(':').and_then(ids) {
+    if let Some(identity) = parse_ids(text) {
         return Ok(identity);
     }
     let key = read_key(Path::new(text));
@@ -45,11 +46,14 @@ struct Ordered {
 impl Replicas {
     /// Reads them from the best log. There are none to decide on unless a majority of the disks are lost,
     /// since the ledger then still has every revocation.
+    ///
+    /// It adds to `--revoked` each of their keys that the directory lists as revoked, unless the list
+    /// also shows that all its requests there were final.
     pub(super) async fn uncertified(
         &self,
         disks: &[Disk],
         best: &Disk,
-        revoked: &[Identity],
+        args: &mut Args,
     ) -> Result<Uncertified> {
         if disks.iter().filter(|disk| disk.is_lost).count() < quorum(disks.len()) {
             return Ok(Uncertified::default());
@@ -60,16 +64,29 @@ impl Replicas {
             let blocks = self.blocks_after(best, parent).await?;
             for block in blocks.iter().take_while(|block| block.id <= best.log_end) {
                 if block.id.height > certified {
-                    batches.extend(block.open(RulesVersion::NEWEST).batches.into_iter().map(
-                        |batch| {
-                            let sender = Identity { member: batch.client.member, key: batch.key };
-                            Ordered { parent, batch, is_revoked: revoked.contains(&sender) }
-                        },
-                    ));
+                    batches.extend(
+                        block.open(RulesVersion::NEWEST).batches.into_iter().map(|batch| Ordered {
+                            parent,
+                            batch,
+                            is_revoked: false,
+                        }),
+                    );
                 }
                 parent = block.id;
             }
         }
+        let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
+        let of_this_log =
+            |it: &BlockId| (best.log_end.term.timeline()..=best.log_end.term).contains(&it.term);
+        let known_final =
+            list.final_blocks()?.into_iter().filter(of_this_log).map(|it| it.height).max();
+        for key in list.read()? {
+            let mut doubtful = batches.iter().filter(|it| Some(it.parent.height) >= known_final);
+            if !args.revoked.contains(&key) && doubtful.any(|it| it.batch.relies_on(&[key])) {
+                args.revoked.push(key);
+            }
+        }
+        batches.iter_mut().for_each(|it| it.is_revoked = it.batch.relies_on(&args.revoked));
         Ok(Uncertified(batches))
     }
 
@@ -114,24 +131,26 @@ impl Uncertified {
     fn requests_by_key(&self) -> BTreeMap<(MemberId, KeyId), usize> {
         let mut counts = BTreeMap::new();
         for Ordered { batch, .. } in &self.0 {
-            *counts.entry((batch.client.member, batch.key)).or_default() += batch.requests.len();
+            for Identity { member, key } in batch.keys() {
+                *counts.entry((member, key)).or_default() += batch.requests.len();
+            }
         }
         counts
     }
 
     /// Paragraphs for the operator, each followed by a blank line.
-    pub(super) fn text(&self, has_named_keys: bool) -> String {
+    pub(super) fn text(&self, best: &Disk, has_named_keys: bool) -> String {
         let line = |((member, key), count)| format!("\n  key {member}:{key}  {count}");
         let counts = String::from_iter(self.requests_by_key().into_iter().map(line));
         let mut text = String::new();
         if !counts.is_empty() {
             text += &format!(
                 "The best log ends in requests that no disk knows to be certified. Their keys, as \
-                 MEMBER:KEY, and how many each has sent:\n{counts}\n\n"
+                 MEMBER:KEY, and how many each has sent or approved:\n{counts}\n\n"
             );
         }
         match self.cut_after() {
-            Some(kept) => text += &self.choice(kept),
+            Some(kept) => text += &self.choice(best, kept),
             None if has_named_keys => {
                 text +=
                     "The revoked keys have no uncertified request, so there is nothing to cut.\n\n";
@@ -146,7 +165,7 @@ impl Uncertified {
         text
     }
 
-    fn choice(&self, kept: BlockId) -> String {
+    fn choice(&self, best: &Disk, kept: BlockId) -> String {
         let line = |(height, batch, request): (Height, &Batch, &Request)| {
             let (Batch { client, key, .. }, (_, operation)) = (batch, describe_request(request));
             format!(
@@ -161,12 +180,18 @@ impl Uncertified {
         }
         let others = self.0.iter().filter(|it| it.parent >= kept && !it.is_revoked);
         let others: usize = others.map(|it| it.batch.requests.len()).sum();
+        let cut = match best.can_cut_by_key {
+            true => format!(
+                "leaves them out, and keeps the {others} requests of other keys beside and after them."
+            ),
+            false => format!(
+                "gives up every block above height {}, which also holds {others} requests of other keys. \
+                 Members may have been told that those had settled, and must send them again.",
+                kept.height
+            ),
+        };
         format!(
-            "These were sent with a revoked key:\n{lines}\n\n\
-             --keep executes them. --cut gives up every block above height {}, which also holds \
-             {others} requests of other keys. Members may have been told that those had settled, and \
-             must send them again.\n\n",
-            kept.height
+            "These were sent or approved with a revoked key:\n{lines}\n\n--keep executes them. --cut {cut}\n\n"
         )
     }
 

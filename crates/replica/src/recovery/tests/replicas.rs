@@ -84,6 +84,10 @@ impl Machine {
 
     /// Replaces the process of an idle replica of three, all of whose blocks are final.
     pub(super) fn restart(&mut self, clock: Clock) {
+        self.restart_as_one_of(3, clock);
+    }
+
+    pub(super) fn restart_as_one_of(&mut self, replicas: usize, clock: Clock) {
         let Status { id, incarnation, final_header, .. } = self.replica.status(clock);
         let certificate = self.history.last().and_then(|block| block.certificate.clone());
         let mut disk = Recovered { final_header, certificate, ..disk(Current) };
@@ -94,7 +98,8 @@ impl Machine {
                 _ => {}
             }
         }
-        self.replica = Replica::new(config(3, id.0, Incarnation(incarnation.0 + 100)), disk, clock);
+        self.replica =
+            Replica::new(config(replicas, id.0, Incarnation(incarnation.0 + 100)), disk, clock);
     }
 
     /// Does the workers' part for one step, and returns what the replica sends.
@@ -358,7 +363,7 @@ fn a_cut_replaces_the_end_of_every_log_and_keeps_all_before_it() {
             timeline: Timeline::default().branch(super::block(3, 4), Term(3), 0).unwrap(),
             incarnations: [1, 2, 3].map(Incarnation).into(),
             cut_through: Some(super::block(3, height)),
-            read_after: None,
+            ..Default::default()
         }))
     };
     for second in [&[1, 1][..], &[1, 1, 1, 3], &[1, 1, 1, 3, 3, 3], &[1, 1, 1, 2, 2, 2, 2]] {
