@@ -194,6 +194,7 @@ impl Replica {
         if self.mode.observer().is_none() {
             let catch_up = self.mode.catch_up_mut().map(mem::take).unwrap_or_default();
             self.mode = Mode::Observing(Observer::default(), catch_up);
+            self.log.doubt_blocks_of(self.shell.peers.me().replica);
         }
         self.log.writer.write(Record::Transitions(self.epochs.known().to_vec()));
         self.certifier.set_verifier(self.epochs.verifier().clone());
@@ -246,7 +247,8 @@ impl Replica {
         };
         let ours =
             chain.header(handover.header.height).filter(|it| it.id() == handover.header.id());
-        let Some(&ours) = ours else { return };
+        let is_comparable = !self.log.may_hold_rival_of(&handover.certificate.claim);
+        let Some(&ours) = ours.filter(|_| is_comparable) else { return };
         let theirs = handover.certificate.clone();
         if ours != handover.header {
             return self.halt(Halt::Diverged(Box::new(Divergence { ours, theirs })));

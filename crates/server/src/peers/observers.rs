@@ -166,7 +166,7 @@ impl Peers {
                 if was_dialed {
                     self.tls.members.set_required_by(id, report.requires_member_certificates);
                 }
-                *self.peers[id].report.lock() = Some((std::time::Instant::now(), report));
+                self.peers[id].keep_report(report);
                 if was_dialed && let Err(error) = self.follow_voters() {
                     Failure::from(error).exit();
                 }
