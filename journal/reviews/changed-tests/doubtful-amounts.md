@@ -1,6 +1,6 @@
 # Tests that changed when more doubtful amounts were refused
 
-**Status:** a second reading is still to come.
+**Status:** a second reader found these as strict or stricter. The pinned `spelling` claim, which no release has made, changed too.
 
 **Summary:** Two unit tests of the CSV reader gave it files that are now refused.
 

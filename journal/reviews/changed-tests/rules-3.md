@@ -1,6 +1,6 @@
 # Tests changed for the verdicts of rules 3
 
-A second reading of these changes is still to come.
+A second reader found these as strict, with two exceptions that are not yet mended. Only 1,000 plain seeds now reach the forgetting of ids, where all did, and `kestrel-lab sim` cannot replay those. And `the_operator_releases_a_members_longest_holds` no longer checks the immediate release of rules 2.
 
 Under rules 3 [the table of ids forgets only when it is full](../../bugs/retention/numbered-id-paid-again.md). That would hide every fault of the gateway's search, so those tests keep a ledger of rules 2.
 
