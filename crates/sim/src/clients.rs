@@ -331,7 +331,7 @@ impl World {
                 } else {
                     self.chain.payment_ids.check_answers(
                         oldest,
-                        self.chain.has_forgotten_ids(),
+                        (self.chain.has_forgotten_ids(), self.chain.has_rules_3()),
                         &self.chain.returns,
                         batch,
                         answers,

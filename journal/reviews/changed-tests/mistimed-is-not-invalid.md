@@ -1,6 +1,6 @@
 # The outside check no longer accepts `invalid` for a mistimed transfer
 
-**Status:** a second reading is still to come.
+**Status:** a second reader found these as strict or stricter, except the simulator's oracle under rules 2. That now allows an undated request to be mistimed only under rules 3.
 
 **Summary:** The outside check now holds every `INVALID_ARGUMENT` to its promise, and expects the rest of a batch to be mistimed under rules 3.
 

@@ -162,6 +162,10 @@ impl Chain {
         self.reference.final_state().globals().payment_ids.has_forgotten()
     }
 
+    pub(crate) fn has_rules_3(&self) -> bool {
+        self.reference.final_header().rules >= kestrel_types::RulesVersion::V3
+    }
+
     /// Depends on every final block.
     pub(crate) fn fingerprint(&self) -> u64 {
         u64::from_le_bytes(*self.tip().hash.0.first_chunk().expect("a digest has 32 bytes"))

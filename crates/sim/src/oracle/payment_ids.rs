@@ -62,7 +62,7 @@ impl PaymentIds {
     pub(crate) fn check_answers(
         &self,
         oldest: Height,
-        has_ledger_forgotten: bool,
+        (has_ledger_forgotten, has_rules_3): (bool, bool),
         returns: &Returns,
         batch: &Batch,
         answers: &[Answer],
@@ -91,6 +91,7 @@ impl PaymentIds {
                     needs_history && oldest > Height(1)
                         || uses.iter().any(|(.., place)| place.height < oldest)
                 }
+                Answer::Mistimed if !has_rules_3 => sent.created_s != 0,
                 // Under rules 3 the rest of a batch shares this verdict, so only the first must be dated.
                 Answer::Mistimed => {
                     let first = batch.requests.iter().zip(answers).find(|(_, it)| *it == answer);
