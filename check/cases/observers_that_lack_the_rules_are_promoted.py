@@ -9,6 +9,7 @@ With --control the program first waits until they have exited, and the promotion
 import os
 import re
 import signal
+import sys
 import time
 
 from cluster import KESTREL
@@ -33,11 +34,19 @@ founders = [
 replicas = founders + [it | {"votes": True} for it in now["roster"]["replicas"]]
 promotion = {"seq": "1", "admin": {"set_roster": {"epoch": "1", "previous": now["hash"], "replicas": replicas}}}
 activation = {"seq": "2", "admin": {"activate_rules": {"rules": 3, "without": []}}}
+if not CONTROL:
+    site.signal(signal.SIGSTOP, 7, 8)  # Otherwise they may exit first.
 [activated] = site.api(0, "/v1/batches", {"client": "5", "requests": [activation]}, 0)["answers"]
 assert activated["verdict"] == "settled", activated
 if CONTROL:
     assert site.exits(7, 8, seconds=60) == [78, 78]
     time.sleep(3)
 [promoted] = site.api(0, "/v1/batches", {"client": "5", "requests": [promotion]}, 0)["answers"]
+if not CONTROL:
+    site.signal(signal.SIGCONT, 7, 8)
+    # A busy machine may take so long between the two requests that the leader misses the observers.
+    if promoted["verdict"] != "settled" and sys.argv.count("--again") < 5:
+        site.end()
+        os.execv(sys.executable, [sys.executable, __file__, *sys.argv[1:], "--again"])
 print(promoted, f"The observers' exit codes: {site.exits(7, 8)}. {site.status().get('summary')}")
 verdict(promoted["verdict"] == "settled" and "most voters are now replicas that cannot run the rules in force")

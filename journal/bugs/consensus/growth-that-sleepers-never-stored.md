@@ -1,6 +1,6 @@
 # A growth was called healthy although two earlier voters had never stored it
 
-**Status:** fixed.
+**Status:** open. The status now tells of it, but `check/cases/degraded_growth_is_still_undone_by_three_old_disks.py` still loses a payment, and is expected to fail.
 
 An independent test of the core found this. Five voters grew to seven, and the change released two that had been paused a moment before. `kestrel status` said "healthy", and that the two could be erased.
 After a power cut the other three started on old disks. The five served as the first epoch, and acknowledged a payment that was lost.
