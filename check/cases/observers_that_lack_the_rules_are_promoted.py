@@ -35,7 +35,8 @@ replicas = founders + [it | {"votes": True} for it in now["roster"]["replicas"]]
 promotion = {"seq": "1", "admin": {"set_roster": {"epoch": "1", "previous": now["hash"], "replicas": replicas}}}
 activation = {"seq": "2", "admin": {"activate_rules": {"rules": 3, "without": []}}}
 if not CONTROL:
-    site.signal(signal.SIGSTOP, 7, 8)  # Otherwise they may exit first.
+    for i in 7, 8:
+        site.running[i].send_signal(signal.SIGSTOP)  # Otherwise they may exit first.
 [activated] = site.api(0, "/v1/batches", {"client": "5", "requests": [activation]}, 0)["answers"]
 assert activated["verdict"] == "settled", activated
 if CONTROL:
@@ -43,7 +44,8 @@ if CONTROL:
     time.sleep(3)
 [promoted] = site.api(0, "/v1/batches", {"client": "5", "requests": [promotion]}, 0)["answers"]
 if not CONTROL:
-    site.signal(signal.SIGCONT, 7, 8)
+    for i in 7, 8:
+        site.running[i].send_signal(signal.SIGCONT)
     # A busy machine may take so long between the two requests that the leader misses the observers.
     if promoted["verdict"] != "settled" and sys.argv.count("--again") < 5:
         site.end()
