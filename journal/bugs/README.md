@@ -201,6 +201,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Q4: A few short pauses were taken for a full link](consensus/Q4-pauses-taken-for-a-full-link.md) | fixed |
 | [Y10: A leader that large packets did not reach stayed in office again](consensus/Y10-abandoned-batches-hide-a-black-hole.md) | fixed |
 | [A replica leaves Raft again before the leader has found the end of its log](consensus/catching-up-for-ever.md) | fixed |
+| [One small clock step let a restored machine lose a payment](consensus/clock-step-hides-a-restored-machine.md) | fixed |
+| [A clock that once stepped let a jump stall five replicas](consensus/clock-step-lets-a-jump-stall-five.md) | fixed |
+| [A clock that once stepped let a paused leader backdate payments for minutes](consensus/clock-step-lets-a-paused-leader-backdate.md) | fixed |
 | [Clocks that were ahead and were corrected stalled the ledger](consensus/corrected-clocks-stall-the-ledger.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
@@ -211,6 +214,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
 | [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
+| [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
 
 ## Files

@@ -178,6 +178,11 @@ impl LedgerClock {
         self.pace.is_fast(clock.raw)
     }
 
+    /// What this machine's raw clock may have added to a short silence of a peer.
+    pub(crate) fn suspected_gain(&self, clock: Clock) -> Duration {
+        self.pace.suspected_gain(clock.raw)
+    }
+
     /// This replica has just cut the stamp that it [follows](Self::follow).
     pub(crate) fn on_cut(&mut self, clock: Clock) {
         self.stamp_age.on_cut();
@@ -193,7 +198,7 @@ impl LedgerClock {
 
     /// Whether others may be told what this machine's clock has counted, as with a batch's date.
     pub(crate) fn may_report(&self, clock: Clock) -> bool {
-        self.may_stamp(clock) && !self.is_fast(clock)
+        self.may_stamp(clock) && !self.pace.keeps_gaining(clock.raw)
     }
 
     /// Takes note of the log's last stamp. This must come between any change of the log and the next

@@ -8,7 +8,7 @@ The fix has three parts.
 
 - A leader that cut the last block knows its age, and takes no peer's word for it, unless most clocks show that its own has lost time.
 - Each replica bounds each peer's raw clock from that peer's earlier readings. It ignores the age and the date from a peer that has gained half a second.
-- A replica that has gained as much on most of those in touch forgets its count, reports none, accuses nobody of lost time, and counts as slow so that it does not lead. If it has cut blocks, it takes the gain off its next ones.
+- A replica that has gained as much on most of those in touch forgets its count, and counts as slow so that it does not lead. After a second gain it reports no count. If it has cut blocks, it takes the gain off its next ones.
 
 No message changed. A leader of release 0.2.0 is protected from a new follower by the third part, and a new leader from an old follower by the first two.
 
@@ -17,6 +17,7 @@ What a clock gains before it is found out can still count, at a leader or across
 
 ## Wrong guesses
 
+- At first such a replica also accused nobody of lost time, which [lost a payment](clock-step-hides-a-restored-machine.md).
 - The first debt was a time for which the replica counted nothing. A peer's report then filled that time in again, and the gains added up. The debt is now taken off the block.
 - We expected the faulty replica to notice first. In one seed it heard almost nothing for 1.4 s while the others heard it, and the date went 2.9 s ahead. So receivers judge dates too.
 - The simulator's family first had rolling upgrades and sudden faults as well. With most replicas restarting, blocks ran over 2 s ahead, and the fast replica made a sound one restart. A process forgets which clock gained, and that remains so.

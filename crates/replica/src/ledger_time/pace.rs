@@ -19,6 +19,10 @@ use crate::{
 const SLACK: Duration = LOST_TIME_MAX;
 /// How long a replica distrusts its own clock after that has gained. Drift would explain the slack in this time.
 const DISTRUSTED_FOR: Duration = Duration::from_mins(20);
+/// For how long after a repeated gain a clock is taken to be gaining still.
+const GAINING_FOR: Duration = Duration::from_secs(10);
+/// What such a clock may add to a short silence. It hides as much of a restored machine's loss, so it must stay small.
+const SUSPECTED_GAIN: Duration = Duration::from_secs(4);
 /// A process that has not read its clock for longer was not running, and so was not listening to its peers.
 const TURN_MAX: Duration = Duration::from_millis(100);
 
@@ -36,6 +40,8 @@ pub(super) struct Pace {
     awake: Duration,
     read_at: Duration,
     distrusted_until: Duration,
+    /// Whether the last gain came while the clock was distrusted for an earlier one.
+    has_gained_again: bool,
     slow_until: Duration,
 }
 
@@ -75,8 +81,15 @@ impl PeerClock {
 
 impl Pace {
     pub(super) fn new(clock: Clock) -> Self {
-        let (peers, awake, distrusted_until, slow_until) = Default::default();
-        Self { peers, awake, read_at: clock.monotonic, distrusted_until, slow_until }
+        let (peers, awake, distrusted_until, has_gained_again, slow_until) = Default::default();
+        Self {
+            peers,
+            awake,
+            read_at: clock.monotonic,
+            distrusted_until,
+            has_gained_again,
+            slow_until,
+        }
     }
 
     pub(super) fn read(&mut self, Clock { monotonic, .. }: Clock) {
@@ -97,6 +110,16 @@ impl Pace {
     /// Whether this machine's clock has lately gained.
     pub(super) fn is_fast(&self, now: Duration) -> bool {
         now < self.distrusted_until
+    }
+
+    /// Whether it has done so more than once. One gain may be a single step, or short pauses of the peers.
+    pub(super) fn keeps_gaining(&self, now: Duration) -> bool {
+        self.has_gained_again && self.is_fast(now)
+    }
+
+    pub(super) fn suspected_gain(&self, now: Duration) -> Duration {
+        let is_recent = now + DISTRUSTED_FOR < self.distrusted_until + GAINING_FOR;
+        if self.has_gained_again && is_recent { SUSPECTED_GAIN } else { Duration::ZERO }
     }
 
     /// Whether this machine's clock has lately lost time.
@@ -154,8 +177,9 @@ impl Pace {
         let behind = self.in_touch(now).filter(|it| it.is_behind());
         let gain = behind.map(|it| it.least - it.reading).min().unwrap_or_default();
         self.peers.values_mut().for_each(|it| it.least = it.least.saturating_sub(gain));
+        self.has_gained_again = self.is_fast(now);
         // The next gain is counted before it shows, so the first one pays for that too.
-        let owed = if self.is_fast(now) { gain } else { 2 * gain };
+        let owed = if self.has_gained_again { gain } else { 2 * gain };
         self.distrusted_until = now + DISTRUSTED_FOR;
         owed
     }

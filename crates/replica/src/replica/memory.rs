@@ -35,11 +35,10 @@ impl Replica {
         if matches!(message, Message::Handovers(_)) || is_peer && self.mode.observer().is_none() {
             *greeting = self.memory.greeting(to.replica, message, self.shell.clock);
         }
-        // By a clock that gains, every peer that has been silent seems to have lost time.
-        if let Some(greeting) =
-            greeting.as_mut().filter(|_| self.ledger_clock.is_fast(self.shell.clock))
-        {
-            greeting.your_clock = None;
+        // By a clock that is gaining, a peer that has been silent for a moment seems to have lost time.
+        if let Some(least) = greeting.as_mut().and_then(|it| it.your_clock.as_mut()) {
+            let excess = self.ledger_clock.suspected_gain(self.shell.clock);
+            least.raw_ms = least.raw_ms.saturating_sub(excess.as_millis() as u64);
         }
         // A machine's clock outlives its processes, but a heartbeat is evidence only against its sender.
         let was_peer =
