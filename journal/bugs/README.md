@@ -12,6 +12,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
+| [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
+| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | open |
 | [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
 | [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
@@ -26,6 +28,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
+| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | open |
@@ -35,6 +38,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
+| [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | open |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
@@ -110,6 +114,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [W9: the minimal client dropped the rest of a file, and exited with 0](clients/W9-minimal-client.md) | fixed |
 | [Y1: A client stayed with a replica that was closed to members](clients/Y1-closed-replica-keeps-its-clients.md) | fixed |
 | [One malformed offer id stopped every thread of a Python client](clients/bad-offer-id-stops-python.md) | fixed |
+| [K23: A converted logbook missed its copy after a restore](clients/converted-logbook-after-a-restore.md) | fixed |
 | [Clients used replicas of an epoch that they knew to have ended](clients/ended-epoch-is-used.md) | fixed |
 | [After a recovery, the logbook of a daily key had sound commands forbidden](clients/filler-forbids-a-daily-key.md) | fixed |
 | [Invalid names of a Python logbook used up a member's ranges](clients/invalid-names-use-up-ranges.md) | fixed |
@@ -117,17 +122,23 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A logbook dropped a damaged refusal, and paid the name](clients/logbook-drops-a-damaged-refusal.md) | fixed |
 | [A logbook with over 1,024 ranges never paid again](clients/logbook-with-many-gaps-stops.md) | fixed |
 | [A logbook with over 1,024 ranges paid a name that its copy had paid](clients/logbook-with-many-gaps.md) | fixed |
+| [K23: A logbook took its copy's command, or a retirement, for its own answer](clients/logbook-wrote-names-before-its-check.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
+| [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
 | [A mistimed Python call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
+| [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
+| [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
+| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | open |
 | [One bad call of the Rust client failed the sound ones beside it](clients/rust-fails-sound-commands.md) | fixed |
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
+| [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 
 ## Command line
 
@@ -154,6 +165,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A confirmation with a retained `since` was too old](command-line/confirmation-ignores-its-since.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
+| [A followed feed that ended before its first entry gave no cursor](command-line/followed-feed-without-a-cursor.md) | fixed |
+| [A command that lost its terminal deleted its record, and its repeat paid again](command-line/hangup-deletes-the-record.md) | fixed |
 | [A hung `member keys add` deleted a key that was in force](command-line/hung-addition-deletes-a-key.md) | fixed |
 | [An issue that paid was said to move no money](command-line/issue-is-said-to-move-no-money.md) | fixed |
 | [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
@@ -208,6 +221,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
+| [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
 | [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
@@ -237,10 +251,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
+| [Sound rows were refused as split amounts](files/full-rows-are-called-split.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
+| [A whole file was refused as cut short](files/id-that-ends-like-its-amount.md) | fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
+| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
 | [Ctrl-C said nothing of what was sent](files/interrupted.md) | fixed |
 | [A late file with added rows was paid again](files/late-file-with-more-rows.md) | fixed |
 | [A paid offer was reported as RJCT](files/late-rejection.md) | fixed |
@@ -254,6 +271,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
 | [A run of 0.2.0 under a shared MsgId could not be finished](files/old-run-under-a-shared-message-id.md) | fixed |
 | [A run of 0.2.0 with like rows and a listed number could not be finished](files/old-run-with-a-listed-number.md) | fixed |
+| [A message without one of two like rows was refused](files/one-of-two-like-rows.md) | fixed |
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
@@ -288,6 +306,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A statement in an unlisted currency was a hundred times too large](files/statement-currency.md) | fixed |
 | [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |
 | [A statement named an IBAN that was not paid](files/statement-iban.md) | fixed |
+| [One stray answer stopped a file of answers](files/stray-answer-stops-a-file.md) | fixed |
 | [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
 | [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
 | [A structured reference was dropped](files/structured-reference.md) | fixed |
@@ -335,6 +354,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
 | [A recovery voided its own order](recovery/recovery-voids-its-own-order.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
+| [A restored leader that restarted or rebooted kept its rival blocks](recovery/restored-leader-keeps-rivals.md) | fixed |
+| [A restored replica stayed down if the first peer that it heard had rebooted](recovery/restored-replica-stays-down.md) | fixed |
+| [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [A recovery or a restore brought back keys that were known to be revoked](recovery/revocations-are-known-only-to-the-ledger.md) | fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |

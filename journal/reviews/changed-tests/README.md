@@ -33,6 +33,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
 - [The simulator's operator corrects the clocks, and its check of recency is exact](mistimed-blocks-and-recency.md). The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
 - [The outside check no longer accepts `invalid` for a mistimed transfer](mistimed-is-not-invalid.md). The outside check now holds every `INVALID_ARGUMENT` to its promise, and expects the rest of a batch to be mistimed under rules 3.
+- [Tests that relied on a logbook writing a name at once](names-written-after-the-check.md). A logbook now writes a new name only after its check, so tests that need the name in the file write it explicitly.
 - [Tests changed now that observers count as holders of blocks](observers-ways-out.md).
 - [Tests that changed with offers, events and funding](offers.md). One refusal is gone by design, and four new ones are exempt from two lists of what traffic must show.
 - [Tests changed for the one floor](one-floor.md).
@@ -64,6 +65,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Smaller changes to tests since 0.2.0](smaller-changes-since-0-2.md). A second reading compared every older test with 0.2.0, and every case with its finder's script. These changes had no page, and none is looser.
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Tests changed for the status page, a fork under a lost pack, titles and killed commands](status-and-forks.md).
+- [Tests that changed when salts began to name their leader](tagged-salts.md). Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
 - [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.

@@ -141,6 +141,24 @@ async fn a_logbook_that_is_retired_while_open_calls_a_new_name_unknown() {
     retire_client_7(&cluster).await;
     assert_eq!(pay_invoice(&mut logbook, "new").await, Err(LogbookError::UnknownName.into()));
     assert_eq!(pay_invoice(&mut logbook, "paid").await, Ok(Outcome::Settled));
+    drop(logbook);
+    let mut logbook = Logbook::open(&bank, 7, cluster.dir().join("logbook")).await.unwrap();
+    assert!(matches!(logbook.number("new", pay(5)), Err(LogbookError::UnknownName)));
+}
+
+#[tokio::test]
+async fn a_standby_is_never_told_the_outcome_of_its_copys_command() {
+    let cluster = launch(1).await;
+    let operator = cluster.client(MemberId::OPERATOR).unwrap();
+    let open = async |name| Logbook::open(&operator, 7, cluster.dir().join(name)).await;
+    let (mut active, mut standby) = (open("active").await.unwrap(), open("standby").await.unwrap());
+    let command =
+        || Operation::Admin(Admin::RetireClients { member: BANK, first: 9, last: 9 }.into());
+    _ = active.number("first", command()).unwrap().send().await.unwrap();
+    let second = standby.number("second", command()).unwrap().send().await;
+    assert_eq!(second, Err(LogbookError::Behind.into()));
+    drop(standby);
+    assert!(matches!(open("standby").await, Err(LogbookError::Behind)));
 }
 
 /// `Error::Retired` says that a payment was never made, and may be sent under another number.
@@ -255,9 +273,9 @@ async fn an_old_copy_of_a_logbook_takes_no_number_that_may_be_in_flight() {
     let (bank, path) = (cluster.client(BANK).unwrap(), cluster.dir().join("logbook"));
     let mut logbook = Logbook::open(&bank, 7, &path).await.unwrap();
     let sent = logbook.number("sent", pay(5)).unwrap();
+    assert_eq!(sent.send().await.unwrap().outcome, Outcome::Settled);
     let old_copy = fs::read(&path).unwrap();
     drop(logbook.number("in flight", pay(5)).unwrap());
-    assert_eq!(sent.send().await.unwrap().outcome, Outcome::Settled);
     drop(logbook);
 
     fs::write(&path, old_copy).unwrap();
