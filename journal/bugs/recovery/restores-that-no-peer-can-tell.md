@@ -62,3 +62,8 @@ Only evidence from outside the machine breaks the symmetry: a generation counter
 
 These are expected to fail: `a_restored_machine_that_no_peer_can_tell_makes_no_majority`, `a_restored_machine_does_not_count_as_current`, `a_leader_that_loses_a_moment_makes_no_second_block_final`
 and `a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted`. The last two keep the two kinds of history that the simulator calls off.
+
+## A second reading
+
+Cases 1, 3 and 4 were found sound. Case 2 is proved only if the peers rebooted before the snapshot. Otherwise a fix is left to try: a peer's new uptime is evidence if it exceeds the time since its old boot was last heard.
+The proof also omits two causes: that the restored machine had itself rebooted, and that a peer could keep no boot marker.

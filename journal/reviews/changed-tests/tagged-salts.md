@@ -1,6 +1,6 @@
 # Tests that changed when salts began to name their leader
 
-**Status:** a second reading is still to come.
+**Status:** a second reader found these as strict, with two remarks. The restored-leader seeds show little now that they have moved. And the test behind `leader-keeps-its-blocks` builds its tagged blocks by hand, so it would pass if the leader stopped tagging them, or gave none up.
 
 **Summary:** Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
 
