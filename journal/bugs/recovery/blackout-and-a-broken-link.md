@@ -8,7 +8,7 @@ An independent test of the fixes cut the link between the last leader and the on
 
 ## Cause
 
-[The leader doubts its own last block](restored-leader-keeps-rivals.md), and answers no roll call until its own has ended, which needs all six links. `kestrel status` does not name that cause.
+[The leader doubts its own last block](restored-leader-keeps-rivals.md), and answers no roll call until its own has ended, which needs all six links.
 
 ## Fix
 

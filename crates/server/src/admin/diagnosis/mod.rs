@@ -335,7 +335,8 @@ impl Cluster<'_> {
     fn way_to_trust(&self, lacking: usize, lost: &[ReplicaId]) -> String {
         let awaited = self.holding_up();
         if awaited.is_empty() {
-            return "Every replica is up and in touch, so a roll call will settle that by itself."
+            return "Every replica is up and in touch, so a roll call will settle that by itself. If it does not, \
+                    mend the last leader's links to the others, or vouch for that leader if its disk is current."
                 .into();
         }
         let mut way_out = format!(
