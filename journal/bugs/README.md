@@ -34,6 +34,16 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
+| [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | open |
+| [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | open |
+| [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | open |
+| [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | open |
+| [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | open |
+| [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | open |
+| [A recovery that loses "approvals off" locks itself out](recovery/recovery-that-brings-approvals-back-stays-closed.md) | open |
+| [After a recovery that loses the operator's change of key, the closed cluster honours neither key](recovery/recovery-that-loses-a-new-operator-key-honours-no-key.md) | open |
+| [A repeated `recover --cut` settles the payment of a key that it names](recovery/repeated-cut-settles-an-earlier-revoked-keys-payment.md) | open |
+| [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | open |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
@@ -311,17 +321,27 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y9: A recovery told a batch that it had recorded nothing, and it was recorded](recovery/Y9-recovered-batch-is-recorded.md) | fixed |
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
+| [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | open |
 | [`recover --cut` dropped other members' payments](recovery/cut-drops-other-members-payments.md) | fixed |
 | [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
+| [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | open |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
+| [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | open |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
+| [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | open |
+| [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | open |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
+| [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | open |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
 | [`recover` gave up what the archive held](recovery/recover-gives-up-archived-blocks.md) | fixed |
 | [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
+| [A recovery that loses "approvals off" locks itself out](recovery/recovery-that-brings-approvals-back-stays-closed.md) | open |
+| [After a recovery that loses the operator's change of key, the closed cluster honours neither key](recovery/recovery-that-loses-a-new-operator-key-honours-no-key.md) | open |
 | [A recovery voided its own order](recovery/recovery-voids-its-own-order.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
+| [A repeated `recover --cut` settles the payment of a key that it names](recovery/repeated-cut-settles-an-earlier-revoked-keys-payment.md) | open |
+| [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | open |
 | [A recovery or a restore brought back keys that were known to be revoked](recovery/revocations-are-known-only-to-the-ledger.md) | fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
