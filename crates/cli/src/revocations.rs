@@ -29,7 +29,21 @@ impl Revocations {
     }
 
     pub(crate) fn add(&self, keys: &[Identity]) -> Result<()> {
-        lists::add(&self.0, keys.iter().map(|it| format!("{} {}", self.1.0, name(&[*it]))))
+        lists::add(&self.0, keys.iter().map(|it| self.line(*it)))
+    }
+
+    /// Removes keys that the ledger has lost altogether, since sound keys will get their ids.
+    pub(crate) fn strike(&self, keys: &[Identity]) -> Result<()> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let is_kept = |line: &String| keys.iter().all(|it| *line != self.line(*it));
+        let kept = lists::read(&self.0)?.into_iter().filter(is_kept).map(|it| it + "\n");
+        crate::certificate::replace(&self.0, &String::from_iter(kept))
+    }
+
+    fn line(&self, key: Identity) -> String {
+        format!("{} {}", self.1.0, name(&[key]))
     }
 
     /// Blocks that were final when a key was revoked. They show which of its requests came before that.

@@ -23,10 +23,13 @@ impl Replicas {
         key: Option<&Path>,
     ) -> String {
         let list = async {
-            let mut revoked = Revocations(layout.revocations(), self.profile.cluster).read()?;
-            revoked.retain(|it| it.member != MemberId::OPERATOR);
+            let listed = Revocations(layout.revocations(), self.profile.cluster);
+            let mut revoked = listed.read()?;
             if !revoked.is_empty() {
-                revoked = in_force(&self.client(layout, key, 2 * CALL_TIMEOUT)?, &revoked).await?;
+                let client = self.client(layout, key, 2 * CALL_TIMEOUT)?;
+                listed.strike(&unknown(&client, &revoked).await?)?;
+                revoked.retain(|it| it.member != MemberId::OPERATOR);
+                revoked = in_force(&client, &revoked).await?;
                 Revocations(layout.lost_revocations(), self.profile.cluster).add(&revoked)?;
             }
             let needs_key = key.is_some() && !revoked.is_empty();
@@ -91,6 +94,19 @@ async fn in_force(client: &Client, keys: &[Identity]) -> Result<Vec<Identity>> {
             Err(Error::NotFound(_)) => {}
             member => found.extend(member?.value.keys.contains(&key.key).then_some(key)),
         }
+    }
+    Ok(found)
+}
+
+/// Those of these keys that the ledger has neither in force nor revoked.
+async fn unknown(client: &Client, keys: &[Identity]) -> Result<Vec<Identity>> {
+    let mut found = Vec::new();
+    for key in keys {
+        let is_known = match client.member(key.member, Freshness::Linearizable).await {
+            Err(Error::NotFound(_)) => false,
+            member => member?.value.key_details.iter().any(|it| it.key == key.key),
+        };
+        found.extend((!is_known).then_some(key));
     }
     Ok(found)
 }

@@ -333,7 +333,8 @@ impl Replicas {
         effect: &str,
     ) -> Result<RecoveryOrder> {
         ensure_choice(best, uncertified, args, effect)?;
-        let cut_after = best.cut_after().or(uncertified.cut_after().filter(|_| args.cut));
+        let cut_after =
+            best.cut_after().into_iter().chain(uncertified.cut_after().filter(|_| args.cut)).min();
         if let Some(kept) = cut_after {
             timeline = timeline.inheriting_through(kept);
         }

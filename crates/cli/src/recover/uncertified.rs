@@ -86,7 +86,10 @@ impl Replicas {
                 args.revoked.push(key);
             }
         }
-        batches.iter_mut().for_each(|it| it.is_revoked = it.batch.relies_on(&args.revoked));
+        for it in &mut batches {
+            it.is_revoked =
+                Some(it.parent.height) >= known_final && it.batch.relies_on(&args.revoked);
+        }
         Ok(Uncertified(batches))
     }
 
