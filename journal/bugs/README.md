@@ -40,15 +40,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [After a blackout, one broken link stalls all seven](recovery/blackout-and-a-broken-link.md) | open |
-| [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | open |
 | [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | open |
 | [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | open |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | open |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | open |
-| [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | open |
 | [A recovery that loses "approvals off" locks itself out](recovery/recovery-that-brings-approvals-back-stays-closed.md) | open |
 | [After a recovery that loses the operator's change of key, the closed cluster honours neither key](recovery/recovery-that-loses-a-new-operator-key-honours-no-key.md) | open |
-| [A repeated `recover --cut` settles the payment of a key that it names](recovery/repeated-cut-settles-an-earlier-revoked-keys-payment.md) | open |
 | [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
@@ -357,7 +354,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [After a blackout, one broken link stalls all seven](recovery/blackout-and-a-broken-link.md) | open |
-| [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | open |
+| [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | fixed |
 | [`recover --cut` dropped other members' payments](recovery/cut-drops-other-members-payments.md) | fixed |
 | [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
 | [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | open |
@@ -368,7 +365,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | open |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | open |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
-| [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | open |
+| [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
 | [`recover` gave up what the archive held](recovery/recover-gives-up-archived-blocks.md) | fixed |
 | [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
@@ -376,7 +373,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [After a recovery that loses the operator's change of key, the closed cluster honours neither key](recovery/recovery-that-loses-a-new-operator-key-honours-no-key.md) | open |
 | [A recovery voided its own order](recovery/recovery-voids-its-own-order.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
-| [A repeated `recover --cut` settles the payment of a key that it names](recovery/repeated-cut-settles-an-earlier-revoked-keys-payment.md) | open |
+| [A repeated `recover --cut` settles the payment of a key that it names](recovery/repeated-cut-settles-an-earlier-revoked-keys-payment.md) | fixed |
 | [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | open |
 | [A restored leader that restarted or rebooted kept its rival blocks](recovery/restored-leader-keeps-rivals.md) | fixed |
 | [A restored replica stayed down if the first peer that it heard had rebooted](recovery/restored-replica-stays-down.md) | fixed |

@@ -1,6 +1,6 @@
 # `--cut` drops an acknowledged payment that `revocations` lists as final
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ An independent test of the fixes to recovery found it.
 
 ## Fix
 
-None has been tried. This is the proposal. Drop the batches at or below `known_final` before marking any as revoked.
+No batch at or below that height counts as revoked.
 
 ## Test
 
-`check/cases/cut_drops_a_payment_that_the_list_knows_to_be_final.py`, which is expected to fail.
+`check/cases/cut_drops_a_payment_that_the_list_knows_to_be_final.py`.

@@ -1,6 +1,6 @@
 # `open` revokes a sound key that has the id of a lost one
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,12 +8,12 @@ An independent test of the fixes to recovery found it. Release 0.2.0 does not ha
 
 ## Cause
 
-`revocations` lists CLUSTER MEMBER:KEY for ever. A recovery loses the addition and the revocation of 1:2, the next key is 1:2 again, and every later `recover --continue-from` (`list_lost_revocations`) puts it in `lost-revocations`. `uncertified()` also adds it to --revoked: in a separate run, the printed command had `--revoked 1:2 --cut` and LOST AN ACKNOWLEDGED PAYMENT of the sound key, which 0.2.0 keeps. A restore of a later backup revokes it too (run once).
+`revocations` lists CLUSTER MEMBER:KEY for ever. A recovery loses the addition and the revocation of 1:2, the next key is 1:2 again, and every later `recover --continue-from` (`list_lost_revocations`) puts it in `lost-revocations`. `uncertified()` also adds it to --revoked: in a separate run, the printed command had `--revoked 1:2 --cut` and lost an acknowledged payment of the sound key, which 0.2.0 keeps. A restore of a later backup revokes it too (run once).
 
 ## Fix
 
-None has been tried. This is the proposal. List the key's digest or public key, or strike from `revocations` each id that the recovered ledger lacks.
+`recover` strikes from the list each id that the recovered ledger lacks. A run that is interrupted before that leaves the id there. Listing each key's hash would close that too.
 
 ## Test
 
-`check/cases/open_revokes_a_new_key_that_has_a_lost_keys_id.py`, which is expected to fail.
+`check/cases/open_revokes_a_new_key_that_has_a_lost_keys_id.py`.

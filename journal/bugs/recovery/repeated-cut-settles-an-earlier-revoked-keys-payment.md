@@ -1,6 +1,6 @@
 # A repeated `recover --cut` settles the payment of a key that it names
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ An independent test of the fixes to recovery found it. Release 0.2.0 does not ha
 
 ## Fix
 
-None has been tried. This is the proposal. Take the lower of the two.
+The cut is at the lower of the two places.
 
 ## Test
 
-`check/cases/repeated_cut_settles_an_earlier_revoked_keys_payment.py`, which is expected to fail.
+`check/cases/repeated_cut_settles_an_earlier_revoked_keys_payment.py`.

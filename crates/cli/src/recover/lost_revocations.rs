@@ -104,7 +104,12 @@ async fn unknown(client: &Client, keys: &[Identity]) -> Result<Vec<Identity>> {
     for key in keys {
         let is_known = match client.member(key.member, Freshness::Linearizable).await {
             Err(Error::NotFound(_)) => false,
-            member => member?.value.key_details.iter().any(|it| it.key == key.key),
+            member => {
+                let it = member?.value;
+                [it.keys, it.revoked_keys, it.archiver_keys, it.revoked_archiver_keys]
+                    .concat()
+                    .contains(&key.key)
+            }
         };
         found.extend((!is_known).then_some(key));
     }
