@@ -1,6 +1,6 @@
 # Recoveries name what they give up
 
-A second reading is still to come.
+A second reader found these as strict, but for two. The case of the disk that slept repeated its payment before it read the balance, and now reads it first. And no test checks the warning of a cut under rules 2 any more.
 
 `recover` now [refuses to give up what an archive holds](../../bugs/recovery/recover-gives-up-archived-blocks.md). These tests do that on purpose in their set-up, and now add `--without-archive`. Their checks are unchanged.
 
