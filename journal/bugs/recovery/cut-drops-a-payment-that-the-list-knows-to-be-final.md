@@ -1,6 +1,6 @@
 # `--cut` drops an acknowledged payment that `revocations` lists as final
 
-**Status:** fixed.
+**Status:** open.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ An independent test of the fixes to recovery found it.
 
 ## Fix
 
-No batch at or below that height counts as revoked.
+Sparing every batch at or below that height was tried and undone. It also kept a theft that the operator had named with `--revoked`, so `cut_drops_another_members_acknowledged_payment.py` failed. The printed command would have to tell the keys that it adds from those that the operator names.
 
 ## Test
 
-`check/cases/cut_drops_a_payment_that_the_list_knows_to_be_final.py`.
+`check/cases/cut_drops_a_payment_that_the_list_knows_to_be_final.py`, which is expected to fail.

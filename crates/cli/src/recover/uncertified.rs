@@ -86,10 +86,7 @@ impl Replicas {
                 args.revoked.push(key);
             }
         }
-        for it in &mut batches {
-            it.is_revoked =
-                Some(it.parent.height) >= known_final && it.batch.relies_on(&args.revoked);
-        }
+        batches.iter_mut().for_each(|it| it.is_revoked = it.batch.relies_on(&args.revoked));
         Ok(Uncertified(batches))
     }
 
