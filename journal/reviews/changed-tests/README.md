@@ -21,7 +21,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).
 - [Tests that changed with epochs](epochs.md). The log's pinned digest changed, and two simulator or ledger fixtures learnt of epochs. No older fault test's limits or seeds changed.
 - [The rival executors' test of openings](executors-openings.md). `experiments/executors/tests/against_model.rs` sorted the ledger's openings and not the model's, so it failed. It now sorts neither.
-- [Tests that changed with the fixes for fast and corrected clocks](fast-and-corrected-clocks.md). Five expected failures now pass, and the simulator's oracle has a margin that only a new family of seeds uses. A second reading is still to come.
+- [Tests that changed with the fixes for fast and corrected clocks](fast-and-corrected-clocks.md). Five expected failures now pass, and the simulator's oracle has a margin that only a new family of seeds uses. A second reader found them as strict, but the new family loose: it has no upgrades and few other faults.
 - [Tests that changed when logbooks began to fill lost refusals](filled-refusals.md). Two tests demanded that nothing be sent for a refused name after a recovery. They now demand exactly one transfer of zero.
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
 - [Changed tests: harnesses](harnesses.md).
@@ -54,6 +54,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the checks of a change of the voters](safe-growth.md). Five tests made a change that is now refused. Each does as the refusal says, and keeps its faults and its checks.
 - [Tests changed for the scrub's alarm and the survey's runs](scrub-raises-an-alarm.md).
 - [Tests changed for sealed snapshots](sealed-snapshots.md).
+- [Fault seed 10809 is expected to fail](seed-10809.md).
 - [Tests that changed with short blocks](short-blocks.md). Five unit tests of the flow controller follow its new constants, and one planted bug went with its rule. One new scenario was narrowed after it failed on other seeds.
 - [Tests that changed with signed batches](signed-batches.md). One expected failure became two passing tests, and the tests that use bearer keys now say so.
 - [Changed tests: the simulator](simulator.md).

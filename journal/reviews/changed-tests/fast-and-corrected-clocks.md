@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-**Summary:** Five expected failures now pass, and the simulator's oracle has a margin that only a new family of seeds uses. A second reading is still to come.
+**Summary:** Five expected failures now pass, and the simulator's oracle has a margin that only a new family of seeds uses. A second reader found them as strict, but the new family loose: it has no upgrades and few other faults.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
