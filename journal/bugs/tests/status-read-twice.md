@@ -6,3 +6,4 @@
 A replica began to catch up just then, and the second run named no loss. That this was the reason is inferred from the replica's log.
 
 The test now checks the exit code and the advice of the run that named the loss. Its faults and demands are unchanged.
+A second reader found it as strict, except that a report which flickers now passes.

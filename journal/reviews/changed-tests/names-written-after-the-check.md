@@ -1,6 +1,6 @@
 # Tests that relied on a logbook writing a name at once
 
-**Status:** a second reading is still to come.
+**Status:** a second reader found these as strict as before.
 
 **Summary:** A logbook now writes a new name only after its check, so tests that need the name in the file write it explicitly.
 

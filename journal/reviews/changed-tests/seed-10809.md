@@ -6,3 +6,5 @@ Its gateways hold 2 KiB and 16 transfers. A client tried one batch of six 18 tim
 No answer was wrong. The earlier seeds of H11 missed the deadline of 30 s, and this one goes 15 s without progress. No new fix was tried.
 
 The seed still runs with the same faults and limits. The test demands exactly this failure of it, and none of any other seed.
+
+A second reader confirmed the cause, and found the test as strict for every other seed. This one ends at its failure, so nothing after that is checked. The trace does not show which of the two bounds refused the batch.
