@@ -3,6 +3,7 @@
 //! The file may be UTF-8 or marked UTF-16, have any usual delimiter, a title above the header, names
 //! in any case, and empty rows and columns. No cell that holds anything below the header is passed over.
 
+mod quotes;
 mod title;
 
 use std::io::{self, Cursor, Read};
@@ -10,6 +11,7 @@ use std::io::{self, Cursor, Read};
 use csv::{ByteRecord, ReaderBuilder};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+pub use crate::quotes::{Pair, Quotes};
 use crate::title::{Title, is_code, is_value};
 
 const DELIMITERS: &[u8] = b",;\t|";
@@ -39,7 +41,7 @@ pub enum SheetError {
     )]
     SecondHeader(u64),
     #[error(
-        "line {0} has more cells than the header: put quotation marks around a cell that holds a comma"
+        "line {0} has more cells than the header: put quotation marks around a cell that holds the delimiter"
     )]
     LongRow(u64),
     #[error(
@@ -82,8 +84,7 @@ pub fn read<E: From<SheetError>>(
     columns: &Columns,
     mut visit: impl FnMut(Row<'_>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let decoded = DecodeReaderBytesBuilder::new().strip_bom(true).build(input);
-    let mut input = Newlines { input: decoded, follows_return: false };
+    let mut input = decoded(input);
     let mut head = Vec::new();
     input
         .by_ref()
@@ -106,6 +107,11 @@ pub fn read<E: From<SheetError>>(
     let names = columns.names_in(&record)?;
     let last_required =
         names.iter().rposition(|it| it.is_some_and(|it| columns.required.contains(&it)));
+    // A comma may split a number, but other delimiters split only free text.
+    let may_split = delimiter == b','
+        || names[..last_required.unwrap_or(0)]
+            .iter()
+            .any(|it| matches!(it, Some("reference" | "name")));
     let is_like_a_row = |line: &[u8]| {
         line.iter().any(u8::is_ascii_digit)
             && line.split(|it| *it == delimiter).nth(last_required.unwrap_or(0)).is_some()
@@ -128,7 +134,7 @@ pub fn read<E: From<SheetError>>(
             }
             is_empty = false;
         }
-        if delimiter == b',' && may_be_shifted(&record, names.len(), last_required.unwrap_or(0)) {
+        if may_split && may_be_shifted(&record, names.len(), last_required.unwrap_or(0)) {
             return Err(SheetError::LongRow(line).into());
         } else if !is_empty {
             visit(Row { record: &record, names: &names, title: &title, delimiter, line })?;
@@ -137,14 +143,15 @@ pub fn read<E: From<SheetError>>(
     Ok(())
 }
 
-/// Whether a row has more than `width` cells because one holds a comma, which moved a value past the last column that
+/// Whether a row has more than `width` cells because one holds the delimiter, which moved a value past the last column that
 /// is required. Some programs merely end each row with a delimiter. A number that has its decimals is in its place.
 fn may_be_shifted(record: &ByteRecord, width: usize, last_required: usize) -> bool {
     let mut beyond = record.iter().skip(last_required + 1).take(record.len().saturating_sub(width));
     beyond.any(|cell| is_value(cell) && !is_code(trim(cell)))
         && !matches!(
             trim(&record[last_required]),
-            [.., b'0'..=b'9', b'.', b'0'..=b'9'] | [.., b'0'..=b'9', b'.', _, b'0'..=b'9']
+            [.., b'0'..=b'9', b'.' | b',', b'0'..=b'9']
+                | [.., b'0'..=b'9', b'.' | b',', _, b'0'..=b'9']
         )
 }
 
@@ -174,6 +181,12 @@ impl Row<'_> {
         let cells = self.names.iter().zip(self.record).filter(|_| self.delimiter == b',');
         let right = cells.skip_while(move |(name, _)| **name != Some(column)).skip(1);
         right.map_while(|(name, cell)| name.zip(str::from_utf8(cell).ok()))
+    }
+
+    /// The cell in a column and the one to its right.
+    pub fn pair(&self, column: &str) -> Option<Pair> {
+        let column = self.names.iter().position(|name| *name == Some(column))?;
+        Some(Pair { row_byte: self.record.position()?.byte().try_into().ok()?, column })
     }
 
     /// The text in a column, unless the column is absent, or its cell is blank or not UTF-8.
@@ -301,6 +314,11 @@ pub fn whole_number(text: &str) -> Option<u64> {
         (1..=3).contains(&groups[0].len()) && groups[1..].iter().all(|it| it.len() == 3);
     let may_be_decimal = groups.len() == 2 && ",.".contains(separator);
     groups.concat().parse().ok().filter(|_| is_grouped && !may_be_decimal)
+}
+
+fn decoded(input: impl Read) -> impl Read {
+    let input = DecodeReaderBytesBuilder::new().strip_bom(true).build(input);
+    Newlines { input, follows_return: false }
 }
 
 fn reader<R: Read>(delimiter: u8, input: R) -> csv::Reader<R> {

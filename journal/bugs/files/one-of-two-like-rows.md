@@ -12,7 +12,7 @@ Like rows share a claim, which holds the first one's id.
 
 ## Fix
 
-A row whose own id is recorded has not changed its id.
+A row that is recorded under its own id has not changed its id.
 
 ## Test
 

@@ -1,8 +1,6 @@
 //! Amounts that an export has split, by writing their commas without quotation marks.
 
-use std::collections::BTreeMap;
-
-use kestrel_sheet::Row;
+use kestrel_sheet::{Pair, Quotes, Row};
 
 use super::table::digits_of;
 use crate::FileError;
@@ -10,8 +8,8 @@ use crate::FileError;
 /// Whether the cells `1,250` are one amount, or the amount 1 before the number 250. Only other rows can show that.
 #[derive(Default)]
 pub(super) struct Commas {
-    /// The lines that can be read in both ways, unless they have quotation marks, each with its two cells.
-    doubtful: BTreeMap<u64, (String, String)>,
+    /// The cells that can be read in both ways, each with its error if they lack quotation marks.
+    doubtful: Vec<(Pair, FileError)>,
     /// Whether a row has a whole amount before a number, or thousands in one cell.
     are_amounts_whole: bool,
 }
@@ -33,9 +31,10 @@ impl Commas {
                 // A split would have moved another cell into the currency's place, which the reader refuses.
                 if !row
                     .after_commas("amount")
-                    .any(|(column, it)| column == "currency" && !it.is_empty())
+                    .any(|(column, it)| column == "currency" && !it.trim().is_empty())
                 {
-                    self.doubtful.insert(row.line, (amount.into(), format!("{amount},{cell}")));
+                    let error = split(row.line, amount, &format!("{amount},{cell}"));
+                    self.doubtful.extend(row.pair("amount").map(|pair| (pair, error)));
                 }
             }
             Some(_) => self.are_amounts_whole = true,
@@ -49,17 +48,12 @@ impl Commas {
 
     /// Refuses a file that has left a row in doubt.
     pub(super) fn finish(self, text: &str) -> Result<(), FileError> {
-        if self.are_amounts_whole {
+        if self.are_amounts_whole || self.doubtful.is_empty() {
             return Ok(());
         }
-        let lines = Vec::from_iter(text.lines());
-        self.doubtful.into_iter().try_for_each(|(line, (amount, whole))| {
-            let marks = [",\"", "\",", "\",\""].map(|comma| whole.replace(',', comma));
-            let written = lines.get(line as usize - 1).copied().unwrap_or_default();
-            let is_quoted =
-                !written.contains(&whole) && marks.iter().any(|it| written.contains(it));
-            if is_quoted { Ok(()) } else { Err(split(line, &amount, &whole)) }
-        })
+        let quotes = Quotes::of(text);
+        let mut doubtful = self.doubtful.into_iter();
+        doubtful.find(|(pair, _)| !quotes.part(*pair)).map_or(Ok(()), |(_, error)| Err(error))
     }
 }
 

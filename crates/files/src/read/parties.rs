@@ -52,12 +52,20 @@ pub(super) fn account(directory: &Directory, parent: Element<'_>, role: Role) ->
         Role::Creditor => ("CdtrAcct", "CdtrAgt"),
     };
     let iban = parent.text_at(&[account, "Id", "IBAN"])?;
-    let number = parent.text_at(&[account, "Id", "Othr", "Id"])?;
+    let early = parent.find(&[account, "Id"])?.map(early_number).transpose()?.flatten();
+    let number = parent.text_at(&[account, "Id", "Othr", "Id"])?.or(early.map(Element::text));
+    let unread = parent.find(&[account, "Id"])?.and_then(|id| id.leaves().next());
+    if let Some(unread) = unread.filter(|_| iban.is_none() && number.is_none()) {
+        return Err(
+            unread.error("names an account in a way that is not understood: give IBAN or Othr/Id")
+        );
+    }
     let bank = Bank::of(parent.find(&[agent])?)?;
     let bic = bank.bic.map(Element::text);
     let is_bare = iban.is_none() && bic.is_none();
     let qualifier = (parent.find(&[account, "Id", "Othr"])?)
-        .and_then(|other| other.leaves().find(|it| it.name() != "Id"));
+        .and_then(|other| other.leaves().find(|it| it.name() != "Id"))
+        .or(early.filter(|it| it.name() != "Id"));
     // The ledger shows that a paying account is the sender's, whatever its bank is called.
     let foreign = bank.scheme.or(qualifier).or(bank.other.filter(|_| role == Role::Creditor));
     if let Some(foreign) = foreign.filter(|_| is_bare) {
@@ -79,6 +87,12 @@ pub(super) fn account(directory: &Directory, parent: Element<'_>, role: Role) ->
         let line = parent.all(account).next().unwrap_or(parent).line();
         FileError::at(line, format_args!("in {account}, {why}"))
     })
+}
+
+/// An account's number as the earliest versions give it, whose messages have their version as their element.
+fn early_number(id: Element<'_>) -> Result<Option<Element<'_>>> {
+    let number = id.find(&["BBAN"])?.or(id.find(&["UPIC"])?).or(id.find(&["PrtryAcct", "Id"])?);
+    Ok(number.filter(|_| id.node.ancestors().any(|it| it.tag_name().name().contains(".001.0"))))
 }
 
 /// The member that made the payment which a status or a return is about. The agent that the message is addressed to

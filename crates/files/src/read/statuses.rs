@@ -46,11 +46,11 @@ fn verdict(status: Element<'_>) -> Result<Verdict> {
     }
 }
 
-/// The status of a return, a reversal or a recall repeats the ids of a payment, but is no answer to its offer.
+/// The status of a return, a recall, an enquiry or a cover repeats the ids of a payment, but is no answer to its offer.
 fn check_subject(group: Element<'_>) -> Result<()> {
     let is_other = |name: &Element<'_>| {
         let name = name.text().to_lowercase();
-        ["pacs.003", "pacs.004", "pacs.007", "camt."].iter().any(|it| name.starts_with(it))
+        ["pacs.", "camt."].iter().any(|it| name.starts_with(it)) && !name.starts_with("pacs.008")
     };
     group.find(&["OrgnlMsgNmId"])?.filter(is_other).map_or(Ok(()), |name| {
         Err(name

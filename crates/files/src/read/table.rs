@@ -210,7 +210,13 @@ fn payment(
 
 /// Reads an amount with a decimal point or comma, and perhaps with its currency and with separators between thousands.
 fn amount(text: &str, currency: Currency) -> Result<Amount, String> {
-    let text = without_unit(text, currency);
+    let (written, text) = (text, without_unit(text, currency));
+    if text.starts_with(['.', ',']) && !written.starts_with(['.', ',']) {
+        return Err(
+            "the mark after its currency may not be a decimal one: remove it, or put 0 before it"
+                .into(),
+        );
+    }
     let (whole, fraction) = split_at_mark(text);
     let is_usual = currency.decimals() == Some(3) && text.contains('.');
     if may_be_thousands(whole, fraction) && !is_usual {

@@ -218,6 +218,7 @@ fn a_row_that_an_export_has_damaged_is_refused() {
         ("1,2,12,50,,", "line 2 has more cells"),
         ("1,2,2,150.00", "the amount may be `2,150.00`"),
         ("1,2,5,150\n1,3,5,Rent", "line 2: the amount may be `5,150`"),
+        ("1,2,EUR.500", "the mark after its currency"),
         ("1,2,2,150.00/month", "the amount may be"),
         ("1,2,5,,2.02701E+14", "a spreadsheet has rounded"),
         ("1,2,5,\"2,02701E+14\"", "a spreadsheet has rounded"),
@@ -235,7 +236,22 @@ fn a_row_that_an_export_has_damaged_is_refused() {
     ] {
         assert_eq!(meaning(file(rows))[0].1.money().unwrap().0, Amount(500), "{rows}");
     }
+    assert_refused("from,to,amount,reference,currency\n1, 2, 1,250, \n", "may be `1,250`");
+    assert_refused("from,to,amount,reference\n\"1\",\"250\",1,250\n", "may be `1,250`");
+    for text in [
+        "from,to,amount,reference\r1,2,7.00,Rent\r\r\"1\",\"3\",\"850\",\"101\"\r",
+        "from,to,amount,reference\r\n1,2,7.00,Rent\r\n101,404,1,\"404\"",
+        "name,from,to,amount,reference\nZoë,1,2,7.00,Rent\n\"Lee,\nAnn\",1,3,\"850\",101\n",
+    ] {
+        assert_eq!(meaning(text).len(), 2, "{text}");
+    }
     assert_refused("from,amount,to,name\n1,1,250,NL91ABNA0417164300,\n", "line 2 has more cells");
+    assert_refused(
+        "from;to;reference;amount;name\n1;2;Bills 17;18;25,00;\n",
+        "line 2 has more cells",
+    );
+    assert_eq!(meaning("from;to;name;amount;reference\n1;2;Ann;25,00;4711;\n").len(), 1);
+    assert_eq!(meaning("from;to;amount;reference\n1;2;25;4711;\n").len(), 1);
     let dinars =
         |first, second| format!("from;to;currency;amount\n1;2;KWD;{first}\n1;3;KWD;{second}\n");
     assert_refused(dinars("1.250", "2.500,750"), "line 2: the amount's point");

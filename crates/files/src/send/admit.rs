@@ -209,6 +209,7 @@ impl Run<'_> {
                 _ => Status::Withheld(doubt, Some(recorded.decision.place)),
             };
         }
+        self.find_moved_rows(&mut statuses).await?;
         Ok(Admission::Refused(statuses))
     }
 }

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{AccountId, Outcome, PaymentId, Place, Transfer};
 
-use super::{READS_MAX, Run, Status, age, claim};
+use super::{Doubt, READS_MAX, Run, Status, age, claim};
 use crate::{
     Item,
     ids::{IdMaker, IdSource, SAMPLED_ROWS_MAX, former_ids, is_sampled},
@@ -75,6 +75,28 @@ impl Run<'_> {
             strays.extend(self.under_former_ids(added, &rows).await?);
         }
         Ok(Earlier { rows, heads, strays })
+    }
+
+    /// Withholds each row in conflict that an equal payment under another id may have paid.
+    pub(super) async fn find_moved_rows(&self, statuses: &mut [Status]) -> Result<(), Error> {
+        let mut by_payer = BTreeMap::<_, Vec<_>>::new();
+        for at in (0..statuses.len()).filter(|at| statuses[*at] == Status::Conflict) {
+            if let [transfer] = self.operations[at].transfers()
+                && !self.file.items[at].origin.source.is_made()
+            {
+                by_payer.entry(transfer.from).or_default().push(at);
+            }
+        }
+        for (payer, rows) in by_payer.into_iter().take(STATEMENTS_MAX) {
+            let debits = self.latest_debits(payer).await?.into_iter();
+            let paid: HashMap<_, _> = debits.map(|(_, place, it)| (gist(&[it]), place)).collect();
+            for at in rows {
+                if let Some(place) = paid.get(&gist(self.operations[at].transfers())) {
+                    statuses[at] = Status::Withheld(Doubt::MovedRow, Some(*place));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The payments of `unpaid` rows under ids that the `id` column now gives to other rows.

@@ -6,7 +6,7 @@ use kestrel_client::Error;
 use kestrel_types::{Operation, Outcome};
 
 use super::{Run, claim};
-use crate::{Action, Item, ids::SAMPLED_ROWS_MAX};
+use crate::{Action, ids::SAMPLED_ROWS_MAX, spreadsheet};
 
 impl Run<'_> {
     /// The claims that are still to be made, by their rows' positions. It is `None` if a row has changed its id.
@@ -31,27 +31,36 @@ impl Run<'_> {
             BTreeMap::from_iter(least.into_values().map(|(at, _, claim)| (at, claim)));
         for (at, recorded) in found {
             missing.remove(&at);
-            if self.has_changed_id(&self.file.items[at], &recorded.operation).await? {
+            if self.has_changed_id(at, &recorded.operation).await? {
                 return Ok(None);
             }
         }
         Ok(Some(missing))
     }
 
-    /// Whether the `claimed` id is no longer in the file, although it may have paid `item`.
-    async fn has_changed_id(&self, item: &Item, claimed: &Operation) -> Result<bool, Error> {
+    /// Whether no like row has the `claimed` id any more, although it may have paid the row at this position.
+    async fn has_changed_id(&self, at: usize, claimed: &Operation) -> Result<bool, Error> {
+        let item = &self.file.items[at];
         let Some((kind, id)) = claim::parse_id(claimed) else { return Ok(true) };
         // The file's name binds made ids. An offer under a new id is a new offer, which its payee may reject.
         let is_offer = matches!(item.action, Action::Pay { lifetime_ms: Some(_), .. });
+        let name = |row| claim::of_id(self.file, row).and_then(|it| it.payment_id());
         if kind == claim::id_kind(item) && (is_offer || item.origin.source.is_made())
-            || self.file.items.iter().any(|it| it.id == id)
-            || self.find(item.id).await?.is_some()
+            || self.file.items.iter().any(|it| it.id == id && name(it) == name(item))
+            || self.find(item.id).await?.is_some_and(|it| self.is_unchanged(at, &it.operation))
         {
             return Ok(false);
         }
-        Ok(self
-            .find(id)
-            .await?
-            .is_none_or(|it| !matches!(it.decision.outcome, Outcome::Refused(_))))
+        let Some(paid) = self.find(id).await? else { return Ok(true) };
+        let references =
+            plain_reference(&paid.operation).zip(plain_reference(&self.operations[at]));
+        Ok(!matches!(paid.decision.outcome, Outcome::Refused(_))
+            && references.is_none_or(|(was, is)| was == is))
     }
+}
+
+/// The reference of a payment, if no spreadsheet or encoding changes it or can have made it.
+fn plain_reference(payment: &Operation) -> Option<&str> {
+    let reference = payment.transfers().first()?.reference.as_deref();
+    reference.filter(|it| spreadsheet::survives(it) && spreadsheet::outline(it).is_none())
 }

@@ -143,6 +143,10 @@ impl Run<'_> {
                 conflicts.iter().for_each(|(at, _)| statuses[*at] = Status::Unknown(error.clone()))
             }
         }
+        if let Err(error) = self.find_moved_rows(&mut statuses).await {
+            let conflicts = statuses.iter_mut().filter(|status| **status == Status::Conflict);
+            conflicts.for_each(|status| *status = Status::Unknown(error.clone()));
+        }
         let unclaimed = rows.into_iter().filter_map(|(at, claimed)| match &statuses[at] {
             Status::Withheld(..) => None,
             status => status.place().filter(|it| Some(*it) < claimed).map(|it| (at, it)),

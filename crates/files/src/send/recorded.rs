@@ -47,6 +47,13 @@ impl Run<'_> {
             Status::of(&item.action, recorded.decision)
         } else if self.of_equal_sums(at, &recorded.operation).is_some_and(is_alike) {
             Status::Withheld(Doubt::OtherTerms, Some(recorded.decision.place))
+        } else if let ([was], [is]) =
+            (recorded.operation.transfers(), self.operations[at].transfers())
+            && (was.from, was.to, was.amount) == (is.from, is.to, is.amount)
+            && was.reference != is.reference
+            && !item.origin.source.is_made()
+        {
+            Status::Withheld(Doubt::OtherReference, Some(recorded.decision.place))
         } else {
             Status::Conflict
         }

@@ -38,6 +38,10 @@ pub enum Doubt {
     SharedName,
     /// A row of the file was recorded under another id than it has now.
     OtherId,
+    /// Its id was used for a different payment, and an equal one has another id.
+    MovedRow,
+    /// Its id has paid its parties and amount with another reference.
+    OtherReference,
     /// It was recorded with other accounts, or as an offer in place of a transfer or the reverse.
     OtherTerms,
     /// Its `TxId` or `RtrId` was used with other parties or another date.
@@ -59,6 +63,10 @@ impl Doubt {
             Self::OtherIdForm => "Its file was sent before with other ids.",
             Self::SharedName => "Its message id was used for a file with another payer.",
             Self::OtherId => "A row of its file was sent before under another id.",
+            Self::MovedRow => {
+                "Its id was used for a different payment, and an equal one has another id."
+            }
+            Self::OtherReference => "It was sent before with another reference.",
             Self::OtherTerms => "It was sent before with other accounts or options.",
             Self::UsedTransactionId => {
                 "Its TxId or RtrId was used with other parties, another date or another text."
@@ -95,7 +103,12 @@ impl Doubt {
             Self::OtherTerms => {
                 "The directory or --settle has changed since. --report gives the place of each payment."
             }
-            Self::UsedTransactionId | Self::OtherCustomer | Self::SharedId | Self::EarlierFile => {
+            Self::MovedRow
+            | Self::OtherReference
+            | Self::UsedTransactionId
+            | Self::OtherCustomer
+            | Self::SharedId
+            | Self::EarlierFile => {
                 "Check your records. Send only the payments that they show to be new, under ids that were never used."
             }
             Self::WrongName => {

@@ -1,0 +1,23 @@
+# A semicolon in a reference paid a wrong amount
+
+**Status:** fixed.
+
+## How it showed
+
+An independent test of the clients and files wrote `Invoices 17;18` without quotation marks before the amount, and 18.00 was paid.
+
+## Cause
+
+A row with more cells than its header was examined only if the delimiter was a comma.
+
+## Fix
+
+It is examined too if a reference or a name stands before a required column.
+
+## Test
+
+`check/cases/semicolon_in_a_reference_pays_a_wrong_amount.py`.
+
+## Cost
+
+Such a file is refused if its rows end in a delimiter, and an amount without decimals stands before a number.
