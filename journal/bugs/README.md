@@ -13,9 +13,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 |---|---|
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
-| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | open |
 | [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
-| [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
@@ -29,11 +27,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
-| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | open |
-| [A report rejects a paid row that has moved to a used id](files/renumbered-paid-row-is-rejected.md) | open |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
@@ -146,10 +142,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
-| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | open |
+| [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | fixed |
 | [One bad call of the Rust client failed the sound ones beside it](clients/rust-fails-sound-commands.md) | fixed |
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
+| [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
 
 ## Command line
 
@@ -191,7 +188,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
 | [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
-| [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
+| [An order that ends a second overdraft was refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 | [After a restore, the repeat of an unanswered command paid again](command-line/unanswered-command-after-a-restore.md) | fixed |
@@ -247,6 +244,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | Bug | Status |
 |---|---|
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
+| [The accounts of early versions of a message were passed over](files/accounts-of-early-versions.md) | fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [An answer with a wrong amount accepted an old offer](files/answer-to-an-old-offer.md) | fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
@@ -268,7 +266,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
 | [A whole file was refused as cut short](files/id-that-ends-like-its-amount.md) | fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
-| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
+| [A new id with an old one's outline was refused](files/ids-with-one-outline.md) | fixed |
 | [Ctrl-C said nothing of what was sent](files/interrupted.md) | fixed |
 | [A late file with added rows was paid again](files/late-file-with-more-rows.md) | fixed |
 | [A paid offer was reported as RJCT](files/late-rejection.md) | fixed |
@@ -284,6 +282,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A run of 0.2.0 with like rows and a listed number could not be finished](files/old-run-with-a-listed-number.md) | fixed |
 | [A message without one of two like rows was refused](files/one-of-two-like-rows.md) | fixed |
 | [The report rejected rows that were paid](files/paid-rows-rejected.md) | fixed |
+| [A point after the currency paid a thousandth](files/point-after-a-currency.md) | fixed |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A large file never finished under a rate limit](files/rate-limit.md) | fixed |
 | [A redated file was paid out of order](files/redated-file-is-paid-out-of-order.md) | fixed |
@@ -291,7 +290,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
 | [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | open |
-| [A report rejects a paid row that has moved to a used id](files/renumbered-paid-row-is-rejected.md) | open |
+| [A report rejected a row that was paid](files/renumbered-paid-row-is-rejected.md) | fixed |
 | [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [After a recovery, a repeated file ended as unknown for good](files/repeat-after-a-recovery.md) | fixed |
@@ -308,15 +307,19 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Rows above the header were dropped](files/rows-above-the-header.md) | fixed |
 | [A like row was sent after the payment that it funded](files/rows-out-of-order.md) | fixed |
 | [A second customer is refused after 0.2.0 paid the first](files/second-customer-after-an-old-run.md) | fixed |
+| [A semicolon in a reference paid a wrong amount](files/semicolon-in-a-reference.md) | fixed |
 | [A second customer's file was called settled and not paid](files/shared-message-id.md) | fixed |
+| [A message with shifted UETRs paid a row twice](files/shifted-uetrs.md) | fixed |
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
+| [A blank cell hid a split amount, and quotation marks were missed](files/split-amounts-and-quotation-marks.md) | fixed |
 | [A statement in an unlisted currency was a hundred times too large](files/statement-currency.md) | fixed |
 | [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |
 | [A statement named an IBAN that was not paid](files/statement-iban.md) | fixed |
+| [The status of an enquiry or a cover ended an offer](files/status-of-an-enquiry.md) | fixed |
 | [One stray answer stopped a file of answers](files/stray-answer-stops-a-file.md) | fixed |
 | [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
 | [A structured reference hid another customer's payment](files/structured-reference-hid-an-old-payment.md) | fixed |
@@ -362,6 +365,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | open |
+| [K34: A reader of the log that named no timeline joined two ledgers](recovery/log-without-a-timeline.md) | fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | open |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | open |
@@ -453,6 +457,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A decayed pack that a scrub had found raised no alarm](retention/scrub-leaves-a-decayed-pack.md) | fixed |
 | [A scrub left out blocks that a recovery gave up](retention/scrub-leaves-out-given-up-blocks.md) | fixed |
 | [A scrub stopped at a pack that it could not move](retention/scrub-stops-at-an-unmovable-pack.md) | fixed |
+| [The second return of a batch was too old](retention/second-return-of-a-batch.md) | fixed |
 | [A second scrub passed an archive that had no snapshot](retention/second-scrub-passes-a-lost-snapshot.md) | fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [K21: A `since` above the ledger hid a payment, or had it paid again](retention/since-above-the-ledger.md) | fixed |
@@ -534,6 +539,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | open |
 | [Later requests overtook one that was mistimed, or held back under a retired client](server/mistimed-request-is-overtaken.md) | fixed |
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
+| [One wrong clock judged the close of a day](server/one-clock-judges-a-close.md) | fixed |
 | [K83: A program could close tomorrow by a slip](server/program-closes-tomorrow.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |

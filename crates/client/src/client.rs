@@ -41,6 +41,8 @@ pub(crate) struct Inner {
     /// A client of the observers alone, which reads try first.
     pub(crate) observers: Option<Client>,
     pub(crate) started: Instant,
+    /// The timeline of the last page of the log that was read.
+    pub(crate) log_timeline: std::sync::Mutex<Option<u64>>,
 }
 
 /// What a client has met so far.
@@ -138,6 +140,7 @@ impl Client {
             identity,
             observers,
             started: Instant::now(),
+            log_timeline: None.into(),
         }))
     }
 

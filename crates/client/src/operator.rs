@@ -79,9 +79,24 @@ pub struct BalancePage {
 
 impl Client {
     /// The first page of the final log `from` one height `through` another, or through the newest.
+    ///
+    /// It is [`Error::Recovered`] if this client's last page was of another timeline, and a block below `from` may have
+    /// been replaced. To go on from an earlier run's page, compare the two pages' timelines.
     pub async fn log(&self, from: Height, through: Option<Height>) -> Result<LogPage, Error> {
         let to_height = through.map(|height| height.0);
-        self.log_page(pb::ReadLogRequest { from_height: from.0, to_height, timeline: None }).await
+        let request = pb::ReadLogRequest { from_height: from.0, to_height, timeline: None };
+        let last = *self.0.log_timeline.lock().expect("no holder panics");
+        let timeline = match (self.log_page(request).await, last) {
+            (Err(Error::Recovered), Some(last)) => last,
+            (Err(Error::Recovered), None) => {
+                self.log_page(pb::ReadLogRequest { to_height: Some(0), ..request })
+                    .await?
+                    .timeline
+                    .0
+            }
+            (page, _) => return page,
+        };
+        self.log_page(pb::ReadLogRequest { timeline: Some(timeline), ..request }).await
     }
 
     /// The page after this one, or `None` if it was the last. It is [`Error::Recovered`] if a recovery or
@@ -97,6 +112,7 @@ impl Client {
 
     async fn log_page(&self, request: pb::ReadLogRequest) -> Result<LogPage, Error> {
         let page = self.call(request, |to, it| async { operator(to).read_log(it).await }).await?;
+        *self.0.log_timeline.lock().expect("no holder panics") = page.timeline;
         let block = |block: pb::LogBlock| {
             let entries = block.entries.into_iter().map(TryInto::try_into);
             let (height, time) = (Height(block.height), Timestamp(block.time_us));

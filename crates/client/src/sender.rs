@@ -7,7 +7,8 @@
 
 use std::time::UNIX_EPOCH;
 
-use kestrel_types::{AccountId, Amount, Operation, Seq, TimelineId, Transfer};
+use kestrel_types::{AccountId, Amount, Operation, PaymentId, Seq, TimelineId, Transfer};
+use rand::{TryRng, rngs::SysRng};
 
 use crate::{Client, Decision, Error, Lease, lease::Numbers};
 
@@ -130,20 +131,37 @@ pub(crate) fn remark(reference: String) -> Operation {
     Operation::Transfer(Transfer { reference: Some(reference.into()), ..nothing })
 }
 
+/// Tells a payment from an equal one to which a clone of the process gives the same number.
+///
+/// An offer or a return needs an id that its caller knows, and a funding with an id would need a `since`.
+fn with_random_id(operation: Operation) -> Operation {
+    use Operation::{Hold, Linked, Transfer};
+    if !operation.takes_id() || !matches!(operation.inner(), Transfer(_) | Linked(_) | Hold(_)) {
+        return operation;
+    }
+    // The process's own generator is cloned with it.
+    let mut bytes = [0; 16];
+    SysRng.try_fill_bytes(&mut bytes).expect("the kernel gives random bytes");
+    operation.with_id(PaymentId::from_random(bytes))
+}
+
 impl Sender {
     /// Ends the sender, and leaves its client number to no later holder of its lease.
     pub fn abandon(mut self) {
         self.lease.iter_mut().for_each(|lease| lease.numbers = None);
     }
 
-    /// Binds `operation` to the next number.
+    /// Binds `operation` to the next number. A transfer, a link or a hold without a payment id gets a random one.
+    ///
+    /// If the process was cloned or restored with its memory, and has used that number in its other life,
+    /// sending ends in [`Error::Conflict`]. Read in the feed what that life paid before you go on.
     pub fn number(&mut self, operation: Operation) -> Numbered {
         let Numbers { client: number, next: seq, .. } = self.numbers;
         self.numbers.next = Seq(seq.0 + 1);
         if let Some(lease) = &mut self.lease {
             lease.numbers = Some(self.numbers);
         }
-        Numbered { client: self.client.clone(), number, seq, operation }
+        Numbered { client: self.client.clone(), number, seq, operation: with_random_id(operation) }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_types::{Height, Operation, PaymentId, Seq, TimelineId, Timestamp};
 
-use crate::{Client, Decision, Error, Freshness, protocol::Origin};
+use crate::{Client, Decision, Delay, Error, Freshness, Obstacle, Troubles, protocol::Origin};
 
 /// A time from a clock that is a little fast waits for the ledger's date, for at most this long.
 const WAIT_MAX: Duration = Duration::from_secs(30);
@@ -122,6 +122,11 @@ impl Client {
                 let detail =
                     "`since` is in the ledger's future: give a time from before the first attempt";
                 return Err(Error::Invalid(detail.into()));
+            } else if waited > self.0.shared.options.deadline {
+                let (waited, obstacle) = (waited - pause, Obstacle::Mistimed);
+                return Err(Error::Unknown(
+                    Delay { waited, obstacle, troubles: Troubles::default() }.into(),
+                ));
             }
             tokio::time::sleep(pause).await;
         }

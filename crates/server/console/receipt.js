@@ -49,9 +49,10 @@ async function find(query, newest) {
 /** Looks further and further back, since a block may hold nothing but a read's barrier. */
 async function latest(newest) {
   const hasReceipt = ({ verdict }) => verdict === "settled" || verdict === "refused";
+  const { timeline } = await ask(`v1/operator/log?from_height=${newest}&to_height=0`);
   for (const span of [0, 16, 256, 4000]) {
     const from = Math.max(newest - span, 1);
-    const { blocks = [] } = await ask(`v1/operator/log?from_height=${from}&to_height=${newest}`);
+    const { blocks = [] } = await ask(`v1/operator/log?from_height=${from}&to_height=${newest}&timeline=${timeline}`);
     for (const block of blocks.reverse()) {
       const index = (block.entries ?? []).findLastIndex(hasReceipt);
       if (index >= 0) return { height: block.height, index };

@@ -1,6 +1,6 @@
 # K25: A restored sender was told settled for a payment that was never made
 
-**Status:** open. A fix was tried and undone.
+**Status:** fixed for transfers, links and holds.
 
 ## How it showed
 
@@ -10,15 +10,21 @@ An independent test of the known bugs cloned a Rust program that held a `Sender`
 
 Both copies sent the same bytes under the same number, so the second was a retry to the ledger.
 
-## The attempt that failed
+## Fix
 
-`Sender::number` gave each payment a random id from the kernel, since the process's own generator is cloned with it. The second copy was then told of a conflict, and the case held.
+`Sender::number` gives each transfer, link and hold a random id from the kernel, since the process's own generator is cloned with it. The second copy is told of a conflict.
 
-But a program may read `seq()` after an unknown outcome, and repeat the payment with `Client::submit`. That repeat lacks the id, so a settled payment would be called a conflict, and might be paid again.
-Leaving the id out if `seq()` was read first does not help that program. This takes only plain use, where the bug takes a cloned process, so the fix was undone.
+## What was tried or ruled out
 
-It could work if the gateway took a bare number for the repeat of the same operation with an id. That must not hide a logbook's copy.
+This fix was once undone, in the belief that a repeat under the bare number would be called a conflict. That was wrong: `Operation::repeats` has always let such a repeat leave the id out.
+
+Telling a repeat from a first attempt by its height or date cannot work, since a restored process has an old token and an old clock.
+Two programs that both take "the next number" from the ledger still collide. The manual forbids that.
 
 ## Test
 
-[`restored_sender_is_told_settled_for_a_payment_never_made.py`](../../../check/cases/restored_sender_is_told_settled_for_a_payment_never_made.py) is expected to fail.
+`check/cases/restored_sender_is_told_settled_for_a_payment_never_made.py`.
+
+## Cost
+
+Each such payment is 20 bytes longer, is searched for by its gateway, and takes a row in the ledger's table of ids. Its speed was not measured. A restored virtual machine is guarded only if its kernel draws new randomness, as it does under a generation counter.

@@ -1,6 +1,6 @@
-# An order that ends a second overdraft is refused as a twin
+# An order that ends a second overdraft was refused as a twin
 
-**Status:** open.
+**Status:** fixed for the settings of an account. Another such order must be proposed again.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ An independent test of the fixes had two overdrafts and both their ends approved
 
 ## Cause
 
-`order submit` cannot tell two intended uses of one setting from two proposals of one.
+`order submit` could not tell two intended uses of one setting from two proposals of one.
 
 ## Fix
 
-None. The check stays, since it fails aloud, and without it a forgotten order takes effect in silence.
+An order's number shows when it was proposed. Both equal orders were meant if a contrary one for that account was proposed between them, and has taken effect since the first.
 
 ## Test
 
-`check/cases/order_that_ends_a_second_overdraft_is_refused.py` is expected to fail.
+`check/cases/order_that_ends_a_second_overdraft_is_refused.py`.
+
+## Cost
+
+The operator's feed is read to its end even after a twin is found.

@@ -125,6 +125,7 @@ class Client(Reports):
         # For each read that may lower the token, the highest block told of since it began. A void
         # token would hide that.
         self._heights_since = dict[object, int]()
+        self._log_timeline: int | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -569,17 +570,29 @@ class Client(Reports):
     def log(self, from_height: int = 1, to_height: int | None = None) -> Iterator[LogEntry]:
         """For the operator: every request in these final blocks, by default up to the newest.
 
-        It raises `Recovered` if a recovery or a restore may have replaced blocks that it gave.
+        It raises `Recovered` if a recovery or a restore may have replaced blocks that it gave,
+        also in this client's last call. To go on from an earlier run, compare `timeline()`.
         """
         request = ledger_pb2.ReadLogRequest(from_height=whole(from_height), to_height=to_height)
         while True:
-            page = self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
+            page = self._log_page(request)
             request.from_height, request.to_height = page.next_height, self._observe(page.to_height)
-            request.timeline = page.timeline
+            request.timeline = self._log_timeline = page.timeline
             for block in page.blocks:
                 yield from model.log_entries(block)
             if page.next_height > page.to_height:
                 return
+
+    def _log_page(self, request: ledger_pb2.ReadLogRequest) -> ledger_pb2.ReadLogResponse:
+        try:
+            return self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
+        except errors.Recovered:
+            if request.HasField("timeline"):
+                raise
+        empty = ledger_pb2.ReadLogRequest(from_height=request.from_height, to_height=0)
+        last = self._log_timeline
+        request.timeline = self._log_page(empty).timeline if last is None else last
+        return self._log_page(request)
 
     def balances(self, freshness: Freshness = "session") -> Iterator[BalancePage]:
         """For the operator: every balance. All pages are of one height."""

@@ -45,6 +45,8 @@ def _wait_for_date(client: "Client", since_us: int) -> None:
             raise errors.Invalid(
                 "`since` is in the ledger's future: give a time from before the first attempt"
             )
+        if waited_s > client._deadline_s:
+            raise errors.Unknown("`since` is further ahead of the ledger's date than the deadline")
         time.sleep(pause_s)
 
 

@@ -6,7 +6,9 @@
 
 use anyhow::Result;
 use kestrel_client::{Client, Cursor, Error, Freshness};
-use kestrel_types::{Admin, Height, MemberId, Operation, Outcome, Place, Request, Seq};
+use kestrel_types::{
+    Admin, Height, MemberId, ORDER_CLIENTS, Operation, Outcome, Place, Request, Seq,
+};
 
 use super::session::Session;
 use crate::output::note;
@@ -55,7 +57,7 @@ async fn find(operator: &Client, client: u64, order: &[Request]) -> Result<Optio
     // A cursor at the start of a block has only its timeline's tag as its index.
     let now = operator.feed_from_now().await?.cursor();
     let mut feed = operator.feed(Cursor { height: Height(order[0].seq.0), ..now });
-    let mut unmatched = Vec::from_iter(order.iter().map(|it| &it.operation));
+    let mut twins: Vec<Option<(Place, Seq)>> = vec![None; order.len()];
     while feed.cursor().height <= end {
         let entries = match feed.next().await {
             Err(Error::TooOld) => {
@@ -73,13 +75,31 @@ async fn find(operator: &Client, client: u64, order: &[Request]) -> Result<Optio
         };
         for entry in entries {
             let Some(sent) = entry.sent else { continue };
-            if sent.client != client && sent.outcome == Outcome::Settled {
-                unmatched.retain(|command| **command != sent.request.operation);
+            if sent.client == client || sent.outcome != Outcome::Settled {
+                continue;
             }
-            if unmatched.is_empty() {
-                return Ok(Some(entry.place));
+            let Request { seq, operation } = &sent.request;
+            for (own, twin) in order.iter().zip(&mut twins) {
+                if own.operation == *operation {
+                    *twin = Some((entry.place, *seq));
+                } else if ORDER_CLIENTS.contains(&sent.client)
+                    && are_of_one_setting(&own.operation, operation)
+                {
+                    // A contrary order that was proposed between the two shows that both were meant.
+                    twin.take_if(|(_, first)| *first < *seq && *seq < own.seq);
+                }
             }
         }
     }
-    Ok(None)
+    let places: Option<Vec<_>> = twins.into_iter().map(|it| Some(it?.0)).collect();
+    Ok(places.and_then(|it| it.into_iter().max()))
+}
+
+/// Whether both set the same thing for the same account.
+fn are_of_one_setting(one: &Operation, other: &Operation) -> bool {
+    let setting = |it: &Operation| match it {
+        Operation::Admin(admin) => Some((std::mem::discriminant(&**admin), admin.account()?)),
+        _ => None,
+    };
+    setting(one).is_some() && setting(one) == setting(other)
 }

@@ -252,6 +252,12 @@ impl Pending {
         let (at, client) = (self.answers.len(), self.batch.client);
         let answer = match (effect, request.operation.as_return()) {
             (Effect::HeldBack(stage), Some(sent)) => {
+                let awaits_payment =
+                    self.batch.requests.iter().zip(&self.answers).any(|(earlier, answer)| {
+                        let id = earlier.operation.answer().map(|(_, id, _)| id);
+                        *answer == Answer::OverBound
+                            && id.or(earlier.operation.payment_id()) == Some(sent.of.payment_id)
+                    });
                 let (at, annex) = (at as u16, &mut self.batch.annex);
                 match finder.find_original(client.member, sent) {
                     Ok(found) => {
@@ -260,6 +266,7 @@ impl Pending {
                             annex.originals.insert(at, evidence) != Some(evidence);
                         Ok(Answer::OverBound)
                     }
+                    Err(Unavailable::Expired { .. }) if awaits_payment => Ok(Answer::OverBound),
                     // As a repeat it is too old, and no longer holds back the rest of its batch.
                     Err(Unavailable::Expired { .. }) => {
                         let repeats =

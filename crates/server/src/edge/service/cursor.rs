@@ -81,6 +81,25 @@ impl Service {
         );
         Err(Problem::new(ProblemCode::Invalid, detail))
     }
+
+    /// Fails unless the blocks below `height` are known to be those of the first timeline, and so of every other.
+    pub(super) async fn check_first_timeline(
+        &self,
+        key: &MemberKey,
+        height: u64,
+    ) -> Result<(), Problem> {
+        match self.check_cursor(key, Some(pb::Cursor { height: height.max(1), index: 0 })).await {
+            Err(problem) if matches!(problem.code, ProblemCode::Invalid | ProblemCode::TooOld) => {
+                let detail = format!(
+                    "a recovery or a restore may have replaced the blocks below this page, so it needs a timeline. \
+                     Give that of your earlier pages, or if you have read none, the present one, which is {}",
+                    self.timeline().0
+                );
+                Err(Problem::new(ProblemCode::Recovered, detail))
+            }
+            checked => checked.map(drop),
+        }
+    }
 }
 
 /// Whether the timeline with this tag had the same block at `height` as the backup on which `genesis`

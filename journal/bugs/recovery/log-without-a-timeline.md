@@ -1,0 +1,23 @@
+# K34: A reader of the log that named no timeline joined two ledgers
+
+**Status:** fixed.
+
+## How it showed
+
+An independent test of the known bugs paged through the log across a recovery. The pages added up to more than the account had got.
+
+## Cause
+
+A page that named no timeline was read in the present one.
+
+## Fix
+
+It counts as a page of the first timeline, as a feed's cursor does. It is `recovered` unless all the blocks below it are known to have been kept. The clients name the timeline of their last page, or the present one if they have read none.
+
+## Test
+
+`check/cases/log_without_a_timeline_joins_two_ledgers.py`.
+
+## Cost
+
+On a recovered ledger, a program that begins above the kept height must name the timeline, and the clients of 0.2.0 cannot begin there. A client's first such page takes three reads.
