@@ -284,6 +284,12 @@ class Logbook:
                 later = self._settle([requests[nth] for nth in doubtful], again, is_same)
                 for nth, end in zip(doubtful, later, strict=True):
                     ends[nth] = end
+        # A gateway turns away the operator's whole batch for a command that only it can judge.
+        if self._client.member == 0 and len(requests) > 1:
+            ends = [
+                self._settle([request], checked, is_retry)[0] if isinstance(end, Invalid) else end
+                for request, end in zip(requests, ends, strict=True)
+            ]
         # A conflict may be with a copy's payment under that number, and then says nothing.
         return [
             self._look_up(request, is_current=False) if isinstance(end, Conflict) else end
@@ -331,11 +337,15 @@ class Logbook:
         with self._lock:
             if self._file.is_unsent_command(request.seq):
                 return self._behind()
+        refusal = self._file.refusals.get(request.seq)
         try:
             found = self._client.status(self._number, request.seq, "linearizable")
         except Retired:
             found = None
         except TooOld as error:
+            # Only a recovery or a restore can have let a copy pay a name that was refused.
+            if is_current and refusal and self._client._continuity.timeline == 0:
+                return refusal
             return error if is_current else self._behind()
         if found and found.operation == FILLER:
             found = None
@@ -347,7 +357,6 @@ class Logbook:
                 if is_same
                 else Conflict("the name was used for a different operation")
             )
-        refusal = self._file.refusals.get(request.seq)
         return refusal if refusal and is_current and not found else self._behind()
 
     def _record_refusals(self, requests: Sequence[Request], ends: Sequence[End]) -> None:

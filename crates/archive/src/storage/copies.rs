@@ -24,7 +24,7 @@ use crate::RUNTIME;
 const MAGIC: [u8; 8] = *b"KSTL-ARC";
 const VERSION: u32 = 1;
 /// A location that hangs counts as failing after this long, so that the others go on.
-const CALL_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// So many of the newest objects are looked for again and again, and at most so many wait for a first look.
 const RECENT_KEPT: usize = 8;
 const RECENT_MAX: usize = 256;

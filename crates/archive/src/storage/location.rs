@@ -107,6 +107,10 @@ impl Location {
         // The archiver retries by itself, and reports the error meanwhile.
         let retry_timeout = Duration::from_secs(30);
         let retry = RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() };
+        // The library's own limit of 30 s is too short for several packs on a thin line.
+        let timeout = format!("{}s", super::copies::CALL_TIMEOUT.as_secs());
+        let builder =
+            builder.with_config(Key::Client(object_store::ClientConfigKey::Timeout), timeout);
         let bucket = builder.with_bucket_name(bucket).with_retry(retry).build();
         let bucket = bucket.with_context(|| format!("cannot use {name}"))?;
         let store = Arc::new(PrefixStore::new(bucket, prefix));

@@ -296,6 +296,10 @@ impl Book {
                 is_same.then_some(found.decision).ok_or(Error::Conflict)
             }
             Ok(None) | Err(Error::Retired) => refusal.ok_or_else(|| LogbookError::Behind.into()),
+            // Only a recovery or a restore can have let a copy pay a name that was refused.
+            Err(Error::TooOld) if is_current && self.client.timeline().0 == 0 => {
+                refusal.ok_or(Error::TooOld)
+            }
             Err(error) if is_current || error != Error::TooOld => Err(error),
             _ => Err(LogbookError::Behind.into()),
         }

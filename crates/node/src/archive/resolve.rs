@@ -318,18 +318,34 @@ impl Pending {
         out(Work::Replica(Event::Resolved(self.unresolved.call)));
     }
 
+    /// Whether the request at this position answers an offer of which no end was found, and which may yet be made.
+    fn lacks_offer(&self, at: usize) -> bool {
+        found_no_offer(&self.answers[at])
+            || self.answers[at] == Answer::TooOld
+                && self.batch.requests[at].operation.answer().is_some()
+    }
+
+    /// Gives `instead` to each such request `from` this position on.
+    fn defer_answers(&mut self, from: usize, instead: Answer) {
+        for at in from..self.answers.len() {
+            if self.lacks_offer(at) {
+                self.answers[at] = instead;
+            }
+        }
+    }
+
     /// Another ordering must not record a request after a later one of its batch.
     fn may_be_ordered_again(&self) -> bool {
         let Unresolved { effects, orderings, has_copies, .. } = &self.unresolved;
         let last = effects.iter().rposition(|it| matches!(it, Effect::Recorded(_)));
-        let is_decided = |answer: &Answer| match answer {
-            Answer::Final(..) => !found_no_offer(answer),
-            Answer::Conflict | Answer::TooOld | Answer::Retired => true,
+        let is_decided = |at| match self.answers[at] {
+            Answer::Final(..) | Answer::TooOld => !self.lacks_offer(at),
+            Answer::Conflict | Answer::Retired => true,
             _ => false,
         };
         *orderings < ORDERINGS_MAX
-            && self.answers[..last.unwrap_or(0)].iter().all(is_decided)
-            && !(*has_copies && self.answers.iter().any(found_no_offer))
+            && (0..last.unwrap_or(0)).all(is_decided)
+            && !(*has_copies && (0..self.answers.len()).any(|at| self.lacks_offer(at)))
     }
 
     fn reply(mut self, out: &mut dyn FnMut(Work)) {
@@ -348,17 +364,11 @@ impl Pending {
         if let Some(at) =
             self.answers.iter().position(|it| matches!(it, Answer::OverBound | Answer::Mistimed))
         {
-            let waiting = self.answers[at];
-            self.answers[at..]
-                .iter_mut()
-                .filter(|it| found_no_offer(it))
-                .for_each(|it| *it = waiting);
+            self.defer_answers(at, self.answers[at]);
         }
         if self.unresolved.has_copies {
             // The offer may be made before the other copy is ordered, so the history cannot tell the outcome yet.
-            for answer in self.answers.iter_mut().filter(|it| found_no_offer(it)) {
-                *answer = Answer::HistoryMissing;
-            }
+            self.defer_answers(0, Answer::HistoryMissing);
         }
         out(Work::Reply(Reply::Answered(self.unresolved.call, self.answers)));
         out(Work::Replica(Event::Resolved(self.unresolved.call)));
