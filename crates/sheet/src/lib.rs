@@ -15,6 +15,9 @@ pub use crate::quotes::{Pair, Quotes};
 use crate::title::{Title, is_code, is_value};
 
 const DELIMITERS: &[u8] = b",;\t|";
+/// Follows the file. Every record then ends in a newline, and so has its line just before the reader's. The form feed is
+/// an empty row, unless a quotation mark is still open.
+const END: &[u8] = b"\n\x0c";
 /// The header must lie within this much of the start.
 const HEAD_BYTES_MAX: u64 = 64 << 10;
 /// Errors quote no longer text, because a key's file may have been named by mistake.
@@ -52,7 +55,9 @@ pub enum SheetError {
         "line {line} says that amounts are in {unit}, but they would not be read so: convert them, and remove that line"
     )]
     TitleUnit { line: u64, unit: String },
-    #[error("line {0} opens a quotation mark that takes in the rows below it: close or remove it")]
+    #[error(
+        "line {0} opens a quotation mark that takes in the rows below it, or the end of the file: close or remove it"
+    )]
     OpenQuote(u64),
     #[error("line {line} has no {column}")]
     Blank { line: u64, column: &'static str },
@@ -92,8 +97,7 @@ pub fn read<E: From<SheetError>>(
         .read_to_end(&mut head)
         .map_err(|error| SheetError::Unreadable(error.into()))?;
     let (delimiter, title_rows) = columns.find_header(&head).unwrap_or((b',', 0));
-    // With a last newline, every record ends in one, and so has its line just before the reader's.
-    let mut reader = reader(delimiter, Cursor::new(head).chain(input).chain(&b"\n"[..]));
+    let mut reader = reader(delimiter, Cursor::new(head).chain(input).chain(END));
     let mut record = ByteRecord::new();
     let mut title = Title::default();
     for _ in 0..title_rows {
@@ -117,7 +121,13 @@ pub fn read<E: From<SheetError>>(
             && line.split(|it| *it == delimiter).nth(last_required.unwrap_or(0)).is_some()
     };
     // A mark that is closed in the same column of the next row takes in the end of one row and the start of the other.
-    let takes_in_a_row = |cell: &[u8]| cell.contains(&b'\n') && is_like_a_row(cell);
+    let takes_in_a_row = |cell: &[u8]| {
+        let values = cell.split(|it| [delimiter, b'\n'].contains(it)).filter(|it| is_value(it));
+        cell.ends_with(END)
+            || cell.contains(&b'\n')
+                && is_like_a_row(cell)
+                && values.count() >= columns.required.len().min(2)
+    };
     while reader.read_byte_record(&mut record).map_err(SheetError::from)? {
         let line = reader.position().line() - 1;
         if record.iter().any(takes_in_a_row) {

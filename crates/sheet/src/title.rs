@@ -81,7 +81,11 @@ pub(crate) fn is_value(cell: &[u8]) -> bool {
     let letters = compact.iter().take_while(|it| it.is_ascii_alphabetic()).count();
     let (prefix, rest) = compact.split_at(letters);
     let is_currency = || Currency::from_code(&String::from_utf8_lossy(prefix)).is_some();
-    !rest.is_empty() && (letters <= 2 || is_currency()) && !is_date(cell)
+    // The groups of an IBAN have four letters at most.
+    let has_word = cell
+        .split(u8::is_ascii_whitespace)
+        .any(|it| it.len() > 4 && it.iter().all(u8::is_ascii_alphabetic));
+    !rest.is_empty() && (letters <= 2 || is_currency()) && !is_date(cell) && !has_word
 }
 
 fn is_date(cell: &[u8]) -> bool {

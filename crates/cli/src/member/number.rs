@@ -133,8 +133,9 @@ impl Numbering {
             key.id = key.id.or(needs_id.then(|| key.id_of_number()));
             session.catch_signals().context("nothing was sent")?;
             let result = send_again(session, scope, &mut key, &operation).await;
-            // After any other end, the run that made the record may still have settled.
-            let unanswered = unanswered.filter(|_| matches!(result, Ok(_) | Err(Error::Retired)));
+            // After any other end, a repeat can still show what became of the run that made the record.
+            let unanswered = unanswered
+                .filter(|_| matches!(result, Ok(_) | Err(Error::Retired | Error::TooOld)));
             return Ok(Submitted { unanswered, ..self.ended(session, key, result) });
         }
         ensure!(self.timeline.is_none(), "--timeline needs --id, or --client and --seq");
@@ -153,7 +154,7 @@ impl Numbering {
             let key = Key { client: fresh.client_number(), seq: fresh.seq(), id };
             session.catch_signals().context("nothing was sent")?;
             if let Some(unanswered) = &mut unanswered {
-                unanswered.record(key).context("nothing was sent")?;
+                unanswered.record(key, session.hangup()).context("nothing was sent")?;
             }
             let result = send(session, scope, key, &operation).await;
             // The client gives these only if no copy of the request can be recorded.

@@ -171,6 +171,11 @@ impl Session {
         Ok(())
     }
 
+    /// Ends when the terminal hangs up, if signals are caught.
+    pub(super) fn hangup(&self) -> BoxFuture<'static, ()> {
+        self.hangup.get().map_or_else(|| pending().boxed(), |hangup| hangup.clone().boxed())
+    }
+
     pub(super) fn has_hung_up(&self) -> bool {
         self.hangup.get().is_some_and(|hangup| hangup.clone().now_or_never().is_some())
     }

@@ -10,6 +10,7 @@ use std::{
     fs::{self, File},
     io,
     path::PathBuf,
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail};
@@ -25,7 +26,7 @@ pub(super) struct Unanswered {
     /// The part of a name that follows the cluster, and says whose payment it is, and which.
     payment: String,
     /// This command's own record, which it holds locked.
-    own: Option<File>,
+    own: Option<Arc<File>>,
 }
 
 impl Unanswered {
@@ -63,8 +64,12 @@ impl Unanswered {
         Ok(())
     }
 
-    /// Records that the payment is about to be sent under `key`.
-    pub(super) fn record(&mut self, Key { client, seq, id }: Key) -> Result<()> {
+    /// Records that the payment is about to be sent under `key`. After a `hangup` it no longer counts as running.
+    pub(super) fn record(
+        &mut self,
+        Key { client, seq, id }: Key,
+        hangup: impl Future<Output = ()> + Send + 'static,
+    ) -> Result<()> {
         let id = id.expect("a payment with a fresh number has a fresh id");
         let path = self
             .directory
@@ -76,7 +81,12 @@ impl Unanswered {
             File::open(&self.directory)?.sync_all()?;
             io::Result::Ok(file)
         };
-        self.own = Some(create().with_context(|| path.display().to_string())?);
+        let own = Arc::new(create().with_context(|| path.display().to_string())?);
+        let held = Arc::downgrade(self.own.insert(own));
+        tokio::spawn(async move {
+            hangup.await;
+            held.upgrade().map(|file| file.unlock())
+        });
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! From bytes to a checked [`PaymentFile`].
 
 mod commas;
+mod cut;
 mod element;
 mod iso20022;
 mod parties;

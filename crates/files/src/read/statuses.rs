@@ -64,7 +64,8 @@ fn check_group(group: Element<'_>, listed: &[Verdict]) -> Result<()> {
     let verdict = if status.text() == "PART" { Verdict::Accepted } else { verdict(status)? };
     let count =
         group.find(&["OrgnlNbOfTxs"])?.map(|it| it.parse(str::parse::<usize>)).transpose()?;
-    let covers_others = !listed.contains(&verdict) || count > Some(listed.len());
+    let are_all_listed = verdict == Verdict::Accepted && count == Some(listed.len());
+    let covers_others = !listed.contains(&verdict) && !are_all_listed || count > Some(listed.len());
     if verdict != Verdict::Pending && covers_others {
         Err(status.error(format_args!(
             "is {} for transactions that are not listed: give each a TxInfAndSts that names its group",

@@ -3,7 +3,7 @@
 use kestrel_sheet::{Columns, Row};
 use kestrel_types::{Amount, Currency, InvalidAmount, PaymentId};
 
-use super::{commas::Commas, transfer};
+use super::{commas::Commas, cut::LastCells, transfer};
 use crate::{
     Action, Directory, FileError, Item, Names, PaymentFile, Terms,
     directory::Party,
@@ -25,7 +25,7 @@ pub(super) fn read(
     let (mut items, mut ids) = (Vec::new(), IdMaker::default());
     let (mut is_cut, mut decimals_min) = (false, None);
     let (mut points, mut is_currency_assumed) = (Points::default(), false);
-    let mut commas = Commas::default();
+    let (mut commas, mut last_cells) = (Commas::default(), LastCells::default());
     kestrel_sheet::read(text.as_bytes(), &COLUMNS, |row| {
         if items.is_empty() {
             row.assume_whole_units()?;
@@ -46,7 +46,7 @@ pub(super) fn read(
             && row.ends_in("amount")
             && text.ends_with(amount)
             && Some(decimals) < expected;
-        is_cut = row.first_absent().is_some() || is_short;
+        is_cut = last_cells.falls_short(&row) || row.first_absent().is_some() || is_short;
         decimals_min = Some(decimals.min(decimals_min.unwrap_or(decimals)));
         items.push(item);
         check_is_no_total(&row, &items)?;
@@ -219,7 +219,12 @@ fn amount(text: &str, currency: Currency) -> Result<Amount, String> {
     }
     let (whole, fraction) = split_at_mark(text);
     let is_usual = currency.decimals() == Some(3) && text.contains('.');
-    if may_be_thousands(whole, fraction) && !is_usual {
+    // Some countries write an apostrophe, or nothing, after the millions.
+    let may_be_millions = fraction.len() == 3
+        && whole.len() > 3
+        && currency.decimals() != Some(3)
+        && (whole.contains(['\'', '’']) || text.contains(',') && whole.parse::<u64>().is_ok());
+    if may_be_thousands(whole, fraction) && !is_usual || may_be_millions {
         let (decimals, digits) = (currency.decimals().unwrap_or(0), [whole, fraction].concat());
         return Err(format!(
             "{currency} has {decimals} decimals: write them after a point, or {digits} if these are thousands"

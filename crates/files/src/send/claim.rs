@@ -148,7 +148,9 @@ pub(super) fn of_id(file: &PaymentFile, item: &Item) -> Option<Operation> {
         let parties = digest(origin.written.split('\0').take(2));
         format!("spelling\0{}\0{parties}\0{}", spreadsheet::outline(text)?, amount(item))
     } else if file.format != "csv" && action.money().is_some() {
-        format!("ids\0{}\0{}\0{}", file.message_id.as_ref()?, amount(item), origin.written)
+        // A new export may move a payment's date, which follows its parties and its reference.
+        let row = digest(origin.written.split('\0').take(3));
+        format!("ids\0{}\0{}\0{row}", file.message_id.as_ref()?, amount(item))
     } else {
         return None;
     };

@@ -1,0 +1,23 @@
+# A file that was cut within a cell paid wrongly, or twice
+
+**Status:** fixed where the rows above show the cut. [Some cuts cannot be seen](cut-file.md).
+
+## How it showed
+
+An independent test of the clients and files cut one file within `"1,250.00"`, which paid 1.25. Another was cut within its last id, and the whole file then paid that row again.
+
+## Cause
+
+The reader did not notice a quotation mark that was still open, and doubted only a last amount.
+
+## Fix
+
+An open mark refuses the file. So does a last id, account or currency with no line break after it, if it has only the start of the form that all those above it share.
+
+## Test
+
+`check/cases/file_cut_in_a_quoted_amount_pays_a_thousandth.py` and `file_cut_in_an_id_pays_its_row_twice.py`.
+
+## Cost
+
+A whole file whose last account number is its shortest needs a last line break.
