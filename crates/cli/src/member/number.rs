@@ -269,6 +269,7 @@ impl Submitted {
 
     /// Shows how the request ended, with `more` fields, and gives the exit code.
     pub(super) fn report(self, session: &Session, more: &[(&str, String)]) -> Result<ExitCode> {
+        let is_too_old = self.result == Err(Error::TooOld);
         let (key, is_decided) = (self.key, matches!(self.result, Ok(_) | Err(Error::Retired)));
         let (code, (mut json, mut text)) = match self.result {
             Ok(decision) => (if self.is_settled() { 0 } else { 3 }, describe(decision)),
@@ -318,7 +319,8 @@ impl Submitted {
             .map(drop)
             .or_else(|error| try_note(format_args!("cannot write the result ({error}): {text}")));
         let is_shown = written.is_ok() && !session.has_hung_up();
-        if let Some(unanswered) = self.unanswered.filter(|_| is_decided && is_shown) {
+        if let Some(unanswered) = self.unanswered.filter(|_| (is_decided || is_too_old) && is_shown)
+        {
             unanswered.forget(key);
         }
         Ok(ExitCode::from(code))

@@ -1,10 +1,14 @@
 //! Sends operations in their order, for as long as the ledger keeps answering.
 
-use std::{cell::Cell, future::ready};
+use std::{
+    cell::Cell,
+    future::ready,
+    time::{Duration, Instant},
+};
 
 use futures_util::{FutureExt, StreamExt, stream};
-use kestrel_client::{Decision, Error, Obstacle};
-use kestrel_types::{Operation, Seq};
+use kestrel_client::{Decision, Error, Freshness, Obstacle};
+use kestrel_types::{BATCH_REQUESTS_MAX, Operation, Seq};
 
 use super::{Run, age};
 
@@ -30,6 +34,7 @@ impl Run<'_> {
     ) -> Vec<Answer> {
         let mut answers = vec![None; operations.len()];
         let (mut window, mut answered) = (IN_FLIGHT_MAX, 0);
+        let mut answered_at = Instant::now();
         loop {
             let (before, mut failures, has_failed) = (answered, Vec::new(), Cell::new(false));
             let waiting = Vec::from_iter((0..answers.len()).filter(|at| answers[*at].is_none()));
@@ -46,7 +51,7 @@ impl Run<'_> {
                     _ => {
                         answers[at] = Some(answer);
                         progress(answered);
-                        answered += 1;
+                        (answered, answered_at) = (answered + 1, Instant::now());
                     }
                 }
             }
@@ -63,12 +68,22 @@ impl Run<'_> {
                 Some((_, Error::Unknown(_))) if answered > before => {
                     window = window.min(answered - before).div_ceil(4);
                 }
+                Some((_, Error::Unknown(delay)))
+                    if delay.obstacle == Obstacle::Overloaded
+                        && answered_at.elapsed() < self.time_in_debt().await => {}
                 Some((_, error)) => {
                     let or_failure = |it: Option<_>| it.unwrap_or_else(|| Err(error.clone()));
                     return answers.into_iter().map(or_failure).collect();
                 }
             }
         }
+    }
+
+    /// Twice the time for which the member's limit on its rate holds it back after one full batch.
+    async fn time_in_debt(&self) -> Duration {
+        let member = self.client.member(self.client.identity().member, Freshness::Session).await;
+        let rate = member.map_or(0, |it| it.value.limits.transfers_per_second);
+        Duration::from_secs(2 * BATCH_REQUESTS_MAX as u64).checked_div(rate).unwrap_or_default()
     }
 
     fn submit_one(&self, operation: Operation) -> impl Future<Output = Answer> + use<> {

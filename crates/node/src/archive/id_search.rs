@@ -28,8 +28,10 @@ pub struct IdSearch {
     found: Vec<u16>,
     /// The positions of the returns whose payments are yet to be searched for, the last first.
     returns: Vec<u16>,
-    /// Whether the history lacks a block that may have one of the ids.
+    /// Whether a block that may have one of the ids cannot be read.
     has_failed: bool,
+    /// Whether the ledger's table must stand in for such a block.
+    needs_table: bool,
 }
 
 /// The work that takes an admitted batch towards the log. Every batch must enter this way.
@@ -49,8 +51,15 @@ pub fn submit<D: Disk>(history: &HistoryReader<D>, submission: Submission) -> Wo
     let doubtful = screening.doubtful.iter().rev().map(|nth| ids[*nth]).collect();
     let is_return = |at: &u16| batch.requests[usize::from(*at)].operation.as_return().is_some();
     let returns = ids.iter().rev().map(|(at, _)| *at).filter(is_return).collect();
-    let search =
-        IdSearch { submission, batch, doubtful, returns, found: Vec::new(), has_failed: false };
+    let search = IdSearch {
+        submission,
+        batch,
+        doubtful,
+        returns,
+        found: Vec::new(),
+        has_failed: false,
+        needs_table: false,
+    };
     if search.is_done() {
         search.finish(history)
     } else {
@@ -90,6 +99,11 @@ impl IdSearch {
             Ok(is_used) => self.found.extend(is_used.then_some(at)),
             // The sender has said that the id cannot be in that gap.
             Err(Unavailable::Missing(last)) if Some(last) <= self.submission.since => {}
+            Err(Unavailable::Missing(_))
+                if self.batch.requests[usize::from(at)].number().is_some() =>
+            {
+                self.needs_table = true
+            }
             Err(Unavailable::Unfinished) => self.doubtful.push((at, id)),
             Err(_) => self.has_failed = true,
         }
@@ -113,11 +127,14 @@ impl IdSearch {
 
     /// Sends the batch on with what was found, or turns it away if the search is incomplete.
     pub(super) fn finish<D: Disk>(self, history: &HistoryReader<D>) -> Work {
-        let Self { submission, mut batch, doubtful, mut found, has_failed, .. } = self;
-        if has_failed || !doubtful.is_empty() {
+        let Self { submission, mut batch, doubtful, mut found, has_failed, needs_table, .. } = self;
+        if has_failed || needs_table && history.has_ledger_forgotten_ids() || !doubtful.is_empty() {
             let why =
                 if submission.is_abandoned() { Retry::Abandoned } else { Retry::HistoryMissing };
             return Work::Reply(Reply::Retry(submission.call(), why));
+        }
+        if needs_table {
+            batch.annex.absent_through = Height(0);
         }
         // The floor is read last, since it may have risen during the search.
         if submission.since.unwrap_or_default() < history.ids_gone_through() {

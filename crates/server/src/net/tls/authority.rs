@@ -101,12 +101,13 @@ impl Authority {
     }
 }
 
-/// It keeps rcgen's start of validity, 1975. A later one would protect nothing, and would shut out a
+/// It is valid from 1970. A later start would protect nothing, and would shut out a
 /// machine whose clock is behind, as after a power cut.
 fn params(name: &str, names: Vec<String>, days: u32) -> Result<CertificateParams, rcgen::Error> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = SystemTime::UNIX_EPOCH.into();
     params.not_after = (SystemTime::now() + DAY * days).into();
     Ok(params)
 }
