@@ -20,7 +20,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | open |
-| [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
+| [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
@@ -237,7 +237,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
-| [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
+| [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |

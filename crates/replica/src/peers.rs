@@ -369,6 +369,11 @@ impl Peers {
         self.peers[id].disconnected_at = Some(now);
     }
 
+    /// Whether its link has broken, and it has not answered since.
+    pub(crate) fn is_disconnected(&self, id: ReplicaId) -> bool {
+        self.peers[id].disconnected_at.is_some()
+    }
+
     /// From when a peer is suspected of having failed, if its next message is `due` then. That is far
     /// sooner than it stops being live, so a mistake must cost little.
     pub(crate) fn suspected_from(&self, id: ReplicaId, due: Duration) -> Duration {

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use kestrel_types::*;
 
-use super::replicas::{Machine, SECOND, STEP, disk};
+use super::{
+    elapsed::empty_batch,
+    replicas::{Machine, SECOND, STEP, disk},
+};
 use crate::*;
 
 pub(super) const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
@@ -15,14 +18,19 @@ pub(super) struct Cluster {
     pub(super) machines: Vec<Machine>,
     /// What each machine's clocks say.
     clocks: [Duration; 7],
+    /// How long each message takes.
+    delay: Duration,
 }
 
 impl Cluster {
     pub(super) fn serving() -> Self {
         let start =
             |id| Machine::one_of(7, id, Incarnation(u64::from(id) + 1), disk(DiskState::Current));
-        let mut cluster =
-            Self { machines: (0..7).map(start).collect(), clocks: Default::default() };
+        let mut cluster = Self {
+            machines: (0..7).map(start).collect(),
+            clocks: Default::default(),
+            delay: Duration::ZERO,
+        };
         cluster.run(ALL, 3 * SECOND);
         assert!(cluster.serve(ALL));
         cluster
@@ -48,7 +56,7 @@ impl Cluster {
         duration: Duration,
         passes: impl Fn(&Envelope) -> bool,
     ) {
-        for _ in 0..duration.div_duration_f64(STEP) as u32 {
+        for _ in 0..duration.div_duration_f64(STEP + self.delay) as u32 {
             self.pass(ALL, STEP);
             let mut sent = Vec::new();
             for &id in group {
@@ -56,6 +64,7 @@ impl Cluster {
                 sent.extend(self.machines[id].step(clock));
             }
             sent.retain(|it| group.contains(&it.route.to.replica.index()) && passes(it));
+            self.pass(ALL, self.delay);
             sent.into_iter()
                 .for_each(|it| self.tell(it.route.to.replica.index(), Event::Message(it)));
         }
@@ -308,6 +317,48 @@ fn a_long_pause_restarts_that_machine_alone_and_proves_nothing_of_its_disk() {
     assert!(cluster.serve(&ALL[1..]));
 }
 
+/// The leader of a bare majority takes a batch just as its machine wakes. Returns whether it orders the batch.
+/// Each message takes `delay`. A busy gateway has a block in flight when the pause begins.
+fn orders_a_batch_after(pause: Duration, delay: Duration, is_busy: bool) -> bool {
+    let mut cluster = Cluster::serving();
+    let up = &cluster.by_role()[..4];
+    cluster.delay = delay;
+    cluster.run(up, 5 * SECOND);
+    let log_end = |cluster: &Cluster| cluster.machines[up[0]].replica.log_end();
+    for _ in 0..if is_busy { 30 } else { 0 } {
+        cluster.tell(up[0], empty_batch());
+        cluster.run(up, SECOND / 25);
+    }
+    if is_busy {
+        cluster.tell(up[0], empty_batch());
+        cluster.run_with(up, SECOND / 20, is_heartbeat);
+        assert!(log_end(&cluster).height.0 > cluster.machines[up[0]].history.len() as u64);
+    }
+    cluster.pass(&up[1..], pause);
+    let end = log_end(&cluster);
+    cluster.tell(up[0], empty_batch());
+    cluster.run(&up[..1], SECOND / 20);
+    cluster.run(up, SECOND / 20 + 10 * delay);
+    log_end(&cluster) != end
+}
+
+/// The delay of a message between distant sites.
+const FAR: Duration = Duration::from_millis(10);
+
+#[test]
+fn a_leader_that_was_paused_dates_no_batch_of_its_own_gateway() {
+    for (delay, is_busy) in [(Duration::ZERO, false), (Duration::ZERO, true), (FAR, false)] {
+        assert!(orders_a_batch_after(Duration::ZERO, delay, is_busy), "{delay:?}, {is_busy}");
+        assert!(!orders_a_batch_after(20 * SECOND, delay, is_busy), "{delay:?}, {is_busy}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "K29: the batch is backdated")]
+fn a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway() {
+    assert!(!orders_a_batch_after(20 * SECOND, FAR, true), "K29: the batch is backdated");
+}
+
 #[test]
 fn a_minority_of_clocks_that_jump_ahead_restarts_nobody() {
     for jumping in 1..=3 {
@@ -341,7 +392,7 @@ fn blackout(leader: u8, own: &[Block]) -> Cluster {
     let log =
         |id| if id == leader { own.to_vec() } else { cut_by(leader, 0, 1 + u64::from(id == 3)) };
     let machines = (0..7).map(|id| rebooted(id, 1, log(id))).collect();
-    Cluster { machines, clocks: Default::default() }
+    Cluster { machines, clocks: Default::default(), delay: Duration::ZERO }
 }
 
 fn assert_final(cluster: &Cluster, group: &[usize], blocks: &[Block]) {
@@ -427,8 +478,11 @@ fn a_recovery_round_takes_back_withdrawn_blocks_unless_one_has_a_rival() {
             machine.sync_time = SECOND / 2 * u32::from(id == leader);
             machine
         };
-        let mut cluster =
-            Cluster { machines: (0..7).map(start).collect(), clocks: Default::default() };
+        let mut cluster = Cluster {
+            machines: (0..7).map(start).collect(),
+            clocks: Default::default(),
+            delay: Duration::ZERO,
+        };
         cluster.run(ALL, 10 * SECOND);
         assert!(cluster.serve(ALL));
         for Machine { history, .. } in &cluster.machines {
