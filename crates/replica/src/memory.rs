@@ -327,8 +327,8 @@ impl MemoryCheck {
         if most.is_some_and(|most| most.lost_against(reading).is_some()) {
             peer.ahead_at = Some(now);
         }
-        // A machine that has only dealt with a doubt begins the very next series.
-        if most.is_some_and(|old| reading.series.wrapping_sub(old.series) > 1) {
+        // A machine that has only dealt with a doubt begins the very next series, and a late message has the last.
+        if most.is_some_and(|old| reading.series.wrapping_sub(old.series).wrapping_add(1) > 2) {
             peer.rebooted_at = Some(now);
         }
         let least = self.clocks.least(from, raw).filter(|least| least.series == reading.series);
@@ -363,6 +363,18 @@ fn size(envelope: &Envelope) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_late_greeting_of_the_last_series_is_no_sign_of_a_reboot() {
+        let (peer, clock) = (ReplicaId(1), Clock::default());
+        for (series, abstains) in [(6, false), (8, false), (1000, true)] {
+            let mut memory = MemoryCheck::new(Clocks::default(), ReplicaSet::first(3));
+            for series in [7, series] {
+                memory.note_clock(peer, ClockReading { series, raw_ms: 0 }, clock);
+            }
+            assert_eq!(memory.abstains(peer, clock.monotonic), abstains);
+        }
+    }
 
     /// The process starts with a reading from before its own machine lost seven seconds.
     #[test]
