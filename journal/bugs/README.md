@@ -21,6 +21,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | open |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
+| [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | partly fixed |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
@@ -242,6 +243,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
+| [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | partly fixed |
 
 ## Files
 

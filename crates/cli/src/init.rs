@@ -12,7 +12,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Profile, ReplicaProfile};
 use kestrel_ledger::{Genesis, GenesisAccount, GenesisMember, Ledger, Limits};
-use kestrel_server::{Authority, CLUSTER_SIZES, first_header_file, write_approvers, write_secret};
+use kestrel_server::{
+    Authority, CLUSTER_SIZES, first_header_file, write_approvers, write_creation_date, write_secret,
+};
 use kestrel_store::{Disk, RealDisk};
 use kestrel_types::{
     ClusterId, Digest, MemberId, MemberLimits, PublicKey, ReplicaId, RulesVersion, SigningKey,
@@ -284,6 +286,9 @@ pub(crate) fn found(
             write_secret(&home.join("signing.key"), &(hex::encode(key.as_bytes()) + "\n"))?;
         }
         write_approvers(&home, approvers.as_ref())?;
+        if ledger.final_header().time == Timestamp(0) {
+            write_creation_date(&home)?;
+        }
         let peers = sites.iter().map(|site| site.addresses().0).collect();
         fs::write(layout.config(id), settings(id, &profile, &sites[id.index()], peers))?;
     }

@@ -11,7 +11,7 @@
 //! bound, but never goes back: if it is ahead, it runs at half speed.
 //!
 //! A jump cannot be undone, so clocks that are over [`DATE_JUMP_MAX`] ahead are followed only once the operator
-//! has confirmed their date. A replica that has no bound meanwhile takes no payment.
+//! has confirmed their date. Smaller [steps] add up to such a jump. A replica that has no bound meanwhile takes no payment.
 //!
 //! A monotonic clock that has jumped ahead would raise both bounds. So after a [gap](gaps) in its readings, a
 //! replica reports and stamps nothing until its peers' clocks bear the gap out. If they do not, it forgets the
@@ -27,6 +27,7 @@ mod gaps;
 mod hearsay;
 mod pace;
 mod peak;
+mod steps;
 mod suspicion;
 mod wall_clocks;
 
@@ -45,6 +46,7 @@ use self::{
     hearsay::{EXCESS_MAX, Hearsay},
     pace::{Deviation, Pace},
     peak::Peak,
+    steps::Steps,
     suspicion::{Suspicion, Timing},
     wall_clocks::{Interval, READING_AGE_MAX, WallClocks},
 };
@@ -106,6 +108,9 @@ pub(crate) struct LedgerClock {
     /// The peers whose raw clocks had gained when they last reported.
     gaining: ReplicaSet,
     peak: Peak,
+    steps: Steps,
+    /// When the ledger was created, by one machine's clock. That can only withhold a first date, and never sets one.
+    pub(crate) created_at: Option<Timestamp>,
     hearsay: Hearsay,
     bounds: Bounds,
     suspicion: Suspicion,
@@ -135,6 +140,8 @@ impl LedgerClock {
             pace: Pace::new(clock),
             gaining: ReplicaSet::default(),
             peak: Peak::default(),
+            steps: Steps::default(),
+            created_at: None,
             hearsay: Hearsay::default(),
             bounds: Bounds::default(),
             suspicion: Suspicion::default(),
@@ -291,7 +298,9 @@ impl LedgerClock {
     }
 
     pub(crate) fn on_executed(&mut self, state: TimeState) {
-        self.state = state;
+        if std::mem::replace(&mut self.state, state).confirmed_date != state.confirmed_date {
+            self.steps = Steps::default();
+        }
     }
 
     /// Reads this replica's own wall clock, and returns what to tell the peers.
@@ -375,9 +384,12 @@ impl LedgerClock {
         Some(date)
     }
 
-    /// The earliest that the true date can be. A new ledger has no date to protect, so agreement is enough.
+    /// The earliest that the true date can be. A new ledger has no date to protect, so agreement is enough
+    /// within a day of its creation.
     fn date_min(&self, clock: Clock) -> Option<Timestamp> {
-        let first = || (self.stamp.date == Timestamp(0)).then(|| self.walls.agreed(clock.raw))?;
+        let first_max = self.created_at.map_or(Duration::MAX, |it| since_epoch(it) + DATE_JUMP_MAX);
+        let agreed = || self.walls.agreed(clock.raw).filter(|it| it.earliest <= first_max);
+        let first = || (self.stamp.date == Timestamp(0)).then(agreed)?;
         let heard = self.recent_peers_date_min(clock.raw).map(|bound| bound.at(clock.raw));
         let known = self.date_min.map(|bound| bound.at(clock.raw).max(heard.unwrap_or_default()));
         let date = known.or_else(|| Some(first()?.earliest)).map(timestamp)?;
@@ -437,13 +449,13 @@ impl LedgerClock {
             self.stamp_age.on_agreed(Interval { earliest, latest }, now);
         }
         let known = self.date_min.map(|bound| bound.at(now));
+        let counted = since_epoch(self.stamp.date) + self.stamp_age.at(now);
         if since_epoch(self.state.confirmed_date).abs_diff(earliest) > DATE_JUMP_MAX {
             if known.is_some_and(|known| self.overrules(known, earliest, now)) {
                 return;
             }
             // Nothing tells such clocks from a long blackout, or from a pause of the machines that ran.
-            let counted = since_epoch(self.stamp.date) + self.stamp_age.at(now);
-            if earliest > counted.max(known.unwrap_or_default()) + DATE_JUMP_MAX {
+            if earliest > self.steps.date_max(counted.max(known.unwrap_or_default()), now) {
                 (self.date_min, self.is_first_hand) = (None, false);
                 return;
             }
@@ -451,6 +463,7 @@ impl LedgerClock {
         if known.is_none_or(|known| !(earliest..=latest).contains(&known)) {
             self.date_min = Some(LowerBound { value: earliest, as_of: now });
         }
+        self.steps.follow(earliest.max(counted), now);
         self.is_first_hand = true;
     }
 

@@ -45,6 +45,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
 - [Recoveries name what they give up](recoveries-name-their-losses.md).
 - [Tests that changed when renaming stopped changing ids](renamed-messages.md). One case expected a renamed message to pay rows whose ids were in use. It now expects a refusal.
+- [A restore no longer confirms the date](restore-confirms-no-date.md).
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
 - [A return that is ordered before its payment](return-before-its-payment.md). For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.

@@ -63,8 +63,12 @@ impl Plan {
             );
         }
         let last_old_block = old.header().id();
-        let migration =
-            Migration { term: decision.term, floor: decision.floor, confirmed_date: decision.date };
+        // A jump of the date cannot be undone, so only the operator confirms one.
+        let migration = Migration {
+            term: decision.term,
+            floor: decision.floor,
+            confirmed_date: kestrel_types::Timestamp(0),
+        };
         let options = Options { threads: rayon::current_num_threads().min(8) };
         let (mut ledger, block) = old.migrate(migration, options)?;
         blocks.push(StoredBlock::new(&block));

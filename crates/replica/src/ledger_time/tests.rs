@@ -101,6 +101,49 @@ fn the_date_follows_a_step_of_up_to_a_day_only_if_a_majority_agrees_on_it() {
     }
 }
 
+#[test]
+fn steps_that_add_up_to_over_a_day_wait_for_a_correction_or_a_confirmation() {
+    for is_confirmed in [false, true] {
+        let mut cluster = Cluster::new();
+        for step in 1..=8 {
+            cluster.errors_ms.fill(step * 5 * HOUR_MS);
+            cluster.run(2);
+            assert_eq!(cluster.status(0).is_known, step <= 4);
+            assert!(cluster.cut(step as usize % 7) <= 20 * HOUR_MS + 250);
+        }
+        let error_ms = if is_confirmed { 60 * HOUR_MS } else { 20 * HOUR_MS };
+        if is_confirmed {
+            cluster.confirm(since_epoch(cluster.clock(0).wall) - DAY / 2);
+        }
+        cluster.errors_ms.fill(error_ms);
+        cluster.run(2);
+        assert!(cluster.status(0).is_known && is_right(cluster.cut(0) - error_ms));
+    }
+}
+
+#[test]
+fn blackouts_of_under_a_day_do_not_add_up() {
+    let mut cluster = Cluster::new();
+    for _ in 0..3 {
+        cluster.blackout(DAY * 2 / 3, 0..7);
+        assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
+    }
+}
+
+#[test]
+fn a_first_date_over_a_day_after_the_creation_needs_a_confirmation() {
+    for (age_hours, is_known) in [(-9000, true), (23, true), (25, false)] {
+        let mut cluster = Cluster::with_errors(&[YEAR_MS, 0, -YEAR_MS]);
+        let created = micros(cluster.now).strict_add_signed(-age_hours * HOUR_MS * 1000);
+        cluster.clocks.iter_mut().flatten().for_each(|it| it.created_at = Some(Timestamp(created)));
+        cluster.errors_ms.fill(0);
+        cluster.run(2);
+        assert_eq!((cluster.status(0).is_known, is_right(cluster.cut(0))), (is_known, is_known));
+        cluster.confirm(cluster.now);
+        assert!(cluster.status(0).is_known && is_right(cluster.cut(0)));
+    }
+}
+
 /// Each replica also restarts while its clock is wrong, until too few are left to overrule the clocks.
 #[test]
 fn clocks_that_are_far_wrong_for_a_while_leave_no_trace_in_the_date_or_a_hold() {

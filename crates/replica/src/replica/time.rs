@@ -1,6 +1,6 @@
 //! Wires in the [ledger's clock](crate::ledger_time).
 
-use kestrel_types::ReplicaId;
+use kestrel_types::{ReplicaId, Timestamp};
 
 use super::Replica;
 use crate::{
@@ -15,6 +15,11 @@ use crate::{
 const HEARTBEAT_SPEEDUP_MAX: u32 = 4;
 
 impl Replica {
+    /// Says when the ledger was created, if that is known. A first date that is over a day later needs a confirmation.
+    pub fn set_creation_date(&mut self, date: Option<Timestamp>) {
+        self.ledger_clock.created_at = date;
+    }
+
     /// Must come between any change of the log and the next vote or use of the elapsed time.
     pub(super) fn follow_stamps(&mut self) {
         let (chain, clock) = (self.log.chain(), self.shell.clock);

@@ -4,6 +4,7 @@ pub(crate) mod approvers;
 pub(crate) mod bootstrap;
 pub(crate) mod borrowed;
 pub(crate) mod config;
+pub(crate) mod created;
 pub(crate) mod host;
 pub(crate) mod lockout;
 pub(crate) mod prefault;
