@@ -23,7 +23,7 @@ use crate::{ExecutionWorker, Fatal, SnapshotWork, divergence::Reporter, snapshot
 
 /// How much of the log is executed at once,
 const BYTES_MAX: usize = 8 << 20;
-/// unless it holds more requests than this. The result of each takes some 300 bytes.
+/// unless it holds more requests than this, or may hold more expiries. The result of each takes some 300 bytes.
 const REQUESTS_MAX: u64 = 1 << 16;
 
 /// A state that is to be saved, with the proof of its header.
@@ -94,13 +94,15 @@ fn execute_runs<D: Disk>(
 
 /// How many blocks at the start of `log` make a run.
 fn run_length(log: &[Logged], execution: &ExecutionWorker) -> usize {
-    let (mut parent, mut bytes, mut length) = (*execution.final_state().header(), 0, 0);
+    let state = execution.final_state();
+    let (mut parent, mut bytes, mut length) = (*state.header(), 0, 0);
     let requests_before = parent.requests_total;
     for (nth, logged) in log.iter().enumerate() {
         let Some(header) = logged.header.filter(|it| it.parent == parent.hash()) else { break };
         let requests = parent.requests_total.saturating_sub(requests_before);
         if bytes >= BYTES_MAX
             || requests >= REQUESTS_MAX
+            || length > 0 && state.expiries_max(nth) as u64 >= REQUESTS_MAX
             || execution.is_snapshot_due(&parent, &header)
         {
             break;
