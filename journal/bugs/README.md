@@ -74,6 +74,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V8: Increments could not fill a hole if one of them ended inside it](backup/V8-increment-that-ends-in-a-hole.md) | fixed |
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
+| [The archiver never uploaded over a thin line](backup/archiver-on-a-thin-line.md) | fixed |
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
@@ -140,9 +141,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K33: A member that went on paying was never told of a fork](clients/paying-member-misses-a-fork.md) | fixed |
 | [Signed payments stopped while the ledger's date was ahead](clients/payments-stop-while-the-date-is-ahead.md) | fixed |
 | [One mistimed payment ended Python's `log()` for good](clients/python-log-ends-at-a-mistimed-payment.md) | fixed |
+| [One bad command failed its neighbours in Python's logbook](clients/python-logbook-and-a-bad-command.md) | fixed |
 | [Python's `payment()` gave a return's outcome as the payment's](clients/python-payment-gives-a-return.md) | fixed |
 | [Python's `Receipt` showed a return as a plain payment](clients/python-receipt-hides-a-return.md) | fixed |
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
+| [A refused name became too old](clients/refused-name-past-retention.md) | fixed |
 | [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | fixed |
 | [One bad call of the Rust client failed the sound ones beside it](clients/rust-fails-sound-commands.md) | fixed |
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
@@ -181,9 +184,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
+| [An unfinished payment past retention barred equal ones for good](command-line/record-past-retention.md) | fixed |
 | [A released voter's certificate could not be renewed](command-line/released-voter-has-no-certificate.md) | fixed |
 | [A released voter could not be promoted again](command-line/released-voter-is-not-promoted.md) | fixed |
 | [A removed observer's key was admitted again](command-line/removed-key-is-admitted-again.md) | fixed |
+| [A repeat paid again while the first command had no terminal](command-line/repeat-after-a-hangup.md) | fixed |
 | [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
 | [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
@@ -257,10 +262,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
 | [K36: Dollars became euros in a genesis](files/currency-in-a-title.md) | fixed |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
+| [A file that was cut within a cell paid wrongly, or twice](files/cut-in-a-last-cell.md) | fixed |
 | [A point between thousands paid a thousandth](files/dinars.md) | fixed |
 | [A conflicting edit claimed the name of an old file](files/edit-claims-an-old-name.md) | fixed |
 | [An edited list refused an added row with an accent](files/edited-list-refused-an-accent.md) | fixed |
 | [A title in euro cents paid a hundred times over](files/euro-cents.md) | fixed |
+| [A message that was exported again a day later was paid again](files/exported-again-a-day-later.md) | fixed |
 | [Valid messages were refused for a false reason](files/false-refusals.md) | fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [Sound rows were refused as split amounts](files/full-rows-are-called-split.md) | fixed |
@@ -277,6 +284,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A listed account beside its BIC became the settlement account](files/listed-account.md) | fixed |
 | [A local time hid another customer's old payment](files/local-time.md) | fixed |
 | [A reused TxId of 32 digits, or RtrId, was called settled](files/long-transaction-id.md) | fixed |
+| [Round millions were paid as thousands](files/millions-with-an-apostrophe.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A message id past retention barred every later file](files/name-past-retention.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
@@ -315,6 +323,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A message with shifted UETRs paid a row twice](files/shifted-uetrs.md) | fixed |
 | [A similar id refused a new file](files/similar-id-refused-a-new-file.md) | fixed |
 | [Only 64 paying accounts were checked](files/sixty-four-payers.md) | fixed |
+| [Three sound files were refused](files/sound-files-refused.md) | fixed |
 | [Sound tables were refused](files/sound-tables-refused.md) | fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [A comma in an amount paid the part before it](files/split-amount.md) | fixed |
@@ -470,6 +479,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Blocks that another pack held were called lost](retention/spare-pack-raises-an-alarm.md) | fixed |
 | [A statement that ended just below the floor was empty](retention/statement-ends-just-below-the-floor.md) | fixed |
 | [`status` called blocks lost that an observer held](retention/status-overlooks-an-observers-blocks.md) | fixed |
+| [An acceptance that was too old paid after a failover](retention/too-old-acceptance-pays.md) | fixed |
 | [A copy of the archive counted as complete before it was checked](retention/unchecked-copy-counts-as-complete.md) | fixed |
 | [An archive without a snapshot was called healthy](retention/vanished-snapshot-goes-unnoticed.md) | fixed |
 

@@ -35,7 +35,7 @@ use std::{ops::Range, time::Duration};
 
 use kestrel_types::{
     Block, BlockId, BlockTime, DATE_JUMP_MAX, DateStatus, Header, ReplicaId, ReplicaSet, Term,
-    TimeState, Timestamp,
+    TimeState, Timestamp, is_plausible_date,
 };
 
 pub(crate) use self::suspicion::Hearing;
@@ -385,10 +385,10 @@ impl LedgerClock {
     }
 
     /// The earliest that the true date can be. A new ledger has no date to protect, so agreement is enough
-    /// within a day of its creation.
+    /// within a week of its creation.
     fn date_min(&self, clock: Clock) -> Option<Timestamp> {
-        let first_max = self.created_at.map_or(Duration::MAX, |it| since_epoch(it) + DATE_JUMP_MAX);
-        let agreed = || self.walls.agreed(clock.raw).filter(|it| it.earliest <= first_max);
+        let fits = |date| self.created_at.is_none_or(|it| is_plausible_date(timestamp(date), it));
+        let agreed = || self.walls.agreed(clock.raw).filter(|it| fits(it.earliest));
         let first = || (self.stamp.date == Timestamp(0)).then(agreed)?;
         let heard = self.recent_peers_date_min(clock.raw).map(|bound| bound.at(clock.raw));
         let known = self.date_min.map(|bound| bound.at(clock.raw).max(heard.unwrap_or_default()));

@@ -34,6 +34,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
 - [The simulator's operator corrects the clocks, and its check of recency is exact](mistimed-blocks-and-recency.md). The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
 - [The outside check no longer accepts `invalid` for a mistimed transfer](mistimed-is-not-invalid.md). The outside check now holds every `INVALID_ARGUMENT` to its promise, and expects the rest of a batch to be mistimed under rules 3.
+- [One claim in `claims_never_change` has another name](name-of-an-id-claim.md).
 - [Tests that relied on a logbook writing a name at once](names-written-after-the-check.md). A logbook now writes a new name only after its check, so tests that need the name in the file write it explicitly.
 - [Tests changed now that observers count as holders of blocks](observers-ways-out.md).
 - [Tests that changed with offers, events and funding](offers.md). One refusal is gone by design, and four new ones are exempt from two lists of what traffic must show.
@@ -46,7 +47,6 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The simulator's check of proofs below the floor, and its dice for the relaxed interval](proofs-below-the-floor.md). One excuse of the history's oracle asked peers for evidence that they had rightly deleted. One setting has dice of its own.
 - [Recoveries name what they give up](recoveries-name-their-losses.md).
 - [Tests that changed when renaming stopped changing ids](renamed-messages.md). One case expected a renamed message to pay rows whose ids were in use. It now expects a refusal.
-- [A restore no longer confirms the date](restore-confirms-no-date.md).
 - [Tests changed for restored memory](restored-memory.md).
 - [Changed tests: the retention clock and the agreed time](retention-clock.md).
 - [A return that is ordered before its payment](return-before-its-payment.md). For a while, the outside check's model accepted `unknown_payment` for a return that was first ordered in an earlier block than its payment.

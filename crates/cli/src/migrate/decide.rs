@@ -26,7 +26,7 @@ pub(super) struct Decision {
     pub(super) generations: Generations,
     /// The height from which the replicas together have retained every block, or zero for all.
     pub(super) floor: Height,
-    /// The median of the machines' clocks. It is only recorded.
+    /// The median of the machines' clocks.
     pub(super) date: Timestamp,
 }
 

@@ -18,7 +18,7 @@ use kestrel_store::{
     Disk, RealDisk,
     history::{SegmentFiles, StoredBlock},
 };
-use kestrel_types::{BlockId, Digest, Header, KeyId, codec};
+use kestrel_types::{BlockId, Digest, Header, KeyId, codec, is_plausible_date};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -63,11 +63,11 @@ impl Plan {
             );
         }
         let last_old_block = old.header().id();
-        // A jump of the date cannot be undone, so only the operator confirms one.
+        let date = Some(decision.date).filter(|it| is_plausible_date(*it, old.header().time));
         let migration = Migration {
             term: decision.term,
             floor: decision.floor,
-            confirmed_date: kestrel_types::Timestamp(0),
+            confirmed_date: date.unwrap_or_default(),
         };
         let options = Options { threads: rayon::current_num_threads().min(8) };
         let (mut ledger, block) = old.migrate(migration, options)?;
