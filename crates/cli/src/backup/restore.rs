@@ -27,7 +27,7 @@ use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, ClusterKeys, Effect,
     Epoch, FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey,
     Operation, Outcome, Parcel, Power, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term,
-    Ticket, TimelineId, Timestamp, Warrant, codec, quorum,
+    Ticket, TimelineId, Timestamp, Warrant, codec, is_plausible_date, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -48,6 +48,9 @@ use crate::{
 
 /// A backup of the last hour leaves nearly a day in which the new cluster needs no confirmed date.
 const FRESH_BACKUP_AGE_US_MAX: u64 = 3_600_000_000;
+/// A jump of the date cannot be undone, so this machine's clock must not confirm a long one.
+const CONFIRM_DATE: &str = "\n\nThe backup is over a week old, so payments wait until you run \
+    `kestrel date confirm YYYY-MM-DD` with today's date.";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -181,7 +184,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          that the operator did after the backup: above all each key revocation, suspension, freeze \
          and retirement. {ASK_MEMBERS} Then let the members in, with `kestrel open --dir {dir}`."
     );
-    show(json, &summary, text + &describe_lost(&revived))
+    let last = ledger.final_header().time;
+    let advice = if last.0 == 0 || is_plausible_date(now(), last) { "" } else { CONFIRM_DATE };
+    show(json, &summary, text + advice + &describe_lost(&revived))
 }
 
 fn members_keys_in_force(ledger: &Ledger, mut keys: Vec<Identity>) -> Vec<Identity> {
@@ -372,8 +377,8 @@ fn floor_of(ledger: &Ledger) -> Height {
 /// those may have been thrown away, or revoked because it had leaked. The archiver gets a new key too.
 /// The approvers stay, so whoever restores cannot issue money alone. The block also sets the floor to `first`, if that is given.
 ///
-/// Unless the backup is fresh, the block also confirms this machine's date. The new cluster can then jump to
-/// it at once, if its own clocks agree.
+/// Unless the backup is fresh or over a week old, the block also confirms this machine's date. The new cluster can
+/// then jump to it at once, if its own clocks agree.
 fn replace_operator_keys(
     ledger: &mut Ledger,
     first: Option<Header>,
@@ -403,7 +408,8 @@ fn replace_operator_keys(
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
     let date = now();
     let is_fresh = date.0.saturating_sub(parent.time.0) <= FRESH_BACKUP_AGE_US_MAX;
-    let confirm = (!is_fresh).then_some((id, Admin::ConfirmDate { date }));
+    let confirms = !is_fresh && is_plausible_date(date, parent.time);
+    let confirm = confirms.then_some((id, Admin::ConfirmDate { date }));
     let commands = add.into_iter().chain(revoke).chain(raise).chain(confirm);
     let batches = commands.zip(first_seq..).map(|((key, admin), seq)| {
         let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };
