@@ -6,6 +6,8 @@ What happens: `revocations` lists ids and not keys, so `open` revokes the member
 With --control the first recovery loses nothing either.
 """
 
+import sys
+
 from desk import PATIENT
 from known_kit import IS_CONTROL, Site, verdict
 
@@ -26,7 +28,10 @@ if not IS_CONTROL:
     site.stop(2)
 site.ask("member keys add 1 --out first.key")
 site.ask(f"member keys revoke 1 {(site.home / 'first.key').read_text().split('_')[2]}")
+listed = (site.dir / "revocations").read_text()
 recover()
+if "--list-untouched" in sys.argv:
+    (site.dir / "revocations").write_text(listed)
 
 site.ask("member keys add 1 --out second.key")
 site.ask("member keys revoke 1 1")

@@ -5,7 +5,6 @@
 //! bootstrap.key        what `kestrel bootstrap` needs, and uses up
 //! archive-locations    where `kestrel archive` has written, one to a line
 //! revocations          the keys that commands with this profile have revoked
-//! lost-revocations     those that a restore or a recovery has brought back, until `kestrel open`
 //! keys/                operator.key, to keep, and member-<m>.key, to hand over; each with its .pem if it has one
 //! approvers/           approver-<n>.key, to hand over, unless the approvers made their own
 //! authority/           ca.pem and ca.key, which certify replicas and members: keep them off the replicas
@@ -46,10 +45,6 @@ impl Layout {
 
     pub(crate) fn revocations(&self) -> PathBuf {
         self.0.join("revocations")
-    }
-
-    pub(crate) fn lost_revocations(&self) -> PathBuf {
-        self.0.join("lost-revocations")
     }
 
     pub(crate) fn keys(&self) -> PathBuf {

@@ -1,10 +1,15 @@
-//! Lists of revoked keys that are kept outside the ledger, since a recovery or a restore may lose its last blocks.
+//! The list of revoked keys that is kept outside the ledger, since a recovery or a restore may lose its last blocks.
+//!
+//! A ledger that has lost a key gives its id to another. So an entry has the key's fingerprint too, and stays
+//! true for ever. Nothing is ever removed.
 
 use std::{iter, path::PathBuf};
 
 use anyhow::{Context, Result};
 use kestrel_client::Client;
-use kestrel_types::{Admin, BlockId, ClusterId, Height, Identity, Operation, Term};
+use kestrel_types::{
+    Admin, BlockId, ClusterId, Credential, Digest, Height, Identity, Operation, Term,
+};
 
 use crate::lists;
 
@@ -15,35 +20,30 @@ pub(crate) const ASK_MEMBERS: &str =
 /// How many terms' last blocks are listed with a revocation.
 const TERMS_LISTED: usize = 3;
 
-/// One cluster's entries in a file whose lines are `CLUSTER MEMBER:KEY`, or `final CLUSTER TERM:HEIGHT`.
+/// One key, in any timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ExactKey {
+    pub(crate) id: Identity,
+    pub(crate) fingerprint: Digest,
+}
+
+/// One cluster's entries in a file whose lines are `CLUSTER MEMBER:KEY FINGERPRINT`, or `final CLUSTER TERM:HEIGHT`.
 pub(crate) struct Revocations(pub(crate) PathBuf, pub(crate) ClusterId);
 
 impl Revocations {
-    pub(crate) fn read(&self) -> Result<Vec<Identity>> {
+    pub(crate) fn read(&self) -> Result<Vec<ExactKey>> {
         let (lines, prefix) = (lists::read(&self.0)?, format!("{} ", self.1.0));
-        let parse = |ids| {
-            parse_ids(ids)
-                .with_context(|| format!("`{ids}` in {} is no MEMBER:KEY", self.0.display()))
+        let parse = |entry| {
+            parse_entry(entry).with_context(|| {
+                format!("`{entry}` in {} is no MEMBER:KEY FINGERPRINT", self.0.display())
+            })
         };
         lines.iter().filter_map(|it| it.strip_prefix(&prefix)).map(parse).collect()
     }
 
-    pub(crate) fn add(&self, keys: &[Identity]) -> Result<()> {
-        lists::add(&self.0, keys.iter().map(|it| self.line(*it)))
-    }
-
-    /// Removes keys that the ledger has lost altogether, since sound keys will get their ids.
-    pub(crate) fn strike(&self, keys: &[Identity]) -> Result<()> {
-        if keys.is_empty() {
-            return Ok(());
-        }
-        let is_kept = |line: &String| keys.iter().all(|it| *line != self.line(*it));
-        let kept = lists::read(&self.0)?.into_iter().filter(is_kept).map(|it| it + "\n");
-        crate::certificate::replace(&self.0, &String::from_iter(kept))
-    }
-
-    fn line(&self, key: Identity) -> String {
-        format!("{} {}", self.1.0, name(&[key]))
+    pub(crate) fn add(&self, keys: &[ExactKey]) -> Result<()> {
+        let line = |it: &ExactKey| format!("{} {} {}", self.1.0, name(&[it.id]), it.fingerprint);
+        lists::add(&self.0, keys.iter().map(line))
     }
 
     /// Blocks that were final when a key was revoked. They show which of its requests came before that.
@@ -81,6 +81,11 @@ impl Revocations {
     }
 }
 
+fn parse_entry(text: &str) -> Option<ExactKey> {
+    let (ids, fingerprint) = text.split_once(' ')?;
+    Some(ExactKey { id: parse_ids(ids)?, fingerprint: fingerprint.parse().ok()? })
+}
+
 /// Reads `MEMBER:KEY`.
 pub(crate) fn parse_ids(text: &str) -> Option<Identity> {
     let (member, key) = text.split_once(':')?;
@@ -100,6 +105,20 @@ pub(crate) fn describe_lost(keys: &[Identity]) -> String {
              revokes those that you have not.",
             name(keys)
         ),
+    }
+}
+
+/// The key that this adds, if it settles.
+pub(crate) fn added_by(operation: &Operation) -> Option<(Identity, Credential)> {
+    let Operation::Admin(admin) = operation.inner() else { return None };
+    match **admin {
+        Admin::AddKey { member, key, hash } => {
+            Some((Identity { member, key }, Credential::bearer(hash)))
+        }
+        Admin::RegisterKey { member, key, credential } => {
+            Some((Identity { member, key }, credential))
+        }
+        _ => None,
     }
 }
 

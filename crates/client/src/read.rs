@@ -4,9 +4,9 @@ use std::ops::Deref;
 
 use kestrel_api::{Invalid, currency, pb};
 use kestrel_types::{
-    Account, AccountId, Amount, Answer, Balance, Currency, Finality, Header, Height, HoldId, KeyId,
-    MemberId, MemberLimits, OFFERS_MAX_DEFAULT, Operation, Policy, PublicKey, Reference, Request,
-    Role, Seq, TimelineId, Timestamp,
+    Account, AccountId, Amount, Answer, Balance, Currency, Digest, Finality, Header, Height,
+    HoldId, KeyId, MemberId, MemberLimits, OFFERS_MAX_DEFAULT, Operation, Policy, PublicKey,
+    Reference, Request, Role, Seq, TimelineId, Timestamp,
 };
 
 use crate::{Client, Decision, Error, Freshness, call::ledger};
@@ -45,6 +45,8 @@ pub struct Member {
     pub revoked_archiver_keys: Vec<KeyId>,
     /// The role and the public half of each key that is not a full bearer key, revoked or not.
     pub key_details: Vec<KeyDetails>,
+    /// The [fingerprint](Self::fingerprint) of each key that has no public half, revoked or not.
+    pub bearer_keys: Vec<(KeyId, Digest)>,
     /// What the ledger demands of every member's batches.
     pub policy: Policy,
     /// Where it stands with the other members.
@@ -57,6 +59,16 @@ pub struct Member {
     pub holds: u32,
     /// The most open offers that it may have made.
     pub offers_max: u32,
+}
+
+impl Member {
+    /// What tells this key from any other that gets its id after a recovery or a restore. A replica of
+    /// release 0.2.0 gives none for a bearer key.
+    pub fn fingerprint(&self, key: KeyId) -> Option<Digest> {
+        let public = self.key_details.iter().filter_map(|it| Some((it.key, it.public_key?.0)));
+        let mut all = public.chain(self.bearer_keys.iter().copied());
+        all.find_map(|(id, fingerprint)| (id == key).then_some(fingerprint))
+    }
 }
 
 /// One of a member's keys.
@@ -148,6 +160,10 @@ impl Client {
                 (kestrel_api::role(it.role)?, kestrel_api::public_key(&it.public_key)?);
             Ok::<_, Invalid>(KeyDetails { key: KeyId(it.key), role, public_key })
         };
+        let bearer = |it: &pb::BearerKey| {
+            let bytes = it.fingerprint[..].try_into();
+            Ok((KeyId(it.key), Digest(bytes.map_err(|_| Invalid("a fingerprint has 32 bytes"))?)))
+        };
         let value = Member {
             id: MemberId(member.id),
             name: member.name,
@@ -156,6 +172,7 @@ impl Client {
             archiver_keys: member.archiver_keys.into_iter().map(KeyId).collect(),
             revoked_archiver_keys: member.revoked_archiver_keys.into_iter().map(KeyId).collect(),
             key_details: member.key_details.iter().map(details).collect::<Result<_, _>>()?,
+            bearer_keys: member.bearer_keys.iter().map(bearer).collect::<Result<_, Invalid>>()?,
             policy: member.policy.unwrap_or_default().try_into()?,
             positions: member.positions.into_iter().map(position).collect::<Result<_, _>>()?,
             limits: member.limits.ok_or(Invalid("the limits are missing"))?.into(),

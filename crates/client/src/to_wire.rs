@@ -25,6 +25,10 @@ impl From<&Read<Member>> for pb::GetMemberResponse {
             role: kestrel_api::role_number(details.role),
             public_key: kestrel_api::public_key_bytes(details.public_key),
         };
+        let bearer_keys = member.bearer_keys.iter().map(|(key, fingerprint)| pb::BearerKey {
+            key: key.0,
+            fingerprint: fingerprint.0.into(),
+        });
         let member = pb::Member {
             id: member.id.0,
             name: member.name.clone(),
@@ -33,6 +37,7 @@ impl From<&Read<Member>> for pb::GetMemberResponse {
             archiver_keys: ids(&member.archiver_keys),
             revoked_archiver_keys: ids(&member.revoked_archiver_keys),
             key_details: member.key_details.iter().map(details).collect(),
+            bearer_keys: bearer_keys.collect(),
             policy: member.policy.requires_signatures.then(|| member.policy.into()),
             positions: member.positions.iter().map(Into::into).collect(),
             limits: Some(member.limits.into()),

@@ -279,6 +279,13 @@ impl Credential {
     pub fn bearer(hash: Digest) -> Self {
         Self { hash, role: Role::Full, public_key: None }
     }
+
+    /// Tells the key from any other that gets its id after a recovery or a restore. It may be shown to anyone,
+    /// unlike the hash, which is a salt.
+    pub fn fingerprint(&self) -> Digest {
+        let of_hash = || Digest(blake3::derive_key("kestrel key fingerprint v1", &self.hash.0));
+        self.public_key.map_or_else(of_hash, |it| it.0)
+    }
 }
 
 impl MemberKey {

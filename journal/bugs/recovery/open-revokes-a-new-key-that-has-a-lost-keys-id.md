@@ -12,7 +12,7 @@ An independent test of the fixes to recovery found it. Release 0.2.0 does not ha
 
 ## Fix
 
-`recover` strikes from the list each id that the recovered ledger lacks. A run that is interrupted before that leaves the id there. Listing each key's hash would close that too.
+At first `recover` struck from the list each id that the recovered ledger lacked, but an interrupted run left the id there. The list now holds [each key's fingerprint](interrupted-recover-lets-a-revoked-key-back-in.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # `restore` misses a revocation that only the old disks' logs hold
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ An independent test of the fixes to recovery found it.
 
 ## Fix
 
-None has been tried. This is the proposal. Also take each RevokeKey in the logs above the end, if its sender may revoke that key, or at least name them.
+`restore` also reads the logs, at the heights that no history has. A log holds no outcomes. So a revocation there counts if a full key in force sent it, and that key is the operator's, or the member's own and has signed.
 
 ## Test
 
-`check/cases/restore_overlooks_a_revocation_in_the_old_disks_logs.py`, which is expected to fail.
+`check/cases/restore_overlooks_a_revocation_in_the_old_disks_logs.py`, and `a_logged_revocation_counts_only_if_its_sender_had_the_right`.
+
+## Cost
+
+A revocation that was ordered but never acknowledged is made too.

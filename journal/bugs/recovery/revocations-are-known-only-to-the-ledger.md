@@ -18,7 +18,16 @@ The command line lists each settled revocation beside its profile. `recover` tre
 
 ## Test
 
-`recover_settles_a_revoked_keys_payment.py`, `members_own_revocation_is_lost_in_a_restore.py` and `open_repeats_a_lost_revocation.py` in `check/cases`. `recover_misses_a_key_that_was_revoked_elsewhere.py` still fails. All that survives there is the same as if the payment had been acknowledged and the key never revoked.
+`recover_settles_a_revoked_keys_payment.py`, `members_own_revocation_is_lost_in_a_restore.py` and `open_repeats_a_lost_revocation.py` in `check/cases`. `recover_misses_a_key_that_was_revoked_elsewhere.py` still fails.
+
+## Why a revocation from elsewhere has no fix
+
+Take two histories. In both, the leader logs a payment and dies before it hears any vote, and the other machines are later lost.
+
+1. The others got the block, and acknowledged the payment. Nobody revoked the key. The recovery must keep the payment.
+2. The others never got it, and the member revoked the key from its own machine. The recovery must drop the payment.
+
+The leader's disk and the operator's directory are the same in both, byte for byte. So `recover` does the same in both, and is wrong in one. Only the member knows, which is why the command lists the keys and takes `--revoked`. To acknowledge a revocation only once every replica has it would close the gap, but a leaked key could then not be revoked while one replica is down.
 
 ## Cost
 

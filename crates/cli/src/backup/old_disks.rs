@@ -1,16 +1,24 @@
 //! What the ledger did after a backup or an archive ends. Neither can show that itself, but the old disks can.
 
-use std::slice;
+use std::{collections::HashSet, slice};
 
 use anyhow::{Context, Result, bail};
+use kestrel_ledger::KeyState;
 use kestrel_server::Config;
 use kestrel_store::{
     Life, Log, LogContents, Owner, RealDisk,
     history::{SegmentFiles, StoredBlock},
 };
-use kestrel_types::{Batch, Effect, FinalBlock, Header, Height, Identity, Outcome, RulesVersion};
+use kestrel_types::{
+    Batch, BlockId, Credential, Effect, FinalBlock, Header, Height, Identity, MemberId, Operation,
+    Outcome, Request, Role, RulesVersion,
+};
 
-use crate::{layout::Layout, output::note, revocations::revoked_by};
+use crate::{
+    layout::Layout,
+    output::note,
+    revocations::{added_by, revoked_by},
+};
 
 /// Fails if a disk beside the old profile holds requests after `end`, or cannot be read.
 pub(super) fn require_no_more(old: &Layout, end: &Header) -> Result<()> {
@@ -20,15 +28,22 @@ pub(super) fn require_no_more(old: &Layout, end: &Header) -> Result<()> {
 pub(super) fn require_no_more_on(config: &Config, end: &Header) -> Result<()> {
     let dir = config.data_dir.display();
     let found = find_later(config, end, holds_requests).transpose();
-    let found = found.or_else(|| later_in_log(config, end).transpose()).transpose();
+    let in_log = || later_in_log(config, end, |_, batches| batches.iter().any(matters));
+    let found = found.or_else(|| in_log().transpose()).transpose();
     match found.with_context(|| format!("{dir} cannot be read"))? {
         Some(height) => bail!("{dir} holds later requests, in block {height}"),
         None => Ok(()),
     }
 }
 
+/// A block above `end` in this replica's log that passes the test.
+///
 /// Only the log is synced before an answer, so after a power cut it may hold the only copy of a block.
-fn later_in_log(config: &Config, end: &Header) -> Result<Option<Height>> {
+fn later_in_log(
+    config: &Config,
+    end: &Header,
+    mut test: impl FnMut(BlockId, &[Batch]) -> bool,
+) -> Result<Option<Height>> {
     let (disk, owner) =
         (RealDisk::new(&config.data_dir)?, Owner { cluster: config.cluster, replica: config.id });
     let log = Log::scan(&disk, &Life { owner, ..Life::default() })?;
@@ -36,7 +51,7 @@ fn later_in_log(config: &Config, end: &Header) -> Result<Option<Height>> {
     for logged in [blocks, withdrawn, cut_off].into_iter().flatten() {
         if logged.block.id.height > end.height {
             let block = Log::load_from(&disk, slice::from_ref(logged))?.remove(0).block;
-            if block.open(RulesVersion::NEWEST).batches.iter().any(matters) {
+            if test(block.id, &block.open(RulesVersion::NEWEST).batches) {
                 return Ok(Some(block.id.height));
             }
         }
@@ -44,25 +59,77 @@ fn later_in_log(config: &Config, end: &Header) -> Result<Option<Height>> {
     Ok(None)
 }
 
-/// The keys that those disks, as far as they can be read, show to have been revoked after `end`.
-pub(super) fn later_revocations(old: &Layout, end: &Header) -> Vec<Identity> {
-    let mut revoked = Vec::new();
+/// The keys that those disks, as far as they can be read, show to have been revoked after `end`. `stored` gives
+/// the keys of the restored ledger.
+pub(super) fn later_revocations(
+    old: &Layout,
+    end: &Header,
+    stored: impl Fn(Identity) -> Option<KeyState>,
+) -> Vec<Identity> {
+    let (mut changes, mut decided) = (KeyChanges::default(), HashSet::new());
+    let report = |config: &Config, read: Result<_>| {
+        if let Err(error) = read {
+            let dir = config.data_dir.display();
+            note(format_args!("cannot search {dir} for revocations: {error:#}"));
+        }
+    };
     for config in disks(old, end) {
         let read = find_later(&config, end, |stored| {
             let block = decode(stored)?.executed;
             let requests = block.body.requests().zip(&block.effects);
             let settled = requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled));
-            revoked.extend(settled.filter_map(|((_, it), _)| revoked_by(&it.operation)));
+            settled.for_each(|((_, it), _)| changes.apply(&it.operation));
+            decided.insert(stored.header.height);
             Ok(false)
         });
-        if let Err(error) = read {
-            note(format_args!(
-                "cannot search {} for revocations: {error:#}",
-                config.data_dir.display()
-            ));
+        report(&config, read);
+    }
+    // A log holds no outcomes. A command there counts if its sender had the right to give it.
+    for config in disks(old, end) {
+        let read = later_in_log(&config, end, |id, batches| {
+            if !decided.contains(&id.height) {
+                batches.iter().for_each(|it| changes.apply_permitted(it, &stored));
+            }
+            false
+        });
+        report(&config, read);
+    }
+    changes.revoked
+}
+
+#[derive(Default)]
+struct KeyChanges {
+    added: Vec<(Identity, Credential)>,
+    revoked: Vec<Identity>,
+}
+
+impl KeyChanges {
+    fn apply(&mut self, operation: &Operation) {
+        self.added.extend(added_by(operation));
+        self.revoked.extend(revoked_by(operation));
+    }
+
+    /// Applies what the operator, or a member that has signed, asks for that member's keys.
+    fn apply_permitted(&mut self, batch: &Batch, stored: impl Fn(Identity) -> Option<KeyState>) {
+        let sender = batch.sender();
+        for Request { operation, .. } in &batch.requests {
+            let subject = revoked_by(operation).or(added_by(operation).map(|(id, _)| id));
+            let Some(Identity { member, .. }) = subject else { continue };
+            let added = self.added.iter().find_map(|(id, it)| (*id == sender).then_some(*it));
+            // The restore itself has revoked the operator's keys.
+            let kept =
+                stored(sender).filter(|it| !it.revoked || sender.member == MemberId::OPERATOR);
+            let credential = added.or(kept.map(|it| it.credential));
+            let is_full = credential.is_some_and(|it| it.role == Role::Full)
+                && !sender.is_archiver()
+                && !self.revoked.contains(&sender);
+            let is_entitled = sender.member == MemberId::OPERATOR
+                || sender.member == member && batch.annex.signature.is_some();
+            if is_full && is_entitled && member != MemberId::OPERATOR {
+                self.apply(operation);
+            }
         }
     }
-    revoked
 }
 
 fn disks(old: &Layout, end: &Header) -> impl Iterator<Item = Config> {
@@ -99,4 +166,46 @@ fn matters(batch: &Batch) -> bool {
 
 fn decode(stored: &StoredBlock) -> Result<FinalBlock> {
     stored.decode().with_context(|| format!("block {} is damaged", stored.header.height))
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_types::{Admin, Annex, BatchSignature, ClientId, Expiry, KeyId, Seq, Signature};
+
+    use super::*;
+    use crate::revocations::parse_ids;
+
+    #[test]
+    fn a_logged_revocation_counts_only_if_its_sender_had_the_right() {
+        let stored = |Identity { key: id, .. }| {
+            let role = if id == KeyId(3) { Role::Read } else { Role::Full };
+            let credential = Credential { role, ..Credential::default() };
+            (id != KeyId(5)).then_some(KeyState { id, revoked: id == KeyId(4), credential })
+        };
+        for (sender, is_signed, counts) in [
+            ("0:1", false, true),
+            ("1:2", true, true),
+            ("1:2", false, false),
+            ("2:1", true, false),
+            ("1:3", true, false),
+            ("1:4", true, false),
+            ("1:5", true, false),
+            ("1:6", true, false),
+        ] {
+            let [from, subject, gone] = [sender, "1:1", "1:6"].map(|it| parse_ids(it).unwrap());
+            let admin = Admin::RevokeKey { member: subject.member, key: subject.key };
+            let signature =
+                BatchSignature { expires: Expiry(0), signature: Signature::from_bytes(&[0; 64]) };
+            let batch = Batch {
+                client: ClientId { member: from.member, number: 1 },
+                key: from.key,
+                timeline: Default::default(),
+                requests: vec![Request { seq: Seq(1), operation: Operation::Admin(admin.into()) }],
+                annex: Annex { signature: is_signed.then(|| signature.into()), ..Annex::default() },
+            };
+            let mut changes = KeyChanges { revoked: vec![gone], ..KeyChanges::default() };
+            changes.apply_permitted(&batch, stored);
+            assert_eq!(changes.revoked.contains(&subject), counts, "{sender}, {is_signed}");
+        }
+    }
 }

@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_archive::{Backup, StoppedDisk};
-use kestrel_ledger::Ledger;
+use kestrel_ledger::{KeyState, Ledger};
 use kestrel_server::{
     Config, HANDOVERS_FILE, NEEDS_ORDER, list_restored_history, mark_closed, restored_history_dir,
     with_history, write_secret,
@@ -42,7 +42,7 @@ use crate::{
     member::session::Cluster,
     old_files::refuse_old_files,
     output::show,
-    revocations::{ASK_MEMBERS, Revocations, describe_lost},
+    revocations::{ASK_MEMBERS, ExactKey, Revocations, describe_lost},
     warrant::WarrantOptions,
 };
 
@@ -95,7 +95,6 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let warrant = args.warrant.given()?;
     let dropped = DroppedKeys::load(&args.cluster.layout());
     let mut revoked = Revocations(args.cluster.layout().revocations(), old.cluster).read()?;
-    revoked.extend(old_disks::later_revocations(&args.cluster.layout(), &end));
     let old_tags = Vec::from_iter(
         old.timeline
             .unwrap_or_default()
@@ -123,8 +122,13 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         // A copy onto an old replica's directory must replace the old cluster's file.
         fs::write(layout.replica(id).join(HANDOVERS_FILE), "")?;
     }
-    let revived = members_keys_in_force(&ledger, revoked);
-    Revocations(layout.lost_revocations(), cluster).add(&revived)?;
+    let stored = |id| stored_key(&ledger, id);
+    for id in old_disks::later_revocations(&args.cluster.layout(), &end, stored) {
+        let key = stored(id).map(|it| ExactKey { id, fingerprint: it.credential.fingerprint() });
+        revoked.extend(key.filter(|it| !revoked.contains(it)));
+    }
+    Revocations(layout.revocations(), cluster).add(&revoked)?;
+    let revived = members_keys_in_force(&ledger, &revoked);
     let cluster = found(&layout, &sites, &ReplicaKeys::made_here(keys), &mut ledger)?.cluster.0;
     match dropped {
         Ok(old) => DroppedKeys::load(&layout)?.inherit(old)?,
@@ -184,14 +188,17 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     show(json, &summary, text + &describe_lost(&revived))
 }
 
-fn members_keys_in_force(ledger: &Ledger, mut keys: Vec<Identity>) -> Vec<Identity> {
-    keys.sort_by_key(|it| (it.member, it.key));
-    keys.dedup();
-    keys.retain(|&Identity { member, key }| {
-        let owner = ledger.final_state().member(member).filter(|_| member != MemberId::OPERATOR);
-        owner.is_some_and(|owner| owner.keys.iter().any(|it| it.id == key && !it.revoked))
-    });
-    keys
+fn stored_key(ledger: &Ledger, id: Identity) -> Option<KeyState> {
+    ledger.final_state().member(id.member)?.keys.into_iter().find(|it| it.id == id.key)
+}
+
+fn members_keys_in_force(ledger: &Ledger, keys: &[ExactKey]) -> Vec<Identity> {
+    let is_in_force = |key: &&ExactKey| {
+        stored_key(ledger, key.id)
+            .is_some_and(|it| !it.revoked && it.credential.fingerprint() == key.fingerprint)
+    };
+    let ids = keys.iter().filter(is_in_force).map(|it| it.id);
+    ids.filter(|it| it.member != MemberId::OPERATOR).collect()
 }
 
 /// Fails unless the approvers in the backup, if it requires any, have allowed this very restore.

@@ -178,6 +178,7 @@ async fn submit(
                     .context("nothing was sent")?;
             }
         }
+        session.identify_revoked(requests.iter().map(|it| &it.operation)).await;
         session.catch_signals().context("nothing was sent")?;
         let sent = async {
             match since {

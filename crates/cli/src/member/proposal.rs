@@ -93,6 +93,7 @@ impl Proposal {
              earlier run that had neither, give the options that it printed"
         );
         let operation = Operation::Admin(admin.into());
+        session.identify_revoked([&operation]).await;
         let submitted = numbering.submit(session, operation.clone()).await?;
         if let Ok(decision) = submitted.result {
             session.remember(&operation, decision).await;

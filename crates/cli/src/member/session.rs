@@ -1,7 +1,7 @@
 //! Which cluster a command speaks to, with whose key, and how it reports.
 
 use std::{
-    cell::OnceCell,
+    cell::{OnceCell, RefCell},
     fmt::Display,
     fs,
     future::pending,
@@ -15,15 +15,15 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
-use kestrel_client::{Client, Decision, Delay, Error, Obstacle, Options, Profile};
-use kestrel_types::{MemberId, MemberKey, Operation, Outcome};
+use kestrel_client::{Client, Decision, Delay, Error, Freshness, Obstacle, Options, Profile};
+use kestrel_types::{Identity, MemberId, MemberKey, Operation, Outcome, Role};
 use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     layout::{DEV_DIR, Layout},
     output::{note, show},
-    revocations::{Revocations, revoked_by},
+    revocations::{ExactKey, Revocations, revoked_by},
 };
 
 /// A wait longer than this is explained while it lasts.
@@ -99,19 +99,41 @@ impl Connection {
 
     /// Connects with the key that was named, or else with that of `default`.
     pub(crate) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
-        let (client, profile) = self.connect(&self.layout().key(default))?;
+        let profile = self.cluster.load()?;
+        let (key, path) = self.key_or(&self.layout().key(default))?;
+        let own =
+            ExactKey { id: key.identity, fingerprint: key.credential(Role::Full).fingerprint() };
+        let (client, profile) = self.connect_with(profile, (key, path))?;
         let revocations = Revocations(self.layout().revocations(), profile.cluster);
-        Ok(Session { client, json, revocations, stop: OnceCell::new(), hangup: OnceCell::new() })
+        Ok(Session {
+            client,
+            json,
+            revocations,
+            identified: RefCell::new(vec![own]),
+            stop: OnceCell::new(),
+            hangup: OnceCell::new(),
+        })
     }
 
-    /// Makes a client with the key that was named, or else with the one in the file `default`.
-    pub(crate) fn connect(&self, default: &Path) -> Result<(Client, Profile)> {
-        let profile = self.cluster.load()?;
+    /// The key that was named, or else the one in the file `default`, and its file.
+    fn key_or(&self, default: &Path) -> Result<(MemberKey, PathBuf)> {
         let path = match (self.acting_as, &self.key) {
             (Some(member), _) => self.layout().key(member),
             (None, path) => path.as_deref().unwrap_or(default).to_owned(),
         };
-        let key = read_key(&path).context("no key: name one with --key or --as")?;
+        Ok((read_key(&path).context("no key: name one with --key or --as")?, path))
+    }
+
+    /// Makes a client with the key that was named, or else with the one in the file `default`.
+    pub(crate) fn connect(&self, default: &Path) -> Result<(Client, Profile)> {
+        self.connect_with(self.cluster.load()?, self.key_or(default)?)
+    }
+
+    fn connect_with(
+        &self,
+        profile: Profile,
+        (key, path): (MemberKey, PathBuf),
+    ) -> Result<(Client, Profile)> {
         let deadline = Duration::from_millis(self.deadline_ms.into());
         let signature_lifetime = Duration::from_secs(self.signature_lifetime_s.into());
         let options = Options {
@@ -145,6 +167,8 @@ pub(crate) struct Session {
     pub(crate) client: Client,
     pub(super) json: bool,
     revocations: Revocations,
+    /// Its own key, which can ask nothing once it is revoked, and the others that it is about to revoke.
+    identified: RefCell<Vec<ExactKey>>,
     /// Ends when the user has asked the command to stop. Unset while a signal may just kill it.
     stop: OnceCell<Shared<BoxFuture<'static, ()>>>,
     /// Ends when its terminal has hung up.
@@ -211,13 +235,38 @@ impl Session {
         call.await
     }
 
+    /// Identifies the keys that these would revoke, since the cluster may fail just after it has answered.
+    /// A revocation is urgent, so this neither fails nor waits for long.
+    pub(super) async fn identify_revoked(&self, operations: impl IntoIterator<Item = &Operation>) {
+        let identify = async {
+            for id in operations.into_iter().filter_map(revoked_by) {
+                let key = self.exact_key(id).await;
+                self.identified.borrow_mut().extend(key);
+            }
+        };
+        _ = tokio::time::timeout(EXPLAIN_AFTER / 2, identify).await;
+    }
+
+    async fn exact_key(&self, id: Identity) -> Result<ExactKey> {
+        let member = self.client.member(id.member, Freshness::Linearizable);
+        let fingerprint = self.wait("the key's fingerprint", member).await?.fingerprint(id.key);
+        let fingerprint =
+            fingerprint.context("a replica of release 0.2.0 cannot identify the key")?;
+        Ok(ExactKey { id, fingerprint })
+    }
+
     /// Lists a revocation beside the profile, where a recovery or a restore that loses it will look.
     pub(super) async fn remember(&self, operation: &Operation, decision: Decision) {
-        let Some(key) = revoked_by(operation).filter(|_| decision.outcome == Outcome::Settled)
+        let Some(id) = revoked_by(operation).filter(|_| decision.outcome == Outcome::Settled)
         else {
             return;
         };
-        if let Err(error) = self.revocations.add(&[key]) {
+        let known = self.identified.borrow().iter().copied().find(|it| it.id == id);
+        let key = match known {
+            Some(key) => Ok(key),
+            None => self.exact_key(id).await,
+        };
+        if let Err(error) = key.and_then(|key| self.revocations.add(&[key])) {
             return note(format_args!(
                 "keep a record of this revocation, in case of a restore: {error:#}"
             ));

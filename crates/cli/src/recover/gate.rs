@@ -26,7 +26,7 @@ use crate::{layout::Layout, output::show, warrant::WarrantOptions};
 #[derive(clap::Args)]
 #[command(after_help = "First make again each revocation, suspension, freeze and retirement that \
     the restore or the recovery has lost. That includes the members' own revocations. The command repeats \
-    only those that `lost-revocations` in --dir lists. It is safe to run this again.")]
+    only the revocations of members' keys that `revocations` in --dir lists. It is safe to run this again.")]
 pub(crate) struct OpenArgs {
     /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
     #[arg(long)]
@@ -48,8 +48,7 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
         return Ok(proposed);
     }
     let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
-    let wait = Duration::from_secs(args.timeout.into());
-    replicas.repeat_lost_revocations(&layout, args.key.as_deref(), wait).await?;
+    replicas.repeat_lost_revocations(&layout, args.key.as_deref(), deadline).await?;
     // An open replica takes the ledger's approvers, and may then refuse this order.
     let serving = replicas.ask_all().await.into_iter().flatten().filter(|it| it.is_serving);
     let known = serving.map(|it| it.timeline).max_by_key(|it| it.first_term);

@@ -1,78 +1,89 @@
 //! Members' keys that a recovery or a restore has brought back. `kestrel open` revokes them first.
 //!
-//! They are listed before the operator adds any key, since a new key may get the id of one that was lost.
+//! Each run compares the whole [list](crate::revocations) with the ledger, so none depends on an earlier one.
 
-use std::{fs, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Client, Error, Freshness, Options};
 use kestrel_types::{Admin, Identity, MemberId, Operation, Outcome, Seq};
+use tokio::time::Instant;
 
-use super::{CALL_TIMEOUT, Replicas, mandate::operator_key};
+use super::{CALL_TIMEOUT, Replicas, mandate::operator_key, stored_keys::KeyStanding};
 use crate::{
     layout::Layout,
     output::note,
-    revocations::{Revocations, describe_lost, name},
+    revocations::{ExactKey, Revocations, describe_lost, name},
 };
 
 impl Replicas {
-    /// Returns what to tell the operator. The cluster serves by now, so a failure is only reported.
-    pub(super) async fn list_lost_revocations(
+    /// Returns what to tell the operator. The cluster serves by now, and `open` looks again, so a failure is only reported.
+    pub(super) async fn describe_lost_revocations(
         &self,
         layout: &Layout,
         key: Option<&Path>,
     ) -> String {
-        let list = async {
-            let listed = Revocations(layout.revocations(), self.profile.cluster);
-            let mut revoked = listed.read()?;
-            if !revoked.is_empty() {
-                let client = self.client(layout, key, 2 * CALL_TIMEOUT)?;
-                listed.strike(&unknown(&client, &revoked).await?)?;
-                revoked.retain(|it| it.member != MemberId::OPERATOR);
-                revoked = in_force(&client, &revoked).await?;
-                Revocations(layout.lost_revocations(), self.profile.cluster).add(&revoked)?;
+        match self.revived_keys(layout, Instant::now() + CALL_TIMEOUT).await {
+            Ok(revived) => {
+                let needs_key = key.is_some() && !revived.is_empty();
+                describe_lost(&ids(&revived))
+                    + if needs_key { " Give it the same --key." } else { "" }
             }
-            let needs_key = key.is_some() && !revoked.is_empty();
-            anyhow::Ok(
-                describe_lost(&revoked) + if needs_key { " Give it the same --key." } else { "" },
-            )
-        };
-        list.await.unwrap_or_else(|error| {
-            let path = layout.revocations();
-            format!("\n\nSee to it that each key in {} is revoked. The command could not check that: {error:#}.", path.display())
-        })
+            Err(error) => format!(
+                "\n\nThe command could not check that each key in {} is still revoked: {error:#}. `kestrel open` will.",
+                layout.revocations().display()
+            ),
+        }
     }
 
     pub(super) async fn repeat_lost_revocations(
         &self,
         layout: &Layout,
         key: Option<&Path>,
-        wait: Duration,
+        deadline: Instant,
     ) -> Result<()> {
-        let path = layout.lost_revocations();
-        let lost = Revocations(path.clone(), self.profile.cluster).read()?;
-        if lost.is_empty() {
+        let path = layout.revocations();
+        let revived = self.revived_keys(layout, deadline).await.with_context(|| {
+            format!(
+                "cannot check that each key in {} is still revoked, so nothing was opened",
+                path.display()
+            )
+        })?;
+        if revived.is_empty() {
             return Ok(());
         }
         let revoke = async {
+            let wait = deadline.duration_since(Instant::now()).max(CALL_TIMEOUT);
             let client = self.client(layout, key, wait)?;
-            for Identity { member, key } in in_force(&client, &lost).await? {
+            for Identity { member, key } in in_force(&client, &revived).await? {
                 let operation = Operation::Admin(Admin::RevokeKey { member, key }.into());
                 let number = rand::random_range(1 << 32..1 << 53);
                 let outcome = client.submit(number, Seq(1), operation).await?.outcome;
                 ensure!(outcome == Outcome::Settled, "the ledger refuses: {outcome:?}");
                 note(format_args!("revoked key {member}:{key} again"));
             }
-            anyhow::Ok(fs::remove_file(&path)?)
+            Ok(())
         };
         revoke.await.with_context(|| {
             format!(
-                "the revoked keys {} may be in force again, so nothing was opened. Name the key that the closed \
-                 cluster honours with --key, or revoke them yourself and remove {}",
-                name(&lost),
+                "the keys {}, which {} lists, may be in force again, so nothing was opened. Name the key that \
+                 the closed cluster honours with --key, or revoke them yourself",
+                name(&ids(&revived)),
                 path.display()
             )
         })
+    }
+
+    /// The listed keys of members that may be in force.
+    async fn revived_keys(&self, layout: &Layout, deadline: Instant) -> Result<Vec<ExactKey>> {
+        let mut listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
+        listed.retain(|it| it.id.member != MemberId::OPERATOR);
+        if listed.is_empty() {
+            return Ok(listed);
+        }
+        let standings = self.present_standings(&listed, deadline).await?.into_iter();
+        let may_pay = |it| matches!(it, KeyStanding::InForce | KeyStanding::Unknown);
+        Ok(standings.filter_map(|(key, it)| may_pay(it).then_some(key)).collect())
     }
 
     fn client(&self, layout: &Layout, key: Option<&Path>, deadline: Duration) -> Result<Client> {
@@ -87,31 +98,20 @@ impl Replicas {
     }
 }
 
-async fn in_force(client: &Client, keys: &[Identity]) -> Result<Vec<Identity>> {
-    let mut found = Vec::new();
-    for key in keys {
-        match client.member(key.member, Freshness::Linearizable).await {
-            Err(Error::NotFound(_)) => {}
-            member => found.extend(member?.value.keys.contains(&key.key).then_some(key)),
-        }
-    }
-    Ok(found)
+fn ids(keys: &[ExactKey]) -> Vec<Identity> {
+    keys.iter().map(|it| it.id).collect()
 }
 
-/// Those of these keys that the ledger has neither in force nor revoked.
-async fn unknown(client: &Client, keys: &[Identity]) -> Result<Vec<Identity>> {
+/// A bearer key that a replica of release 0.2.0 cannot identify is taken for the listed one.
+async fn in_force(client: &Client, keys: &[ExactKey]) -> Result<Vec<Identity>> {
     let mut found = Vec::new();
-    for key in keys {
-        let is_known = match client.member(key.member, Freshness::Linearizable).await {
-            Err(Error::NotFound(_)) => false,
-            member => {
-                let it = member?.value;
-                [it.keys, it.revoked_keys, it.archiver_keys, it.revoked_archiver_keys]
-                    .concat()
-                    .contains(&key.key)
-            }
+    for &ExactKey { id, fingerprint } in keys {
+        let member = match client.member(id.member, Freshness::Linearizable).await {
+            Err(Error::NotFound(_)) => continue,
+            member => member?,
         };
-        found.extend((!is_known).then_some(key));
+        let is_same = member.fingerprint(id.key).is_none_or(|it| it == fingerprint);
+        found.extend((is_same && member.keys.contains(&id.key)).then_some(id));
     }
     Ok(found)
 }

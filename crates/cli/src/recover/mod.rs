@@ -13,6 +13,7 @@ mod mandate;
 mod observers;
 mod plan;
 mod report;
+mod stored_keys;
 mod uncertified;
 
 use std::{
@@ -222,7 +223,7 @@ pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
         if replicas.note_timeline(&layout, &timeline)? && !text.contains(NEW_PROFILE) {
             text += NEW_PROFILE;
         }
-        text += &replicas.list_lost_revocations(&layout, args.key.as_deref()).await;
+        text += &replicas.describe_lost_revocations(&layout, args.key.as_deref()).await;
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -492,12 +493,13 @@ impl Replicas {
     }
 
     async fn call(&self, id: ReplicaId, order: &RecoveryOrder) -> Result<Disk> {
-        read(id, self.send(id, order).await?).with_context(|| format!("replica {id}"))
+        read(id, self.send(id, self.request(id, order)).await?)
+            .with_context(|| format!("replica {id}"))
     }
 
-    async fn send(&self, id: ReplicaId, order: &RecoveryOrder) -> Result<pb::RecoverResponse> {
+    fn request(&self, id: ReplicaId, order: &RecoveryOrder) -> pb::RecoverRequest {
         let signature = self.keys[id].sign(&order.message(self.profile.cluster));
-        let request = pb::RecoverRequest {
+        pb::RecoverRequest {
             incarnations: order.incarnations.iter().map(|life| life.0).collect(),
             timeline: Some(order.timeline.clone().into()),
             signature: signature.to_bytes().into(),
@@ -505,7 +507,15 @@ impl Replicas {
             cut_through: order.cut_through.map(Into::into),
             read_after: order.read_after.map(|height| height.0),
             cut_only: order.cut_only.as_deref().map(Into::into),
-        };
+            read_keys: None,
+        }
+    }
+
+    async fn send(
+        &self,
+        id: ReplicaId,
+        request: pb::RecoverRequest,
+    ) -> Result<pb::RecoverResponse> {
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
         let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer");
         let answer = answer.and_then(|it| it.map_err(|status| anyhow!("{}", status.message())));

@@ -13,11 +13,11 @@ use kestrel_types::{
 };
 use serde_json::{Value, json};
 
-use super::{Args, Replicas, kept_for_sure, plan::Disk};
+use super::{Args, Replicas, kept_for_sure, plan::Disk, stored_keys::KeyStanding};
 use crate::{
     layout::Layout,
     member::{describe_request, session::read_key},
-    revocations::{Revocations, parse_ids},
+    revocations::{ExactKey, Revocations, added_by, parse_ids},
 };
 
 /// The text lists this many requests of revoked keys. The JSON has them all.
@@ -80,7 +80,13 @@ impl Replicas {
             |it: &BlockId| (best.log_end.term.timeline()..=best.log_end.term).contains(&it.term);
         let known_final =
             list.final_blocks()?.into_iter().filter(of_this_log).map(|it| it.height).max();
-        for key in list.read()? {
+        for (listed, standing) in self.standings(best.replica, &list.read()?).await? {
+            if standing == KeyStanding::Void
+                || standing != KeyStanding::InForce && gives_id_to_another(&batches, listed)
+            {
+                continue;
+            }
+            let key = listed.id;
             let mut doubtful = batches.iter().filter(|it| Some(it.parent.height) >= known_final);
             if !args.revoked.contains(&key) && doubtful.any(|it| it.batch.relies_on(&[key])) {
                 args.revoked.push(key);
@@ -92,7 +98,7 @@ impl Replicas {
 
     async fn blocks_after(&self, disk: &Disk, parent: BlockId) -> Result<Vec<Block>> {
         let question = RecoveryOrder { read_after: Some(parent.height), ..Default::default() };
-        let response = self.send(disk.replica, &question).await?;
+        let response = self.send(disk.replica, self.request(disk.replica, &question)).await?;
         let blocks = Vec::from_iter(response.blocks.into_iter().map(|block| Block {
             id: BlockId { term: Term(block.term), height: Height(block.height) },
             bytes: block.bytes.into(),
@@ -106,6 +112,14 @@ impl Replicas {
         );
         Ok(blocks)
     }
+}
+
+/// Whether these batches add a key with the id of this one, and never this one.
+fn gives_id_to_another(batches: &[Ordered], key: ExactKey) -> bool {
+    let requests = batches.iter().flat_map(|it| &it.batch.requests);
+    let added = requests.filter_map(|it| added_by(&it.operation));
+    let mut added = added.filter(|(id, _)| *id == key.id).peekable();
+    added.peek().is_some() && added.all(|(_, it)| it.fingerprint() != key.fingerprint)
 }
 
 /// The height up to which the best log is known to be certified. A certified block is in every log that

@@ -86,6 +86,7 @@ pub(super) async fn give_order(
         timeline: Some(order.timeline.into()),
         cut_through: order.cut_through.map(Into::into),
         read_after: order.read_after.map(|it| it.0),
+        read_keys: None,
         cut_only: order.cut_only.as_deref().map(Into::into),
         warrant: None,
     };

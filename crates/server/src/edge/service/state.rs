@@ -94,6 +94,11 @@ impl Service {
             role: kestrel_api::role_number(it.credential.role),
             public_key: kestrel_api::public_key_bytes(it.credential.public_key),
         });
+        let bearers = member.keys.iter().filter(|it| it.credential.public_key.is_none());
+        let bearer_keys = bearers.map(|it| pb::BearerKey {
+            key: it.id.0,
+            fingerprint: it.credential.fingerprint().0.into(),
+        });
         let member = pb::Member {
             id: member.id.0,
             name: member.name.to_string(),
@@ -102,6 +107,7 @@ impl Service {
             archiver_keys: keys(false, true),
             revoked_archiver_keys: keys(true, true),
             key_details: key_details.collect(),
+            bearer_keys: bearer_keys.collect(),
             policy: policy.requires_signatures.then(|| policy.into()),
             positions: member.positions.iter().map(position).collect(),
             limits: Some(member.limits.into()),
@@ -110,6 +116,24 @@ impl Service {
             offers_max: member.offers_max,
         };
         Ok(pb::GetMemberResponse { member: Some(member), height: height.0 })
+    }
+
+    /// What the final state has under these ids. It waits for no other replica, so it works in a stall.
+    pub(super) async fn stored_keys(
+        &self,
+        ids: Option<&pb::RevokedKeys>,
+    ) -> Result<Vec<pb::StoredKey>, Problem> {
+        let Some(ids) = ids.map(Vec::<Identity>::from) else { return Ok(Vec::new()) };
+        let found = self.gateway.inspect(move |state, _| {
+            let find = |id: &Identity| {
+                let key = state.member(id.member)?.keys.into_iter().find(|it| it.id == id.key)?;
+                let fingerprint = key.credential.fingerprint().0.into();
+                Some(pb::StoredKey { fingerprint, in_force: !key.revoked })
+            };
+            let ids = ids.iter().take(kestrel_types::RecoveryOrder::KEYS_READ_MAX);
+            ids.map(|id| find(id).unwrap_or_default()).collect()
+        });
+        found.await.map_err(super::turned_away)
     }
 
     pub(crate) async fn get_hold(

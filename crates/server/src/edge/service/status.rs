@@ -86,6 +86,7 @@ impl Service {
                 )
             })?;
         let blocks = order.read_after.map_or(Vec::new(), |it| page(&status.stalled_blocks, it));
+        let keys = self.stored_keys(request.read_keys.as_ref()).await?;
         self.gateway.recover(order);
         let stranded = status.stranded.unwrap_or_default();
         Ok(pb::RecoverResponse {
@@ -100,6 +101,7 @@ impl Service {
             term_max: status.term_max.0,
             certified_term: status.certified_term.0,
             blocks,
+            keys,
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
         })
     }

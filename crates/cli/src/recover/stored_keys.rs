@@ -1,0 +1,70 @@
+//! What a replica's final state says of a key. Asking needs no key of the ledger's, and works in a stall.
+
+use anyhow::{Result, ensure};
+use kestrel_api::pb;
+use kestrel_types::{RecoveryOrder, ReplicaId};
+use tokio::time::{Instant, sleep};
+
+use super::{POLL_INTERVAL, Replicas};
+use crate::revocations::ExactKey;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum KeyStanding {
+    InForce,
+    /// It is revoked, or another key has its id.
+    Void,
+    /// No key has its id yet.
+    Absent,
+    /// The replica is of release 0.2.0, and does not say.
+    Unknown,
+}
+
+impl Replicas {
+    /// Asks the serving replica that is furthest, once there is one.
+    pub(super) async fn present_standings(
+        &self,
+        keys: &[ExactKey],
+        deadline: Instant,
+    ) -> Result<Vec<(ExactKey, KeyStanding)>> {
+        loop {
+            let mut answers = self.ask_all().await;
+            let serving = answers.iter().flatten().filter(|it| it.is_serving);
+            if let Some(disk) = serving.max_by_key(|it| (it.timeline.first_term, it.final_height)) {
+                return self.standings(disk.replica, keys).await;
+            }
+            if answers.iter().all(Result::is_err) {
+                answers.swap_remove(0)?;
+            }
+            ensure!(Instant::now() < deadline, "no replica serves: `kestrel status` says why");
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub(super) async fn standings(
+        &self,
+        replica: ReplicaId,
+        keys: &[ExactKey],
+    ) -> Result<Vec<(ExactKey, KeyStanding)>> {
+        let mut standings = Vec::new();
+        for keys in keys.chunks(RecoveryOrder::KEYS_READ_MAX) {
+            let ids = Vec::from_iter(keys.iter().map(|it| it.id));
+            let question = pb::RecoverRequest {
+                read_keys: Some(ids[..].into()),
+                ..self.request(replica, &RecoveryOrder::default())
+            };
+            let mut stored = self.send(replica, question).await?.keys.into_iter();
+            standings.extend(keys.iter().map(|key| {
+                let standing = match stored.next() {
+                    None => KeyStanding::Unknown,
+                    Some(it) if it.fingerprint.is_empty() => KeyStanding::Absent,
+                    Some(it) if it.in_force && it.fingerprint == key.fingerprint.0 => {
+                        KeyStanding::InForce
+                    }
+                    Some(_) => KeyStanding::Void,
+                };
+                (*key, standing)
+            }));
+        }
+        Ok(standings)
+    }
+}
