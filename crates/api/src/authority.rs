@@ -184,19 +184,28 @@ impl TryFrom<pb::Warrant> for Warrant {
     }
 }
 
-impl From<&[Identity]> for pb::RevokedKeys {
-    fn from(keys: &[Identity]) -> Self {
-        let keys = keys.iter().map(|it| pb::RevokedKey { member: it.member.0, key: it.key.0 });
+impl From<&[(Identity, Height)]> for pb::RevokedKeys {
+    fn from(keys: &[(Identity, Height)]) -> Self {
+        let keys = keys.iter().map(|(it, spared)| pb::RevokedKey {
+            member: it.member.0,
+            key: it.key.0,
+            spared_through: spared.0,
+        });
         Self { keys: keys.collect() }
     }
 }
 
-impl From<&pb::RevokedKeys> for Vec<Identity> {
+impl From<&pb::RevokedKeys> for Vec<(Identity, Height)> {
     fn from(revoked: &pb::RevokedKeys) -> Self {
         revoked
             .keys
             .iter()
-            .map(|it| Identity { member: MemberId(it.member), key: KeyId(it.key) })
+            .map(|it| {
+                (
+                    Identity { member: MemberId(it.member), key: KeyId(it.key) },
+                    Height(it.spared_through),
+                )
+            })
             .collect()
     }
 }

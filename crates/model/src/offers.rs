@@ -80,6 +80,16 @@ impl Model {
         verdict
     }
 
+    pub(crate) fn refuse_answer(
+        &mut self,
+        sender: MemberId,
+        answer: &Operation,
+        why: kestrel_types::Refusal,
+    ) {
+        let end = if why == OfferExpired { OfferEnd::Expired } else { OfferEnd::Cancelled };
+        self.event = self.answered_offer(sender, answer).map(|nth| self.end_offer(nth, end));
+    }
+
     pub(crate) fn expire_offers(&mut self) -> Vec<LedgerEvent> {
         let mut due = self.offers.clone();
         due.retain(|offer| offer.expires <= self.globals.elapsed.0);

@@ -19,7 +19,8 @@ use serde::{
 };
 
 use crate::{
-    Batch, ClientId, Evidence, Height, KeyId, Query, Signature, TimelineId, Timestamp, codec,
+    Batch, ClientId, Evidence, Height, KeyId, Query, Refusal, Signature, TimelineId, Timestamp,
+    codec,
 };
 
 const COUNT_BITS: u32 = 20;
@@ -30,6 +31,7 @@ const HAS_APPROVAL: u32 = 4;
 const HAS_REPEATS: u32 = 8;
 const HAS_QUERY: u32 = 16;
 const HAS_ORIGINALS: u32 = 32;
+const HAS_UNSETTLED: u32 = 1024;
 
 /// What a batch may carry besides its requests.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -46,6 +48,9 @@ pub struct Annex {
     pub query: Option<Query>,
     /// What the gateway found of the payment that each return names, by the return's position.
     pub originals: BTreeMap<u16, Evidence>,
+    /// In a [copy](crate::Block::copy_without), the requests that had not settled in the original, by position.
+    /// Each has its refusal, if one was recorded. It counts in no other block.
+    pub unsettled: BTreeMap<u16, Option<Refusal>>,
 }
 
 /// The last second of the ledger's date in which a signature holds, counted from the Unix epoch.
@@ -93,6 +98,7 @@ impl Annex {
             | flag(!self.repeats.is_empty(), HAS_REPEATS)
             | flag(self.query.is_some(), HAS_QUERY)
             | flag(!self.originals.is_empty(), HAS_ORIGINALS)
+            | flag(!self.unsettled.is_empty(), HAS_UNSETTLED)
     }
 }
 
@@ -118,6 +124,9 @@ impl Serialize for Batch {
         annex.query.iter().try_for_each(|it| parts.serialize_element(it))?;
         if !annex.originals.is_empty() {
             parts.serialize_element(&annex.originals)?;
+        }
+        if !annex.unsettled.is_empty() {
+            parts.serialize_element(&annex.unsettled)?;
         }
         parts.end()
     }
@@ -198,6 +207,7 @@ impl<'de> de::Visitor<'de> for AnnexVisitor {
             repeats: if has(HAS_REPEATS) { next(&mut parts)? } else { Box::default() },
             query: has(HAS_QUERY).then(|| next(&mut parts)).transpose()?,
             originals: if has(HAS_ORIGINALS) { next(&mut parts)? } else { BTreeMap::new() },
+            unsettled: if has(HAS_UNSETTLED) { next(&mut parts)? } else { BTreeMap::new() },
         };
         if annex.flags() != self.0 {
             return Err(de::Error::custom("the annex has an unknown part"));
@@ -233,7 +243,7 @@ mod tests {
     fn every_set_of_parts_survives_and_an_unknown_part_is_malformed() {
         let (expires, signature) = (Expiry(1_800_000_000), Signature::from_bytes(&[9; 64]));
         let absent = Evidence::Absent(crate::PaymentStage::Offered);
-        for flags in 0..64 {
+        for flags in 0..128 {
             let signatures = vec![(KeyId(2), signature)];
             let sent = batch(Annex {
                 signature: (flags & 1 != 0).then(|| BatchSignature { expires, signature }.into()),
@@ -242,6 +252,7 @@ mod tests {
                 repeats: vec![0; flags as usize / 8 % 2].into(),
                 query: (flags & 16 != 0).then_some(Query::Seal { at_least: Height(9) }),
                 originals: (flags & 32 != 0).then_some((0, absent)).into_iter().collect(),
+                unsettled: (flags & 64 != 0).then_some((0, None)).into_iter().collect(),
             });
             assert_eq!(codec::decode(&codec::encode(&sent)), Ok(sent));
         }

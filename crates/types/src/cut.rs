@@ -6,8 +6,8 @@
 use bytes::Bytes;
 
 use crate::{
-    Block, BlockId, BlockTime, ClusterId, Identity, Incarnation, Parcel, ReplicaId, RulesVersion,
-    Term, Ticket, TimelineId,
+    Block, BlockId, BlockTime, ClusterId, Effect, Height, Identity, Incarnation, Outcome, Parcel,
+    ReplicaId, RulesVersion, Term, Ticket, TimelineId, codec,
 };
 
 impl RulesVersion {
@@ -28,17 +28,35 @@ impl BlockId {
 
 impl Block {
     /// The bytes of a block with the same times, and with the batches that this one could record, except
-    /// those that rely on a `revoked` key.
-    pub fn copy_without(&self, cluster: ClusterId, revoked: &[Identity]) -> Bytes {
+    /// those that rely on a key which is `revoked` above a lower height.
+    ///
+    /// Members may have been told this block's `effects`, and have replaced what did not settle. So each batch
+    /// says which of its requests those were, and they do not settle in the copy either.
+    pub fn copy_without(
+        &self,
+        cluster: ClusterId,
+        revoked: &[(Identity, Height)],
+        effects: &[Effect],
+    ) -> Bytes {
         if self.bytes.is_empty() {
             return Bytes::new();
         }
         let rules = RulesVersion::NEWEST;
         let (body, required) = (self.open(rules), self.id.required_timeline(cluster, rules));
-        let mut bytes = Vec::new();
-        for (batch, span) in body.batches.iter().zip(&body.spans) {
-            if required.is_none_or(|it| it == batch.timeline) && !batch.relies_on(revoked) {
-                bytes.extend_from_slice(&self.bytes[span.start as usize..span.end as usize]);
+        let revoked = revoked.iter().filter(|(_, above)| self.id.height > *above);
+        let revoked = Vec::from_iter(revoked.map(|(key, _)| *key));
+        let (mut bytes, mut effects) = (Vec::new(), effects.iter());
+        for mut batch in body.batches {
+            for (effect, at) in effects.by_ref().take(batch.requests.len()).zip(0..=u16::MAX) {
+                let refusal = match effect {
+                    Effect::Recorded(Outcome::Settled) => continue,
+                    Effect::Recorded(Outcome::Refused(refusal)) => Some(*refusal),
+                    _ => None,
+                };
+                batch.annex.unsettled.insert(at, refusal);
+            }
+            if required.is_none_or(|it| it == batch.timeline) && !batch.relies_on(&revoked) {
+                codec::encode_into(&batch, &mut bytes);
             }
         }
         // A gateway numbers its batches by their places in a parcel, so none may take this one for its own.
@@ -51,7 +69,7 @@ impl Block {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Batch, ClientId, Height, KeyId, MemberId, TIMELINE_TERMS, Timestamp, codec};
+    use crate::{Batch, ClientId, KeyId, MemberId, TIMELINE_TERMS, Timestamp};
 
     #[test]
     fn a_copy_drops_revoked_keys_and_batches_of_an_ended_timeline_and_can_be_copied_again() {
@@ -71,7 +89,11 @@ mod tests {
             bytes: Block::pack(Timestamp(7), &[0; 32], &[parcel]),
         };
         for _ in 0..2 {
-            block.bytes = block.copy_without(cluster, &[batches[0].sender()]);
+            block.bytes = block.copy_without(
+                cluster,
+                &[(batches[0].sender(), Height(0)), (batches[1].sender(), Height(1))],
+                &[],
+            );
             block.id.term = new;
             let body = block.open(RulesVersion::V3);
             assert_eq!((body.time, &body.batches[..]), (Timestamp(7), &batches[1..2]));

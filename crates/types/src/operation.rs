@@ -207,6 +207,7 @@ impl Batch {
     #[inline]
     pub fn rules_min(&self) -> RulesVersion {
         let each = self.requests.iter().map(|request| request.operation.since());
+        let each = each.chain((!self.annex.unsettled.is_empty()).then_some(RulesVersion::V3));
         let is_first = self.timeline == TimelineId::FIRST && self.annex.is_empty();
         each.fold(if is_first { RulesVersion::V1 } else { RulesVersion::V2 }, Ord::max)
     }

@@ -1,6 +1,6 @@
 # `--cut` by key settles a payment whose refusal was acknowledged
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,18 @@ An independent test of the fixes to recovery found it. Release 0.2.0 does not ha
 
 ## Fix
 
-None has been tried. This is the proposal. Execute the original tail first, and copy only requests whose outcome stays the same, or at least leave out those that were refused and list every request whose outcome changes.
+A replica cuts by key only once it has executed the blocks that it copies. Each copied batch lists, in a new part of its annex, the requests that had not settled. The ledger records the same refusal for each that had one, and records nothing for the others. It heeds that part only in a block that a cut has made.
+
+A payment that needed the money of a cut one cannot be kept, and the command now says so before the operator chooses.
 
 ## Test
 
-`check/cases/cut_settles_a_payment_that_was_refused.py`, which is expected to fail.
+`check/cases/cut_settles_a_payment_that_was_refused.py`, `a_cut_settles_nothing_that_had_not_settled_and_keeps_each_refusal` and `a_gateway_cannot_dictate_a_refusal`.
+
+## Cost
+
+A new part of the annex, under rules 3. A sound key's repeat of a request that is cut is lost with it, since the ledger cannot tell a repeat from a conflict.
+
+## Wrong guesses
+
+The first proposal was to leave the refused requests out. But a signature covers its whole batch, so the settled requests beside them would go too. The number would also be unused again, and a late copy could settle.

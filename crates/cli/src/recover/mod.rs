@@ -92,12 +92,12 @@ pub(crate) struct Args {
     /// requests, which the recovery would execute. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
     revoked: Vec<Identity>,
-    /// Leave out the uncertified requests of the revoked keys. Before rules 3, this gives up the first block that
-    /// holds one, and all after it.
-    #[arg(long, requires = "revoked", conflicts_with = "keep")]
+    /// Leave out the uncertified requests of the keys that --revoked names, or `revocations` in --dir lists.
+    /// Before rules 3, this gives up the first block that holds one, and all after it.
+    #[arg(long, conflicts_with = "keep")]
     cut: bool,
     /// Execute the uncertified requests of the revoked keys all the same.
-    #[arg(long, requires = "revoked")]
+    #[arg(long)]
     keep: bool,
     /// The one key of the operator's that is honoured until `kestrel open` [default: keys/operator.key in --dir]
     #[arg(long, value_name = "FILE")]
@@ -132,8 +132,12 @@ impl Args {
     }
 }
 
-pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
+pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
+    ensure!(
+        !(args.cut || args.keep) || !args.revoked.is_empty() || layout.revocations().exists(),
+        "--cut and --keep apply to revoked keys: name each with --revoked"
+    );
     if let Some(proposed) =
         args.warrant.propose(|| mandate::subject(&layout, args.key.as_deref()), as_json)?
     {
@@ -152,7 +156,7 @@ pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
             "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
         );
         let best = disk_of(&disks, best);
-        let uncertified = replicas.uncertified(&disks, best, &mut args).await?;
+        let uncertified = replicas.uncertified(&disks, best, &args).await?;
         replicas.order(&disks, (best, timeline), &uncertified, &args, "nothing was changed")?;
         let closed = replicas.close(&layout, args.key.as_deref()).await;
         closed.context("these replicas may still be open to members, so nothing was recovered")?;
@@ -170,7 +174,7 @@ pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
         Plan::Branch { best, timeline } => {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
-            let uncertified = replicas.uncertified(&disks, best, &mut args).await?;
+            let uncertified = replicas.uncertified(&disks, best, &args).await?;
             summary["continue_from"] = height.0.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
@@ -254,9 +258,9 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
     }
     ensure!(
         uncertified.cut_after().is_none() || args.cut || args.keep,
-        "a revoked key has uncertified requests, so {effect}. Run this command again with --revoked for each \
-         of {}, and add --cut or --keep\n\n{}",
-        revocations::name(&args.revoked),
+        "a revoked key has uncertified requests ({}), so {effect}. Run this command again, and add --cut or \
+         --keep. Only a key that `revocations` does not list needs --revoked\n\n{}",
+        revocations::name(&Vec::from_iter(uncertified.revoked.iter().map(|(key, _)| *key))),
         uncertified.text(best, true).trim_end()
     );
     Ok(())
@@ -344,7 +348,7 @@ impl Replicas {
             advice.is_empty(),
             "this could give up blocks that an archive holds, so {effect}.{advice}"
         );
-        let revoked = if args.cut { args.revoked.clone() } else { Vec::new() };
+        let revoked = if args.cut { uncertified.revoked.clone() } else { Vec::new() };
         Ok(RecoveryOrder {
             timeline,
             incarnations: disks.iter().map(|disk| disk.incarnation).collect(),

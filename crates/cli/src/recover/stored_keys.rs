@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use kestrel_api::pb;
-use kestrel_types::{RecoveryOrder, ReplicaId};
+use kestrel_types::{Height, RecoveryOrder, ReplicaId};
 use tokio::time::{Instant, sleep};
 
 use super::{POLL_INTERVAL, Replicas};
@@ -47,7 +47,7 @@ impl Replicas {
     ) -> Result<Vec<(ExactKey, KeyStanding)>> {
         let mut standings = Vec::new();
         for keys in keys.chunks(RecoveryOrder::KEYS_READ_MAX) {
-            let ids = Vec::from_iter(keys.iter().map(|it| it.id));
+            let ids = Vec::from_iter(keys.iter().map(|it| (it.id, Height(0))));
             let question = pb::RecoverRequest {
                 read_keys: Some(ids[..].into()),
                 ..self.request(replica, &RecoveryOrder::default())

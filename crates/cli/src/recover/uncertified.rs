@@ -32,9 +32,13 @@ pub(super) fn parse_key(text: &str) -> Result<Identity> {
     Ok(key.context("give the ids of a member and its key, such as 7:2, or a key's file")?.identity)
 }
 
-/// The uncertified batches, in the order of the log.
 #[derive(Default)]
-pub(super) struct Uncertified(Vec<Ordered>);
+pub(super) struct Uncertified {
+    /// In the order of the log.
+    batches: Vec<Ordered>,
+    /// The keys that a cut leaves out, each in the blocks above its height.
+    pub(super) revoked: Vec<(Identity, Height)>,
+}
 
 struct Ordered {
     /// The block before the one that holds the batch.
@@ -43,26 +47,40 @@ struct Ordered {
     is_revoked: bool,
 }
 
+impl Ordered {
+    fn falls_under(&self, (key, above): (Identity, Height)) -> bool {
+        self.parent.height >= above && self.batch.relies_on(&[key])
+    }
+}
+
 impl Replicas {
     /// Reads them from the best log. There are none to decide on unless a majority of the disks are lost,
     /// since the ledger then still has every revocation.
     ///
-    /// It adds to `--revoked` each of their keys that the directory lists as revoked, unless the list
-    /// also shows that all its requests there were final.
+    /// A key that `--revoked` names counts in all of them. One that the directory lists does not count in the
+    /// blocks that the list shows to have been final before a revocation.
     pub(super) async fn uncertified(
         &self,
         disks: &[Disk],
         best: &Disk,
-        args: &mut Args,
+        args: &Args,
     ) -> Result<Uncertified> {
         if disks.iter().filter(|disk| disk.is_lost).count() < quorum(disks.len()) {
             return Ok(Uncertified::default());
         }
         let (mut batches, certified) = (Vec::new(), certified_height(disks, best));
+        let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
+        let mut known_final = known_final(&list.final_blocks()?, best);
         let mut parent = BlockId { term: best.final_term, height: best.final_height };
         while parent < best.log_end {
             let blocks = self.blocks_after(best, parent).await?;
             for block in blocks.iter().take_while(|block| block.id <= best.log_end) {
+                // An interrupted cut has put an empty block before its copies, and so has moved them up.
+                let is_inserted =
+                    block.bytes.is_empty() && block.id.term == block.id.term.timeline();
+                if is_inserted && best.cut_after().is_some() && block.id.height <= known_final {
+                    known_final = known_final.next();
+                }
                 if block.id.height > certified {
                     batches.extend(
                         block.open(RulesVersion::NEWEST).batches.into_iter().map(|batch| Ordered {
@@ -75,25 +93,22 @@ impl Replicas {
                 parent = block.id;
             }
         }
-        let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
-        let of_this_log =
-            |it: &BlockId| (best.log_end.term.timeline()..=best.log_end.term).contains(&it.term);
-        let known_final =
-            list.final_blocks()?.into_iter().filter(of_this_log).map(|it| it.height).max();
-        for (listed, standing) in self.standings(best.replica, &list.read()?).await? {
-            if standing == KeyStanding::Void
-                || standing != KeyStanding::InForce && gives_id_to_another(&batches, listed)
+        let mut revoked = Vec::from_iter(args.revoked.iter().map(|key| (*key, Height(0))));
+        for (key, standing) in self.standings(best.replica, &list.read()?).await? {
+            let is_void = standing == KeyStanding::Void
+                || standing != KeyStanding::InForce && gives_id_to_another(&batches, key);
+            let entry = (key.id, known_final);
+            if !is_void
+                && !args.revoked.contains(&key.id)
+                && batches.iter().any(|it| it.falls_under(entry))
             {
-                continue;
-            }
-            let key = listed.id;
-            let mut doubtful = batches.iter().filter(|it| Some(it.parent.height) >= known_final);
-            if !args.revoked.contains(&key) && doubtful.any(|it| it.batch.relies_on(&[key])) {
-                args.revoked.push(key);
+                revoked.push(entry);
             }
         }
-        batches.iter_mut().for_each(|it| it.is_revoked = it.batch.relies_on(&args.revoked));
-        Ok(Uncertified(batches))
+        for it in &mut batches {
+            it.is_revoked = revoked.iter().any(|entry| it.falls_under(*entry));
+        }
+        Ok(Uncertified { batches, revoked })
     }
 
     async fn blocks_after(&self, disk: &Disk, parent: BlockId) -> Result<Vec<Block>> {
@@ -112,6 +127,13 @@ impl Replicas {
         );
         Ok(blocks)
     }
+}
+
+/// The height up to which these final blocks show the best log to be final, as it was before any cut.
+fn known_final(blocks: &[BlockId], best: &Disk) -> Height {
+    let last = best.cut_after().unwrap_or(best.log_end).term;
+    let of_this_log = blocks.iter().filter(|it| (last.timeline()..=last).contains(&it.term));
+    of_this_log.map(|it| it.height).max().unwrap_or_default()
 }
 
 /// Whether these batches add a key with the id of this one, and never this one.
@@ -133,18 +155,20 @@ fn certified_height(disks: &[Disk], best: &Disk) -> Height {
 impl Uncertified {
     /// The last block that a cut would keep, or `None` if no revoked key has a request here.
     pub(super) fn cut_after(&self) -> Option<BlockId> {
-        self.0.iter().find(|it| it.is_revoked).map(|it| it.parent)
+        self.batches.iter().find(|it| it.is_revoked).map(|it| it.parent)
     }
 
     fn revoked_requests(&self) -> impl Iterator<Item = (Height, &Batch, &Request)> {
-        self.0.iter().filter(|it| it.is_revoked).flat_map(|Ordered { parent, batch, .. }| {
-            batch.requests.iter().map(move |request| (parent.height.next(), batch, request))
-        })
+        self.batches.iter().filter(|it| it.is_revoked).flat_map(
+            |Ordered { parent, batch, .. }| {
+                batch.requests.iter().map(move |request| (parent.height.next(), batch, request))
+            },
+        )
     }
 
     fn requests_by_key(&self) -> BTreeMap<(MemberId, KeyId), usize> {
         let mut counts = BTreeMap::new();
-        for Ordered { batch, .. } in &self.0 {
+        for Ordered { batch, .. } in &self.batches {
             for Identity { member, key } in batch.keys() {
                 *counts.entry((member, key)).or_default() += batch.requests.len();
             }
@@ -192,11 +216,12 @@ impl Uncertified {
         if let more @ 1.. = requests.count() {
             lines += &format!("\n  and {more} more, which --json lists");
         }
-        let others = self.0.iter().filter(|it| it.parent >= kept && !it.is_revoked);
+        let others = self.batches.iter().filter(|it| it.parent >= kept && !it.is_revoked);
         let others: usize = others.map(|it| it.batch.requests.len()).sum();
         let cut = match best.can_cut_by_key {
             true => format!(
-                "leaves them out, and keeps the {others} requests of other keys beside and after them."
+                "leaves them out, and keeps the {others} requests of other keys beside and after them. Those \
+                 that were refused stay refused. One that needed what is left out, such as its money, is refused now."
             ),
             false => format!(
                 "gives up every block above height {}, which also holds {others} requests of other keys. \

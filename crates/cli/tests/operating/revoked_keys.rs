@@ -179,7 +179,7 @@ async fn interrupt_a_cut(is_by_key: bool) -> Result<()> {
         incarnations: vec![Incarnation(disk.incarnation); 5],
         cut_through: Some(end),
         read_after: None,
-        cut_only: is_by_key.then_some(vec![client(&cluster)?.identity()]),
+        cut_only: is_by_key.then_some(vec![(client(&cluster)?.identity(), Height(0))]),
     };
     let new_end = if is_by_key { height.next() } else { theft };
     let has_cut = || async {

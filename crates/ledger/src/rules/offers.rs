@@ -92,6 +92,20 @@ impl Rules<'_> {
         }
     }
 
+    /// If `operation` is an answer that keeps its refusal in a recovery's copy, ends its offer as the original did.
+    pub(crate) fn end_refused_offer(
+        &mut self,
+        sender: MemberId,
+        operation: &Operation,
+        refusal: Refusal,
+    ) {
+        let Some(slot) = self.answered_offer(sender, operation) else { return };
+        let is_late = refusal == Refusal::OfferExpired;
+        let event =
+            self.end_offer(slot, if is_late { OfferEnd::Expired } else { OfferEnd::Cancelled });
+        self.events.push(event);
+    }
+
     /// Ends offers whose time has come. A block does this before its first request.
     pub(crate) fn expire_offers(&mut self, events: &mut Vec<LedgerEvent>) {
         for name in self.state.offers.due(self.globals.elapsed, BLOCK_OFFER_EXPIRIES_MAX) {

@@ -52,3 +52,57 @@ fn a_batch_of_rules_1_decodes_as_one_of_the_first_timeline() {
         assert_eq!(codec::decode::<Batch>(&codec::encode(&batch)).unwrap(), batch);
     }
 }
+
+/// Each block of random traffic is executed, undone, and replaced by its copy without one member's key.
+#[test]
+fn a_cut_settles_nothing_that_had_not_settled_and_keeps_each_refusal() {
+    let mut refusals = 0;
+    for seed in 0..20 {
+        let (mut traffic, mut ledger, mut model) = start(seed, SMALL, 1);
+        for nth in 0..150 {
+            let parent = ledger.tip();
+            let block = traffic.block(parent.height.next());
+            let original = ledger.execute(std::slice::from_ref(&block)).remove(0);
+            let sender = original.body.batches.first().map(|it| (it.sender(), Height(0)));
+            let revoked = Vec::from_iter(sender.filter(|_| nth % 2 == 0));
+            ledger.rollback(parent.height);
+            let bytes = block.copy_without(parent.cluster, &revoked, &original.effects);
+            let id = BlockId { term: Term(TIMELINE_TERMS), ..block.id };
+            let copy = ledger.execute(&[Block { id, bytes }]).remove(0);
+            model.check(&copy);
+
+            let batches = original.body.batches.iter();
+            let batches = batches.flat_map(|it| it.requests.iter().map(move |_| it));
+            let kept = batches.zip(&original.effects).filter(|(batch, _)| {
+                batch.timeline == TimelineId::FIRST
+                    && !revoked.iter().any(|(key, _)| batch.relies_on(&[*key]))
+            });
+            for ((_, before), after) in kept.zip(&copy.effects) {
+                if matches!(after, Effect::Recorded(_))
+                    || revoked.is_empty() && matches!(before, Effect::Recorded(_))
+                {
+                    let is_unfunded =
+                        *before == Effect::Recorded(Outcome::Settled) && !revoked.is_empty();
+                    assert!(
+                        before == after || is_unfunded,
+                        "seed {seed}, block {nth}: {before:?}, {after:?}"
+                    );
+                    refusals += usize::from(*before != Effect::Recorded(Outcome::Settled));
+                }
+            }
+        }
+    }
+    assert!(refusals > 1000);
+}
+
+#[test]
+fn a_gateway_cannot_dictate_a_refusal() {
+    let (_, mut ledger, mut model) = start(0, SMALL, 1);
+    let mut forged = batch(TimelineId::FIRST);
+    forged.annex.unsettled.insert(0, Some(Refusal::LedgerFull));
+    assert_eq!(forged.rules_min(), RulesVersion::V3);
+    let block = kestrel_model::block(ledger.tip().height.next(), Timestamp(0), &[forged]);
+    let executed = ledger.execute(&[block]).remove(0);
+    assert_eq!(executed.effects, [RECORDED]);
+    model.check(&executed);
+}

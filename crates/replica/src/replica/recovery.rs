@@ -156,11 +156,14 @@ impl Replica {
     }
 
     /// The disk may have gone further since the operator was shown it.
-    fn may_enter(&self, RecoveryOrder { timeline, cut_through, .. }: &RecoveryOrder) -> bool {
+    fn may_enter(&self, order: &RecoveryOrder) -> bool {
+        let RecoveryOrder { timeline, cut_through, cut_only, .. } = order;
         let chain = self.log.chain();
         let last = self.disks.stranded(&self.log).unwrap_or(chain.end());
         let may_be_cut = Some(last) <= *cut_through && timeline.admits(chain.final_header().id());
+        let makes_copies = cut_only.is_some() && Some(chain.end()) == *cut_through;
         (timeline.admits(last) || may_be_cut)
+            && (!makes_copies || chain.results().is_some())
             && self.epochs.are_kept_through(chain.final_height(), timeline)
             && timeline.first_term > self.log.term()
             && !self.mode.is_fetching()
@@ -181,8 +184,11 @@ impl Replica {
             && Some(chain.end()) == *cut_through
             && header.next_rules.can_cut_by_key()
         {
-            let blocks = chain.blocks_after(kept.height);
-            replacements.extend(blocks.map(|it| it.copy_without(header.cluster, revoked)));
+            let results = chain.results().expect("a cut by key waits for execution");
+            replacements.extend(chain.blocks_after(kept.height).map(|block| {
+                let result = results.get(block.id.height.above(header.height.next()) as usize);
+                block.copy_without(header.cluster, revoked, result.map_or(&[], |it| &it.effects))
+            }));
         }
         for (height, bytes) in (kept.height.next().0..).map(Height).zip(replacements) {
             let id = BlockId { term: timeline.first_term, height };

@@ -123,7 +123,7 @@ impl Service {
         &self,
         ids: Option<&pb::RevokedKeys>,
     ) -> Result<Vec<pb::StoredKey>, Problem> {
-        let Some(ids) = ids.map(Vec::<Identity>::from) else { return Ok(Vec::new()) };
+        let Some(ids) = ids.map(Vec::<(Identity, _)>::from) else { return Ok(Vec::new()) };
         let found = self.gateway.inspect(move |state, _| {
             let find = |id: &Identity| {
                 let key = state.member(id.member)?.keys.into_iter().find(|it| it.id == id.key)?;
@@ -131,7 +131,7 @@ impl Service {
                 Some(pb::StoredKey { fingerprint, in_force: !key.revoked })
             };
             let ids = ids.iter().take(kestrel_types::RecoveryOrder::KEYS_READ_MAX);
-            ids.map(|id| find(id).unwrap_or_default()).collect()
+            ids.map(|(id, _)| find(id).unwrap_or_default()).collect()
         });
         found.await.map_err(super::turned_away)
     }
