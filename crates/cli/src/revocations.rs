@@ -8,7 +8,8 @@ use std::{iter, path::PathBuf};
 use anyhow::{Context, Result};
 use kestrel_client::Client;
 use kestrel_types::{
-    Admin, BlockId, ClusterId, Credential, Digest, Height, Identity, Operation, Term,
+    Admin, BlockId, ClusterId, Credential, Digest, Height, Identity, MemberKey, Operation, Role,
+    Term,
 };
 
 use crate::lists;
@@ -25,6 +26,12 @@ const TERMS_LISTED: usize = 3;
 pub(crate) struct ExactKey {
     pub(crate) id: Identity,
     pub(crate) fingerprint: Digest,
+}
+
+impl From<&MemberKey> for ExactKey {
+    fn from(key: &MemberKey) -> Self {
+        Self { id: key.identity, fingerprint: key.credential(Role::Full).fingerprint() }
+    }
 }
 
 /// One cluster's entries in a file whose lines are `CLUSTER MEMBER:KEY FINGERPRINT`, or `final CLUSTER TERM:HEIGHT`.

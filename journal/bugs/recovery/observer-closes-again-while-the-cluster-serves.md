@@ -1,6 +1,6 @@
 # An observer closes again while the cluster serves
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ An independent test of the fixes to recovery found it. Release 0.2.0 does not ha
 
 ## Fix
 
-None has been tried. This is the proposal. Once an observer has seen most voters open in this timeline, let only a voter that *becomes* closed close it again.
+`recover` closes every voter. So one voter that serves members in the closed one's timeline shows that the operator has opened the cluster, and the observer then stays open.
 
 ## Test
 
-`check/cases/observer_closes_again_while_the_cluster_serves.py`, which is expected to fail.
+`check/cases/observer_closes_again_while_the_cluster_serves.py`.
+
+## Cost
+
+None.
+
+## Wrong guesses
+
+Remembering that most voters were once open would fail after the observer's restart.

@@ -1,6 +1,6 @@
 # Observers that were down during a recovery become voters that are open
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ The observer never logs "closed to members". It seems to learn the handover befo
 
 ## Fix
 
-None has been tried. This is the proposal. A replica that enters a new timeline or epoch, and has had no order, stays closed while any voter is; and a repeated `recover` closes the present voters if one of them is closed.
+The observer learns the handover in the handshake of its first link, and so is a voter before any report. A process that has been an observer now closes, also as a voter, when a peer is closed in a timeline in which it has never seen another voter serve members. It then waits for `kestrel open`.
 
 ## Test
 
-`check/cases/observers_that_slept_through_a_recovery_serve_before_the_opening.py`, which is expected to fail.
+`check/cases/observers_that_slept_through_a_recovery_serve_before_the_opening.py`.
+
+## Cost
+
+If `open` has missed a voter, an observer that is promoted while it is down may close too. The `open` that the first one needs opens both.
+
+## Wrong guesses
+
+Applying that to every replica would let one voter that missed `open` close the whole cluster after a blackout.

@@ -1,6 +1,6 @@
 # A recovery that loses "approvals off" locks itself out
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ An independent test of the fixes to recovery found it.
 
 ## Fix
 
-None has been tried. This is the proposal. A closed replica that has obeyed an order writes no file where there is none, unless the ledger's approvers change.
+A replica that its own key closes records that in the file `closed-without-approvers`. Until it is opened, it writes no `approvers.toml` unless the ledger's approvers change. `open` counts a replica that then demands an order, but serves members.
 
 ## Test
 
-`check/cases/recovery_that_brings_approvals_back_stays_closed.py`, which is expected to fail.
+`check/cases/recovery_that_brings_approvals_back_stays_closed.py`.
+
+## Cost
+
+One more file while the replica is closed. To turn approvals off again still takes the former approvers.
+
+## Wrong guesses
+
+The first proposal kept that fact in memory. A restart between `recover` and `open` would have brought the bug back.

@@ -1,6 +1,6 @@
 # After a recovery that loses the operator's change of key, the closed cluster honours neither key
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ An independent test of the fixes to recovery found it. Release 0.2.0 does not ha
 
 ## Fix
 
-None has been tried. This is the proposal. Let the key that the closed cluster honours differ from the order's holder, and refuse a key that the best disk's ledger lacks.
+Once the cluster serves, `recover` asks whether its ledger has the order's holder. If it does not, the command closes the replicas to all but the directory's `keys/operator.key`, if the ledger has that, and says so. Otherwise it says what to do. `open` does the same before it repeats a revocation, in case `recover` was interrupted.
 
 ## Test
 
-`check/cases/recovery_that_loses_a_new_operator_key_honours_no_key.py`, which is expected to fail.
+`check/cases/recovery_that_loses_a_new_operator_key_honours_no_key.py`.
+
+## Cost
+
+The closed cluster honours a key that had been revoked, since the ledger has no other. That key still cannot open the cluster.
+
+## Wrong guesses
+
+Refusing a key that the best disk lacks would leave an operator who has destroyed the older key unable to recover at all.

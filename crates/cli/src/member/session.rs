@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use kestrel_client::{Client, Decision, Delay, Error, Freshness, Obstacle, Options, Profile};
-use kestrel_types::{Identity, MemberId, MemberKey, Operation, Outcome, Role};
+use kestrel_types::{Identity, MemberId, MemberKey, Operation, Outcome};
 use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -101,8 +101,7 @@ impl Connection {
     pub(crate) fn open(&self, default: MemberId, json: bool) -> Result<Session> {
         let profile = self.cluster.load()?;
         let (key, path) = self.key_or(&self.layout().key(default))?;
-        let own =
-            ExactKey { id: key.identity, fingerprint: key.credential(Role::Full).fingerprint() };
+        let own = ExactKey::from(&key);
         let (client, profile) = self.connect_with(profile, (key, path))?;
         let revocations = Revocations(self.layout().revocations(), profile.cluster);
         Ok(Session {

@@ -6,13 +6,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb::SetClosedRequest;
 use kestrel_client::set_replica_closed;
 use kestrel_server::{lockout_order, mark_closed};
-use kestrel_types::{KeyId, ReplicaId};
+use kestrel_types::{KeyId, MemberId, MemberKey, ReplicaId};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
@@ -20,8 +20,13 @@ use super::{
     CALL_TIMEOUT, Replicas,
     mandate::{operator_key, subject},
     report::NEW_PROFILE,
+    stored_keys::KeyStanding,
 };
-use crate::{layout::Layout, output::show, warrant::WarrantOptions};
+use crate::{
+    layout::Layout,
+    output::{note, show},
+    warrant::WarrantOptions,
+};
 
 #[derive(clap::Args)]
 #[command(after_help = "First make again each revocation, suspension, freeze and retirement that \
@@ -76,6 +81,51 @@ impl Replicas {
     pub(super) async fn close(&self, layout: &Layout, key: Option<&Path>) -> Result<()> {
         let key = operator_key(layout, key)?.identity.key;
         self.set_closed(layout, Some(key)).await
+    }
+
+    /// Returns the key with which the operator can act on the closed cluster.
+    ///
+    /// A recovery may lose the very key that holds the order, and the replicas take no order for the one that it
+    /// had replaced. They are then closed to all but that older key, which the directory must have.
+    pub(super) async fn honour_a_key(
+        &self,
+        layout: &Layout,
+        named: Option<&Path>,
+    ) -> Result<MemberKey> {
+        let is_lost = async |key: &MemberKey| {
+            let found =
+                self.present_standings(&[key.into()], Instant::now() + CALL_TIMEOUT).await?;
+            anyhow::Ok(
+                found.iter().any(|(_, it)| matches!(it, KeyStanding::Absent | KeyStanding::Void)),
+            )
+        };
+        let key = operator_key(layout, named)?;
+        if !is_lost(&key).await? {
+            return Ok(key);
+        }
+        let (id, path) = (key.identity.key, layout.key(MemberId::OPERATOR));
+        ensure!(
+            self.warrant.is_some(),
+            "the ledger does not have key {id} in force. Stop all replicas, name one that it has in the file \
+             `closed-to-members` of each, and start them"
+        );
+        let older = match operator_key(layout, None) {
+            Ok(older) if !is_lost(&older).await? => older,
+            _ => bail!(
+                "the ledger does not have key {id} in force. Put one that it has in {}, and run this again",
+                path.display()
+            ),
+        };
+        let serves = join_all(self.keys.ids().iter().map(|id| self.serves_members(id))).await;
+        if !serves.contains(&true) {
+            self.close(layout, None).await?;
+            note(format_args!(
+                "the ledger has lost the operator's key {id}, so the closed cluster honours {} instead. If you \
+                 had revoked that, replace it again before you open",
+                path.display()
+            ));
+        }
+        Ok(older)
     }
 
     async fn set_closed(&self, layout: &Layout, only_key: Option<KeyId>) -> Result<()> {

@@ -6,10 +6,10 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Client, Error, Freshness, Options};
-use kestrel_types::{Admin, Identity, MemberId, Operation, Outcome, Seq};
+use kestrel_types::{Admin, Identity, MemberId, MemberKey, Operation, Outcome, Seq};
 use tokio::time::Instant;
 
-use super::{CALL_TIMEOUT, Replicas, mandate::operator_key, stored_keys::KeyStanding};
+use super::{CALL_TIMEOUT, Replicas, stored_keys::KeyStanding};
 use crate::{
     layout::Layout,
     output::note,
@@ -54,7 +54,7 @@ impl Replicas {
         }
         let revoke = async {
             let wait = deadline.duration_since(Instant::now()).max(CALL_TIMEOUT);
-            let client = self.client(layout, key, wait)?;
+            let client = self.client(layout, self.honour_a_key(layout, key).await?, wait)?;
             for Identity { member, key } in in_force(&client, &revived).await? {
                 let operation = Operation::Admin(Admin::RevokeKey { member, key }.into());
                 let number = rand::random_range(1 << 32..1 << 53);
@@ -86,9 +86,8 @@ impl Replicas {
         Ok(standings.filter_map(|(key, it)| may_pay(it).then_some(key)).collect())
     }
 
-    fn client(&self, layout: &Layout, key: Option<&Path>, deadline: Duration) -> Result<Client> {
-        let (key, options) =
-            (operator_key(layout, key)?, Options { deadline, ..Options::default() });
+    fn client(&self, layout: &Layout, key: MemberKey, deadline: Duration) -> Result<Client> {
+        let options = Options { deadline, ..Options::default() };
         // The file has the timeline that a recovery has just begun.
         let profile = kestrel_client::Profile::load(layout.profile())?;
         Ok(match &self.certificate {

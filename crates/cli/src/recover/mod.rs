@@ -29,6 +29,7 @@ use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb;
 use kestrel_client::{Profile, ping_replica, recover_replica, refresh_profile};
+use kestrel_server::NEEDS_ORDER;
 use kestrel_types::{
     BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
     SigningKey, Term, Timeline, Verifier, quorum,
@@ -227,6 +228,10 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         if replicas.note_timeline(&layout, &timeline)? && !text.contains(NEW_PROFILE) {
             text += NEW_PROFILE;
         }
+        if let Err(error) = replicas.honour_a_key(&layout, args.key.as_deref()).await {
+            text +=
+                &format!("\n\nThe closed cluster may honour no key of the operator's: {error:#}.");
+        }
         text += &replicas.describe_lost_revocations(&layout, args.key.as_deref()).await;
         unreachable.report(&mut summary, &mut text);
     }
@@ -392,7 +397,7 @@ impl Replicas {
             let progress = async |(id, answer): (ReplicaId, &Result<Disk>)| match answer {
                 Ok(disk) => Progress::of(disk.is_serving),
                 // An open replica takes the ledger's approvers, and may then refuse the order.
-                Err(_) if self.warrant.is_some() && self.serves_members(id).await => {
+                Err(error) if self.may_be_refusal(error) && self.serves_members(id).await => {
                     Progress::Serving
                 }
                 Err(_) if is_heard(id) => Progress::Straggling,
@@ -402,6 +407,10 @@ impl Replicas {
         };
         let unreachable = wait_for_stragglers(deadline, self.keys.ids(), probe).await?;
         Ok((unreachable, newest.into_inner()))
+    }
+
+    fn may_be_refusal(&self, error: &anyhow::Error) -> bool {
+        self.warrant.is_some() || error.root_cause().to_string().contains(NEEDS_ORDER)
     }
 
     async fn serves_members(&self, id: ReplicaId) -> bool {

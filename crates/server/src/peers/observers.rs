@@ -9,7 +9,7 @@
 use std::{convert::Infallible, io};
 
 use kestrel_replica::{ENVELOPE_BYTES_MAX, Envelope, Event, Heartbeat, Message};
-use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet, codec};
+use kestrel_types::{REPLICA_IDS, ReplicaId, ReplicaMap, ReplicaSet, Term, codec};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{Mutex, Notify},
@@ -34,6 +34,15 @@ pub(super) struct Observers {
     links: ReplicaMap<[Link; TrafficClass::ALL.len()]>,
     /// What has been read from observers but not yet handled.
     unhandled: Budget,
+    opening: parking_lot::Mutex<Opening>,
+}
+
+/// What a process needs in order to tell, once it is promoted, whether the cluster has been opened.
+#[derive(Default)]
+struct Opening {
+    has_observed: bool,
+    /// The newest timeline in which it has seen another voter serve members.
+    seen_in: Option<Term>,
 }
 
 #[derive(Default)]
@@ -50,6 +59,7 @@ impl Default for Observers {
         Self {
             links: ReplicaSet::first(REPLICA_IDS).map(|_| Default::default()),
             unhandled: Budget::new(4 * QUESTION_BYTES_MAX),
+            opening: Default::default(),
         }
     }
 }
@@ -130,20 +140,36 @@ impl Peers {
         }
     }
 
-    /// Keeps an observer closed while any voter is, unless most serve their members. The best log of a
-    /// recovery may end in a change that promotes it, and it then serves on its own word.
-    fn follow_voters(&self) -> io::Result<()> {
-        let known = self.identity.membership();
-        if known.is_in_mesh(self.id) {
+    /// Keeps an observer closed while any voter is, unless another serves its members in that timeline. The best
+    /// log of a recovery may end in a change that promotes it, and it then serves on its own word.
+    ///
+    /// One that was away learns of its promotion before it gets any report. So it still closes as a voter, and
+    /// then waits for an order to open.
+    pub(super) fn follow_voters(&self) -> io::Result<()> {
+        let (known, mut opening) = (self.identity.membership(), self.observers.opening.lock());
+        let is_observer = !known.is_in_mesh(self.id);
+        opening.has_observed |= is_observer;
+        if !opening.has_observed {
             return Ok(());
         }
-        let voters = known.roster.voters();
-        let reports = Vec::from_iter(voters.iter().filter_map(|id| self.peers[id].recent_report()));
-        let open = reports.iter().filter(|it| it.serving && it.only_key.is_none()).count();
-        match reports.iter().find_map(|it| it.only_key).filter(|_| open < voters.quorum()) {
-            None if open == 0 => Ok(()),
-            only_key => self.lockout.follow_as_observer(only_key),
+        let reports = |ids: ReplicaSet| {
+            ids.without(self.id).iter().filter_map(|id| self.peers[id].recent_report())
+        };
+        let voters = Vec::from_iter(reports(known.roster.voters()));
+        let open = voters.iter().filter(|it| it.serving && it.only_key.is_none());
+        let open_in = open.map(|it| it.timeline).max();
+        opening.seen_in = opening.seen_in.max(open_in);
+        let closed_since = |opened, it: &Report| it.only_key.filter(|_| Some(it.timeline) > opened);
+        let only_key = if is_observer {
+            voters.iter().find_map(|it| closed_since(open_in, it))
+        } else {
+            let mut peers = voters.into_iter().chain(reports(known.released));
+            peers.find_map(|it| closed_since(opening.seen_in, &it))
+        };
+        if only_key.is_some() || is_observer && open_in.is_some() {
+            self.lockout.follow_as_observer(only_key)?;
         }
+        Ok(())
     }
 
     async fn read_observer_link(

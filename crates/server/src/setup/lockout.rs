@@ -22,11 +22,16 @@ use tokio::sync::watch;
 const CLOSED_FILE: &str = "closed-to-members";
 /// The file holds this, and then the id of a key.
 const CLOSED_TEXT: &str = "Until `kestrel open`, this replica honours only the operator's key ";
+/// An empty file that is there while the replica is closed by an order that needed no approvers.
+const UNAPPROVED_FILE: &str = "closed-without-approvers";
 
 /// Durably marks the replica whose directory this is, for its next start, as closed to all but this key
 /// of the operator's, or as open.
 pub fn mark_closed(home: &Path, only_key: Option<KeyId>) -> io::Result<()> {
     let home = RealDisk::new(Path::new(".").join(home))?;
+    if only_key.is_none() && home.read(UNAPPROVED_FILE)?.is_some() {
+        home.remove(UNAPPROVED_FILE)?;
+    }
     match only_key {
         Some(key) => home.replace(CLOSED_FILE, format!("{CLOSED_TEXT}{key}\n").as_bytes()),
         None if home.read(CLOSED_FILE)?.is_some() => {
@@ -83,6 +88,11 @@ impl MemberLockout {
     /// Whether this process has had an order.
     pub(crate) fn has_obeyed(&self) -> bool {
         self.has_obeyed.load(Ordering::Relaxed)
+    }
+
+    /// Whether its own key has closed it, in this process or an earlier one.
+    pub(crate) fn is_closed_without_approvers(&self) -> bool {
+        self.is_closed() && self.home.join(UNAPPROVED_FILE).exists()
     }
 
     pub(crate) fn only_key(&self) -> Option<KeyId> {
@@ -181,7 +191,14 @@ impl MemberLockout {
                 Problem::new(ProblemCode::Unauthenticated, detail)
             })?;
         self.has_obeyed.store(true, Ordering::Relaxed);
-        mark_closed(&self.home, only_key).map_err(|error| {
+        let mark = || {
+            mark_closed(&self.home, only_key)?;
+            if only_key.is_some() && request.warrant.is_none() {
+                RealDisk::new(Path::new(".").join(&self.home))?.replace(UNAPPROVED_FILE, &[])?;
+            }
+            io::Result::Ok(())
+        };
+        mark().map_err(|error| {
             retryable(
                 ProblemCode::Internal,
                 format!("cannot change the file {CLOSED_FILE}: {error}"),

@@ -21,6 +21,13 @@ struct Signers {
     revoked: Vec<PublicKey>,
 }
 
+/// How a closed replica came to be so.
+#[derive(Clone, Copy, PartialEq)]
+struct Closed {
+    by_order: bool,
+    without_approvers: bool,
+}
+
 impl Signers {
     fn of(state: &FinalState<'_>) -> Self {
         let keys = state.member(MemberId::OPERATOR).map(|it| it.keys).unwrap_or_default();
@@ -61,11 +68,15 @@ impl Signers {
         Some(if can_approve { file } else { now.clone() })
     }
 
-    /// `closed` is `None` for an open replica, and otherwise says whether an order closed it.
-    fn write(&self, home: &Path, before: &Self, closed: Option<bool>) -> io::Result<()> {
+    /// `closed` is `None` for an open replica.
+    fn write(&self, home: &Path, before: &Self, closed: Option<Closed>) -> io::Result<()> {
         let approvers = match (closed, read_approvers(home)) {
-            (Some(by_order), Ok(Some(file))) => {
+            (Some(Closed { by_order, .. }), Ok(Some(file))) => {
                 self.amend(file, before.approvers.as_ref(), by_order)
+            }
+            // The recovery has lost the end of approvals. The key that closed the replica must be able to open it.
+            (Some(it), Ok(None)) if it.without_approvers && self.approvers == before.approvers => {
+                None
             }
             _ => self.approvers.clone(),
         };
@@ -83,7 +94,11 @@ impl Service {
                 return;
             };
             let lockout = self.lockout();
-            let seen = (signers, lockout.is_closed().then(|| lockout.has_obeyed()));
+            let closed = lockout.is_closed().then(|| Closed {
+                by_order: lockout.has_obeyed(),
+                without_approvers: lockout.is_closed_without_approvers(),
+            });
+            let seen = (signers, closed);
             if written.as_ref() != Some(&seen) {
                 let (home, (now, closed)) = (lockout.home().to_owned(), seen.clone());
                 let before = written.as_ref().unwrap_or(&seen).0.clone();
