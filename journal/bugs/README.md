@@ -40,6 +40,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [After a blackout, one broken link stalls all seven](recovery/blackout-and-a-broken-link.md) | open |
+| [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | open |
@@ -47,6 +48,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | open |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
@@ -350,7 +353,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | fixed |
 | [`recover --cut` dropped other members' payments](recovery/cut-drops-other-members-payments.md) | fixed |
 | [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
+| [`--cut` could keep a restored leader's rivals in place of acknowledged blocks](recovery/cut-prefers-rival-blocks.md) | fixed |
 | [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | fixed |
+| [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | fixed |
@@ -482,6 +487,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [U5: a replica started with a `tls.key` that had no sealed line](security/U5-unsealed-tls-key.md) | fixed |
 | [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
 | [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
@@ -492,6 +498,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
+| [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A revoked key closed a healthy cluster](security/revoked-key-closes-the-cluster.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
 | [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |

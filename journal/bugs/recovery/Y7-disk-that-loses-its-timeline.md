@@ -41,7 +41,7 @@ A start takes the timeline from there only if its log shows a loss, both files a
 
 The timeline is a frame of its own, and not a field of the summary. Peers, backups and archives pass summaries on, and a replica should record only its own timeline. The format's version is unchanged.
 
-Two things are left. The three losses still stop a start if they come before that snapshot is written, or if it was skipped because another was being written. And a new directory that holds only
+Two things are left. The three losses still stop a start if they come before that snapshot is written. (One that is skipped because another is being written does no harm, since the other records the timeline that the replica is in when it ends. That was read, and not run.) And a new directory that holds only
 the snapshots and history of a timeline that was given up now starts in that timeline. Its peers ignore it, as they do a whole disk of that timeline.
 
 The tests are `a_disk_keeps_its_timeline_from_the_first_block_after_a_recovery`, `a_snapshot_does_not_move_a_sound_log_to_its_timeline`,

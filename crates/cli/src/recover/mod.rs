@@ -13,6 +13,7 @@ mod mandate;
 mod observers;
 mod plan;
 mod report;
+mod rivals;
 mod stored_keys;
 mod uncertified;
 
@@ -228,7 +229,9 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         if replicas.note_timeline(&layout, &timeline)? && !text.contains(NEW_PROFILE) {
             text += NEW_PROFILE;
         }
-        if let Err(error) = replicas.honour_a_key(&layout, args.key.as_deref()).await {
+        if replicas.warrant.is_some()
+            && let Err(error) = replicas.honour_a_key(&layout, args.key.as_deref()).await
+        {
             text +=
                 &format!("\n\nThe closed cluster may honour no key of the operator's: {error:#}.");
         }

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_types::{
-    Batch, Block, BlockId, Height, Identity, KeyId, MemberId, RecoveryOrder, Request, RulesVersion,
-    Term, quorum,
+    Batch, Block, BlockId, Height, Identity, Incarnation, KeyId, MemberId, RecoveryOrder, Request,
+    RulesVersion, Term, quorum,
 };
 use serde_json::{Value, json};
 
@@ -71,6 +71,7 @@ impl Replicas {
         let (mut batches, certified) = (Vec::new(), certified_height(disks, best));
         let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
         let mut known_final = known_final(&list.final_blocks()?, best);
+        let mut tail = Vec::new();
         let mut parent = BlockId { term: best.final_term, height: best.final_height };
         while parent < best.log_end {
             let blocks = self.blocks_after(best, parent).await?;
@@ -92,6 +93,7 @@ impl Replicas {
                 }
                 parent = block.id;
             }
+            tail.extend(blocks);
         }
         let mut revoked = Vec::from_iter(args.revoked.iter().map(|key| (*key, Height(0))));
         for (key, standing) in self.standings(best.replica, &list.read()?).await? {
@@ -108,18 +110,31 @@ impl Replicas {
         for it in &mut batches {
             it.is_revoked = revoked.iter().any(|entry| it.falls_under(*entry));
         }
+        if args.cut && batches.iter().any(|it| it.is_revoked) {
+            self.ensure_no_rivals(disks, best, &tail).await?;
+        }
         Ok(Uncertified { batches, revoked })
     }
 
-    async fn blocks_after(&self, disk: &Disk, parent: BlockId) -> Result<Vec<Block>> {
-        let question = RecoveryOrder { read_after: Some(parent.height), ..Default::default() };
+    /// The first of a disk's blocks above this height that are not final, and the life that gave them.
+    pub(super) async fn read_blocks(
+        &self,
+        disk: &Disk,
+        after: Height,
+    ) -> Result<(Incarnation, Vec<Block>)> {
+        let question = RecoveryOrder { read_after: Some(after), ..Default::default() };
         let response = self.send(disk.replica, self.request(disk.replica, &question)).await?;
-        let blocks = Vec::from_iter(response.blocks.into_iter().map(|block| Block {
+        let blocks = response.blocks.into_iter().map(|block| Block {
             id: BlockId { term: Term(block.term), height: Height(block.height) },
             bytes: block.bytes.into(),
-        }));
+        });
+        Ok((Incarnation(response.incarnation), blocks.collect()))
+    }
+
+    async fn blocks_after(&self, disk: &Disk, parent: BlockId) -> Result<Vec<Block>> {
+        let (incarnation, blocks) = self.read_blocks(disk, parent.height).await?;
         ensure!(
-            response.incarnation == disk.incarnation.0
+            incarnation == disk.incarnation
                 && !blocks.is_empty()
                 && Block::form_chain(parent, &blocks, disk.log_end.term),
             "the log of replica {} has changed while it was read, so run this command again",
@@ -230,7 +245,8 @@ impl Uncertified {
             ),
         };
         format!(
-            "These were sent or approved with a revoked key:\n{lines}\n\n--keep executes them. --cut {cut}\n\n"
+            "These were sent or approved with a revoked key:\n{lines}\n\n--keep executes them. --cut {cut} \
+             Name any other key that you have revoked with --revoked.\n\n"
         )
     }
 

@@ -195,3 +195,36 @@ async fn interrupt_a_cut(is_by_key: bool) -> Result<()> {
     ensure!(is_done, "{said}");
     assert_received(&cluster, 1 + HONEST_BEFORE + if is_by_key { HONEST_AFTER } else { 0 }).await
 }
+
+/// Two orders for one timeline stand in for a restored leader: they leave other bytes under the same ids.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_log_is_cut_while_another_holds_a_rival_of_its_blocks() -> Result<()> {
+    let (cluster, survivors) = with_an_uncertified_theft(1).await?;
+    let shown = proposal(&cluster, " --revoked 1:1")?;
+    let theft: Height =
+        serde_json::from_value(shown["uncertified"]["revoked"][0]["height"].clone())?;
+    let mut timeline = None;
+    for (id, revoked) in
+        survivors.into_iter().zip([None, Some(honest_client(&cluster)?.identity())])
+    {
+        let tell = |order| give_order(&cluster, (id, id), order);
+        let disk = tell(RecoveryOrder::default()).await?;
+        let height = Height(disk.status.unwrap_or_default().ordered);
+        let end = BlockId { term: Term(disk.ordered_term), height };
+        let kept = BlockId { height: theft.previous(), ..end };
+        timeline = timeline.or(Timeline::default().branch(kept, Term(disk.term_max), 7));
+        let order = RecoveryOrder {
+            timeline: timeline.clone().expect("terms are left"),
+            incarnations: vec![Incarnation(disk.incarnation); 5],
+            cut_through: Some(end),
+            read_after: None,
+            cut_only: Some(Vec::from_iter(revoked.map(|key| (key, Height(0))))),
+        };
+        let has_cut =
+            || async { (tell(order.clone()).await.ok()?.ordered_term > end.term.0).then_some(()) };
+        eventually(has_cut).await.expect("the replica takes the order");
+    }
+    let (is_done, said) = recover(&cluster, &advice(&cluster, " --revoked 1:1")?)?;
+    ensure!(!is_done && said.contains("hold different blocks"), "{said}");
+    Ok(())
+}
