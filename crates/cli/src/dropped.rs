@@ -23,6 +23,10 @@ impl DroppedKeys {
         Ok(Self { path, keys: text.split_whitespace().map(String::from).collect() })
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     pub(crate) fn contains(&self, key: &VerifyingKey) -> bool {
         self.keys.contains(&hex::encode(key))
     }

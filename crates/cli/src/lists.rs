@@ -26,7 +26,8 @@ pub(crate) fn add(path: &Path, entries: impl Iterator<Item = String>) -> Result<
     }
     let append = || {
         let mut file = File::options().create(true).append(true).open(path)?;
-        file.write_all(lines.as_bytes())?;
+        let is_open = fs::read(path)?.last().is_some_and(|it| *it != b'\n');
+        file.write_all([if is_open { "\n" } else { "" }, &lines].concat().as_bytes())?;
         file.sync_all()?;
         File::open(path.with_file_name("."))?.sync_all()
     };

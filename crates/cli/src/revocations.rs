@@ -8,8 +8,8 @@ use std::{iter, path::PathBuf};
 use anyhow::{Context, Result};
 use kestrel_client::Client;
 use kestrel_types::{
-    Admin, BlockId, ClusterId, Credential, Digest, Height, Identity, MemberKey, Operation, Role,
-    Term,
+    Admin, BlockId, ClusterId, Credential, Digest, Height, Identity, MemberId, MemberKey,
+    Operation, Role, Term,
 };
 
 use crate::lists;
@@ -34,7 +34,7 @@ impl From<&MemberKey> for ExactKey {
     }
 }
 
-/// One cluster's entries in a file whose lines are `CLUSTER MEMBER:KEY FINGERPRINT`, or `final CLUSTER TERM:HEIGHT`.
+/// One cluster's entries in a file whose lines are `CLUSTER FINGERPRINT MEMBER:KEY`, or `final CLUSTER TERM:HEIGHT`.
 pub(crate) struct Revocations(pub(crate) PathBuf, pub(crate) ClusterId);
 
 impl Revocations {
@@ -42,14 +42,14 @@ impl Revocations {
         let (lines, prefix) = (lists::read(&self.0)?, format!("{} ", self.1.0));
         let parse = |entry| {
             parse_entry(entry).with_context(|| {
-                format!("`{entry}` in {} is no MEMBER:KEY FINGERPRINT", self.0.display())
+                format!("`{entry}` in {} is no FINGERPRINT MEMBER:KEY", self.0.display())
             })
         };
         lines.iter().filter_map(|it| it.strip_prefix(&prefix)).map(parse).collect()
     }
 
     pub(crate) fn add(&self, keys: &[ExactKey]) -> Result<()> {
-        let line = |it: &ExactKey| format!("{} {} {}", self.1.0, name(&[it.id]), it.fingerprint);
+        let line = |it: &ExactKey| format!("{} {} {}", self.1.0, it.fingerprint, name(&[it.id]));
         lists::add(&self.0, keys.iter().map(line))
     }
 
@@ -89,7 +89,7 @@ impl Revocations {
 }
 
 fn parse_entry(text: &str) -> Option<ExactKey> {
-    let (ids, fingerprint) = text.split_once(' ')?;
+    let (fingerprint, ids) = text.split_once(' ')?;
     Some(ExactKey { id: parse_ids(ids)?, fingerprint: fingerprint.parse().ok()? })
 }
 
@@ -103,16 +103,26 @@ pub(crate) fn name(keys: &[Identity]) -> String {
     Vec::from_iter(keys.iter().map(|it| format!("{}:{}", it.member, it.key))).join(", ")
 }
 
-/// A paragraph about these keys, if there are any.
+/// Paragraphs about these keys, if there are any.
 pub(crate) fn describe_lost(keys: &[Identity]) -> String {
-    match keys {
-        [] => String::new(),
-        _ => format!(
+    let (own, members): (Vec<_>, Vec<_>) =
+        keys.iter().partition(|it| it.member == MemberId::OPERATOR);
+    let mut text = String::new();
+    if !members.is_empty() {
+        text += &format!(
             "\n\nThese keys of members were revoked, and are in force again: {}. `kestrel open` first \
              revokes those that you have not.",
-            name(keys)
-        ),
+            name(&members)
+        );
     }
+    if !own.is_empty() {
+        text += &format!(
+            "\n\nThese keys of the operator's were revoked, and are IN FORCE AGAIN: {}. Revoke them. `kestrel open` \
+             cannot if that takes an order, or if it is the key that the command uses.",
+            name(&own)
+        );
+    }
+    text
 }
 
 /// The key that this adds, if it settles.

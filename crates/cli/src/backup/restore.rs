@@ -107,7 +107,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let may_raise_floor = args.shorten_history || args.from_height.is_some();
     let (mut ledger, [operator, archiver]) =
         refound(&backup, may_lower_floor, may_raise_floor, &first, cluster, &keys)
-            .and_then(|made| ensure_approved(&made.0, warrant, (old.cluster, power)).map(|()| made))
+            .and_then(|made| {
+                ensure_approved(&made.0, &revoked, warrant, (old.cluster, power)).map(|()| made)
+            })
             .inspect_err(|_| {
                 // Nothing unproven is left where it could be mistaken for a replica's disk.
                 let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
@@ -128,7 +130,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         revoked.extend(key.filter(|it| !revoked.contains(it)));
     }
     Revocations(layout.revocations(), cluster).add(&revoked)?;
-    let revived = members_keys_in_force(&ledger, &revoked);
+    let revived = keys_in_force(&ledger, &revoked);
     let cluster = found(&layout, &sites, &ReplicaKeys::made_here(keys), &mut ledger)?.cluster.0;
     match dropped {
         Ok(old) => DroppedKeys::load(&layout)?.inherit(old)?,
@@ -192,22 +194,30 @@ fn stored_key(ledger: &Ledger, id: Identity) -> Option<KeyState> {
     ledger.final_state().member(id.member)?.keys.into_iter().find(|it| it.id == id.key)
 }
 
-fn members_keys_in_force(ledger: &Ledger, keys: &[ExactKey]) -> Vec<Identity> {
+fn keys_in_force(ledger: &Ledger, keys: &[ExactKey]) -> Vec<Identity> {
     let is_in_force = |key: &&ExactKey| {
         stored_key(ledger, key.id)
             .is_some_and(|it| !it.revoked && it.credential.fingerprint() == key.fingerprint)
     };
-    let ids = keys.iter().filter(is_in_force).map(|it| it.id);
-    ids.filter(|it| it.member != MemberId::OPERATOR).collect()
+    keys.iter().filter(is_in_force).map(|it| it.id).collect()
 }
 
-/// Fails unless the approvers in the backup, if it requires any, have allowed this very restore.
+/// Fails unless the approvers in the backup, if it requires any, have allowed this very restore. Those that
+/// were `revoked` since do not count, unless the backup could then never be restored.
 fn ensure_approved(
     ledger: &Ledger,
+    revoked: &[ExactKey],
     warrant: Option<Warrant>,
     (cluster, power): (ClusterId, Power),
 ) -> Result<()> {
-    let Some(approvers) = ledger.final_state().approvers() else { return Ok(()) };
+    let Some(mut approvers) = ledger.final_state().approvers() else { return Ok(()) };
+    let mut sound = approvers.public_keys.clone();
+    sound.retain(|key| {
+        !revoked.iter().any(|it| it.id.member == MemberId::OPERATOR && it.fingerprint == key.0)
+    });
+    if sound.len() >= approvers.approvals.get().into() {
+        approvers.public_keys = sound;
+    }
     let allowed = approvers.check(&warrant.context(NEEDS_ORDER)?, cluster, now())?;
     ensure!(allowed == power, "the order is not for a restore of this backup");
     Ok(())

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use kestrel_client::{Client, Decision, Delay, Error, Freshness, Obstacle, Options, Profile};
-use kestrel_types::{Identity, MemberId, MemberKey, Operation, Outcome};
+use kestrel_types::{Identity, MemberId, MemberKey, Operation, Outcome, Refusal};
 use serde_json::Value;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -256,10 +256,21 @@ impl Session {
 
     /// Lists a revocation beside the profile, where a recovery or a restore that loses it will look.
     pub(super) async fn remember(&self, operation: &Operation, decision: Decision) {
-        let Some(id) = revoked_by(operation).filter(|_| decision.outcome == Outcome::Settled)
-        else {
-            return;
+        let Some(id) = revoked_by(operation) else { return };
+        let is_revoked = match decision.outcome {
+            Outcome::Settled => true,
+            // An earlier run may have revoked it, and have got no answer.
+            Outcome::Refused(Refusal::UnknownKey) => {
+                let member = self.client.member(id.member, Freshness::Linearizable);
+                self.wait("the member's keys", member).await.is_ok_and(|it| {
+                    it.revoked_keys.contains(&id.key) || it.revoked_archiver_keys.contains(&id.key)
+                })
+            }
+            Outcome::Refused(_) => false,
         };
+        if !is_revoked {
+            return;
+        }
         let known = self.identified.borrow().iter().copied().find(|it| it.id == id);
         let key = match known {
             Some(key) => Ok(key),

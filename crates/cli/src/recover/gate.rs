@@ -31,7 +31,7 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "First make again each revocation, suspension, freeze and retirement that \
     the restore or the recovery has lost. That includes the members' own revocations. The command repeats \
-    only the revocations of members' keys that `revocations` in --dir lists. It is safe to run this again.")]
+    only the revocations that `revocations` in --dir lists. It is safe to run this again.")]
 pub(crate) struct OpenArgs {
     /// The directory that `kestrel init` or `kestrel restore` wrote, with every `replica-N`.
     #[arg(long)]
@@ -53,7 +53,9 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
         return Ok(proposed);
     }
     let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
-    replicas.repeat_lost_revocations(&layout, args.key.as_deref(), deadline).await?;
+    let unrevoked =
+        replicas.repeat_lost_revocations(&layout, args.key.as_deref(), deadline).await?;
+    let unremoved = replicas.repeat_lost_removals(&layout, args.key.as_deref()).await;
     // An open replica takes the ledger's approvers, and may then refuse this order.
     let serving = replicas.ask_all().await.into_iter().flatten().filter(|it| it.is_serving);
     let known = serving.map(|it| it.timeline).max_by_key(|it| it.first_term);
@@ -72,6 +74,7 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     if replicas.note_timeline(&layout, &timeline)? {
         text += NEW_PROFILE;
     }
+    text += &(unrevoked + &unremoved);
     unreachable.report(&mut summary, &mut text);
     show(json, &summary, text)
 }

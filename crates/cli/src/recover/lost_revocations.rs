@@ -1,4 +1,4 @@
-//! Members' keys that a recovery or a restore has brought back. `kestrel open` revokes them first.
+//! Keys that a recovery or a restore has brought back. `kestrel open` revokes them first.
 //!
 //! Each run compares the whole [list](crate::revocations) with the ledger, so none depends on an earlier one.
 
@@ -36,12 +36,13 @@ impl Replicas {
         }
     }
 
+    /// Returns what to tell the operator about those of its own keys that the command cannot revoke.
     pub(super) async fn repeat_lost_revocations(
         &self,
         layout: &Layout,
         key: Option<&Path>,
         deadline: Instant,
-    ) -> Result<()> {
+    ) -> Result<String> {
         let path = layout.revocations();
         let revived = self.revived_keys(layout, deadline).await.with_context(|| {
             format!(
@@ -49,20 +50,28 @@ impl Replicas {
                 path.display()
             )
         })?;
-        if revived.is_empty() {
-            return Ok(());
+        let takes_order =
+            |it: &ExactKey| it.id.member == MemberId::OPERATOR && self.warrant.is_some();
+        if revived.iter().all(takes_order) {
+            return Ok(describe_lost(&ids(&revived)));
         }
         let revoke = async {
             let wait = deadline.duration_since(Instant::now()).max(CALL_TIMEOUT);
             let client = self.client(layout, self.honour_a_key(layout, key).await?, wait)?;
-            for Identity { member, key } in in_force(&client, &revived).await? {
-                let operation = Operation::Admin(Admin::RevokeKey { member, key }.into());
-                let number = rand::random_range(1 << 32..1 << 53);
-                let outcome = client.submit(number, Seq(1), operation).await?.outcome;
-                ensure!(outcome == Outcome::Settled, "the ledger refuses: {outcome:?}");
+            let (own, others): (Vec<_>, Vec<_>) =
+                revived.iter().partition(|it| it.id == client.identity());
+            let mut left = ids(&own);
+            for id @ Identity { member, key } in in_force(&client, &others).await? {
+                if member == MemberId::OPERATOR
+                    && client.member(member, Freshness::Linearizable).await?.policy.approvals > 0
+                {
+                    left.push(id);
+                    continue;
+                }
+                settle(&client, Admin::RevokeKey { member, key }).await?;
                 note(format_args!("revoked key {member}:{key} again"));
             }
-            Ok(())
+            Ok(describe_lost(&left))
         };
         revoke.await.with_context(|| {
             format!(
@@ -74,10 +83,9 @@ impl Replicas {
         })
     }
 
-    /// The listed keys of members that may be in force.
+    /// The listed keys that may be in force.
     async fn revived_keys(&self, layout: &Layout, deadline: Instant) -> Result<Vec<ExactKey>> {
-        let mut listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
-        listed.retain(|it| it.id.member != MemberId::OPERATOR);
+        let listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
         if listed.is_empty() {
             return Ok(listed);
         }
@@ -86,7 +94,12 @@ impl Replicas {
         Ok(standings.filter_map(|(key, it)| may_pay(it).then_some(key)).collect())
     }
 
-    fn client(&self, layout: &Layout, key: MemberKey, deadline: Duration) -> Result<Client> {
+    pub(super) fn client(
+        &self,
+        layout: &Layout,
+        key: MemberKey,
+        deadline: Duration,
+    ) -> Result<Client> {
         let options = Options { deadline, ..Options::default() };
         // The file has the timeline that a recovery has just begun.
         let profile = kestrel_client::Profile::load(layout.profile())?;
@@ -95,6 +108,13 @@ impl Replicas {
             Some(pem) => Client::with_certificate(&profile, key, pem, options)?,
         })
     }
+}
+
+pub(super) async fn settle(client: &Client, command: Admin) -> Result<()> {
+    let number = rand::random_range(1 << 32..1 << 53);
+    let outcome = client.submit(number, Seq(1), Operation::Admin(command.into())).await?.outcome;
+    ensure!(outcome == Outcome::Settled, "the ledger refuses: {outcome:?}");
+    Ok(())
 }
 
 fn ids(keys: &[ExactKey]) -> Vec<Identity> {

@@ -8,6 +8,7 @@
 
 mod archives;
 mod gate;
+mod lost_removals;
 mod lost_revocations;
 mod mandate;
 mod observers;
@@ -152,7 +153,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         && let Plan::Branch { best, timeline } = replicas.plan(&disks)?
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
-        let elsewhere = replicas.ask_observers().await.advice(&disks, &args.without_observer);
+        let elsewhere =
+            replicas.ask_observers(&layout).await.advice(&disks, &args.without_observer);
         ensure!(
             elsewhere.is_empty(),
             "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
@@ -168,7 +170,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
     let (plan, mut elsewhere) = (replicas.plan(&disks), String::new());
     if args.continue_from.is_none() && !matches!(plan, Ok(Plan::Nothing)) {
-        let observed = replicas.ask_observers().await;
+        let observed = replicas.ask_observers(&layout).await;
         (summary["observers"], elsewhere) =
             (observed.json(), observed.advice(&disks, &args.without_observer));
     }
@@ -331,6 +333,15 @@ impl Replicas {
                  a backup that goes further: see docs/backup.md",
                 began.height
             );
+            if let (Plan::Branch { best, .. }, Some(last)) = (&plan, &self.profile.timeline) {
+                ensure!(
+                    !disk_of(disks, *best).was_given_up_by(last),
+                    "an earlier recovery gave up the last blocks of the disk that is now at replica {best}. Its \
+                     heights mean other transfers than members have been told of since, and it lacks all of those. \
+                     Put a later disk in its place, or restore a backup from after that recovery. If there is \
+                     neither, stop every replica, and give `kestrel restore` that replica.toml: see docs/backup.md"
+                );
+            }
             Ok(plan)
         });
         plan.map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))

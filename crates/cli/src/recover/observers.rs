@@ -7,12 +7,13 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{CALL_TIMEOUT, Replicas, plan::Disk};
+use crate::{dropped::DroppedKeys, layout::Layout};
 
 /// How far each is final, or `None` if it does not answer.
 pub(super) struct Observed(ReplicaMap<Option<Height>>);
 
 impl Replicas {
-    pub(super) async fn ask_observers(&self) -> Observed {
+    pub(super) async fn ask_observers(&self, layout: &Layout) -> Observed {
         let (mut profile, keys) = (self.profile.clone(), self.profile.keys());
         for id in
             keys.roster().observers().iter().filter(|id| self.profile.observers.get(*id).is_none())
@@ -29,12 +30,15 @@ impl Replicas {
             (id, answer.await.ok().and_then(Result::ok).map(|it| Height(it.final_height)))
         };
         let answers = join_all(profile.observers.ids().iter().map(ask)).await.into_iter();
-        // One that only the last handover lists has probably been dropped since.
-        Observed(
-            answers
-                .filter(|(id, it)| it.is_some() || self.profile.observers.get(*id).is_some())
-                .collect(),
-        )
+        // The last handover also lists those that have been dropped since.
+        let (released, dropped) = (self.profile.released(), DroppedKeys::load(layout).ok());
+        let is_dropped =
+            |it: &ReplicaProfile| dropped.as_ref().is_some_and(|all| all.contains(&it.public_key));
+        let is_listed = |id| {
+            self.profile.observers.get(id).is_some()
+                || released.get(id).is_some_and(|it| !is_dropped(it))
+        };
+        Observed(answers.filter(|(id, it)| it.is_some() || is_listed(*id)).collect())
     }
 }
 

@@ -48,6 +48,13 @@ impl Disk {
         self.log_end.term < self.timeline.first_term || self.cut_after().is_some()
     }
 
+    /// Whether it missed the recovery that began this timeline, and has final blocks which that did not keep.
+    pub(super) fn was_given_up_by(&self, timeline: &Timeline) -> bool {
+        !self.timeline.descends_from(timeline.first_term)
+            && self.final_term < timeline.first_term
+            && !timeline.admits(BlockId { term: self.final_term, height: self.final_height })
+    }
+
     /// The last block that it has kept, if its log ends in the empty block that a cut leaves.
     pub(super) fn cut_after(&self) -> Option<BlockId> {
         let is_cut = self.log_end.term == self.timeline.first_term;

@@ -1,0 +1,45 @@
+//! Observers whose removal a recovery has lost. `kestrel open` removes them first.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use kestrel_server::name_replicas;
+use kestrel_types::Admin;
+
+use super::{CALL_TIMEOUT, Replicas, lost_revocations::settle};
+use crate::{dropped::DroppedKeys, layout::Layout, output::note};
+
+impl Replicas {
+    /// Returns what to tell the operator. An observer moves no money, so a failure keeps no member out.
+    pub(super) async fn repeat_lost_removals(&self, layout: &Layout, key: Option<&Path>) -> String {
+        self.remove_dropped(layout, key).await.err().map_or(String::new(), |error| {
+            format!(
+                "\n\nAn observer that you have removed may be back, so see `kestrel observer list`: {error:#}."
+            )
+        })
+    }
+
+    async fn remove_dropped(&self, layout: &Layout, key: Option<&Path>) -> Result<()> {
+        let dropped = DroppedKeys::load(layout)?;
+        if dropped.is_empty() {
+            return Ok(());
+        }
+        let client =
+            self.client(layout, self.honour_a_key(layout, key).await?, 2 * CALL_TIMEOUT)?;
+        let mut roster = client.next_roster().await?;
+        let is_dropped = |id: &_| roster.key(*id).is_some_and(|key| dropped.contains(key));
+        let back = Vec::from_iter(roster.observers().iter().filter(is_dropped));
+        if back.is_empty() {
+            return Ok(());
+        }
+        for id in &back {
+            roster.replicas.remove(*id);
+        }
+        let names = name_replicas(&back);
+        settle(&client, Admin::SetRoster { roster })
+            .await
+            .with_context(|| format!("cannot remove {names} again"))?;
+        note(format_args!("removed {names} again"));
+        Ok(())
+    }
+}

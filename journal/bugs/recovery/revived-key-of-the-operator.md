@@ -1,0 +1,23 @@
+# A recovery brought back a listed key of the operator's in silence
+
+**Status:** fixed.
+
+## How it showed
+
+An independent test of the operator's tools found it.
+
+## Cause
+
+`recover` and `open` dropped the operator's entries, because revoking such a key may take an order.
+
+## Fix
+
+Both commands name those keys, and `open` revokes each that takes no order, except the one that it uses.
+
+## Test
+
+`check/cases/recovery_revives_a_listed_key_of_the_operator.py`.
+
+## Cost
+
+None.
