@@ -32,7 +32,7 @@ const STEP_CLIENTS: u64 = kestrel_types::ORDER_CLIENTS.start;
 #[command(next_help_heading = "Numbering")]
 pub(super) struct Numbering {
     /// Your id for the payment, such as a UETR. It is paid at most once, so the command is safe to
-    /// repeat, and needs no --client or --seq.
+    /// repeat, and needs no --client or --seq. Of the operator's commands, only an issue takes one.
     #[arg(id = "payment_id", long = "id", global = true, value_name = "UUID")]
     id: Option<PaymentId>,
     /// Your number for the client that sends.
@@ -133,8 +133,9 @@ impl Numbering {
             key.id = key.id.or(needs_id.then(|| key.id_of_number()));
             session.catch_signals().context("nothing was sent")?;
             let result = send_again(session, scope, &mut key, &operation).await;
-            // After any other end, the run that made the record may still have settled.
-            let unanswered = unanswered.filter(|_| matches!(result, Ok(_) | Err(Error::Retired)));
+            // After any other end, a repeat can still show what became of the run that made the record.
+            let unanswered = unanswered
+                .filter(|_| matches!(result, Ok(_) | Err(Error::Retired | Error::TooOld)));
             return Ok(Submitted { unanswered, ..self.ended(session, key, result) });
         }
         ensure!(self.timeline.is_none(), "--timeline needs --id, or --client and --seq");
@@ -153,7 +154,7 @@ impl Numbering {
             let key = Key { client: fresh.client_number(), seq: fresh.seq(), id };
             session.catch_signals().context("nothing was sent")?;
             if let Some(unanswered) = &mut unanswered {
-                unanswered.record(key).context("nothing was sent")?;
+                unanswered.record(key, session.hangup()).context("nothing was sent")?;
             }
             let result = send(session, scope, key, &operation).await;
             // The client gives these only if no copy of the request can be recorded.
