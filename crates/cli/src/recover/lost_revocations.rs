@@ -71,7 +71,7 @@ impl Replicas {
                 settle(&client, Admin::RevokeKey { member, key }).await?;
                 note(format_args!("revoked key {member}:{key} again"));
             }
-            Ok(describe_lost(&left))
+            anyhow::Ok(describe_lost(&left))
         };
         revoke.await.with_context(|| {
             format!(
