@@ -37,14 +37,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
 | [After a blackout, one broken link stalls all seven](recovery/blackout-and-a-broken-link.md) | open |
-| [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | open |
-| [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | open |
-| [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | open |
-| [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | open |
-| [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | open |
-| [A recovery that loses "approvals off" locks itself out](recovery/recovery-that-brings-approvals-back-stays-closed.md) | open |
-| [After a recovery that loses the operator's change of key, the closed cluster honours neither key](recovery/recovery-that-loses-a-new-operator-key-honours-no-key.md) | open |
-| [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | open |
+| [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | open |
@@ -52,6 +45,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | open |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
@@ -371,32 +366,42 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [After a blackout, one broken link stalls all seven](recovery/blackout-and-a-broken-link.md) | open |
-| [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | open |
+| [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | fixed |
 | [`recover --cut` dropped other members' payments](recovery/cut-drops-other-members-payments.md) | fixed |
 | [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
-| [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | open |
+| [`--cut` could keep a restored leader's rivals in place of acknowledged blocks](recovery/cut-prefers-rival-blocks.md) | fixed |
+| [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | fixed |
+| [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
-| [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | open |
+| [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | fixed |
+| [A list without its last line break swallowed the next revocation](recovery/list-without-a-last-line-break.md) | fixed |
 | [K34: A reader of the log that named no timeline joined two ledgers](recovery/log-without-a-timeline.md) | fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
-| [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | open |
-| [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | open |
+| [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | fixed |
+| [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
+| [`recover` named a false height for a disk that an earlier recovery had left out](recovery/recover-from-a-left-out-disk.md) | fixed |
+| [`recover` gave up a stopped released voter's payments unasked](recovery/recover-gives-up-a-stopped-released-voter.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
 | [`recover` gave up what the archive held](recovery/recover-gives-up-archived-blocks.md) | fixed |
 | [`recover` was refused both ways once approvals were off](recovery/recover-is-refused-without-approvals.md) | fixed |
-| [A recovery that loses "approvals off" locks itself out](recovery/recovery-that-brings-approvals-back-stays-closed.md) | open |
-| [After a recovery that loses the operator's change of key, the closed cluster honours neither key](recovery/recovery-that-loses-a-new-operator-key-honours-no-key.md) | open |
+| [A recovery admitted a removed observer again](recovery/recovery-admits-a-removed-observer.md) | fixed |
+| [A recovery that loses "approvals off" locks itself out](recovery/recovery-that-brings-approvals-back-stays-closed.md) | fixed |
+| [After a recovery that loses the operator's change of key, the closed cluster honours neither key](recovery/recovery-that-loses-a-new-operator-key-honours-no-key.md) | fixed |
 | [A recovery voided its own order](recovery/recovery-voids-its-own-order.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
 | [A repeated `recover --cut` settles the payment of a key that it names](recovery/repeated-cut-settles-an-earlier-revoked-keys-payment.md) | fixed |
-| [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | open |
+| [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | fixed |
 | [A restored leader that restarted or rebooted kept its rival blocks](recovery/restored-leader-keeps-rivals.md) | fixed |
 | [A restored replica stayed down if the first peer that it heard had rebooted](recovery/restored-replica-stays-down.md) | fixed |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
+| [A recovery brought back a listed key of the operator's in silence](recovery/revived-key-of-the-operator.md) | fixed |
+| [A second restore brought back a key that `open` had revoked](recovery/revocation-by-open-is-never-listed.md) | fixed |
+| [A revocation whose answer was lost was never listed](recovery/revocation-without-an-answer.md) | fixed |
 | [A recovery or a restore brought back keys that were known to be revoked](recovery/revocations-are-known-only-to-the-ledger.md) | fixed |
+| [A revoked approver counted for a restore](recovery/revoked-approver-restores.md) | fixed |
 | [Salvaged snapshots were set aside as damaged](recovery/salvaged-snapshots-count-as-damaged.md) | fixed |
 | [A machine that had been restored could not tell that a peer was restored next](recovery/stale-saved-clocks.md) | fixed |
 | [`recover`, `open` and `bootstrap` succeeded while a replica was still untrusted](recovery/success-before-all-are-trusted.md) | fixed |
@@ -510,6 +515,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [U5: a replica started with a `tls.key` that had no sealed line](security/U5-unsealed-tls-key.md) | fixed |
 | [Y5: A secret was logged when its file was named as the settings or the profile](security/Y5-secret-in-a-parse-error.md) | fixed |
 | [Z2: Strangers pinned the kernel's memory in sockets that the replica had closed](security/Z2-closed-sockets.md) | fixed |
+| [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
 | [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
@@ -520,6 +526,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
+| [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A revoked key closed a healthy cluster](security/revoked-key-closes-the-cluster.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
 | [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |
