@@ -19,7 +19,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
-| [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | open |
 | [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
@@ -56,7 +55,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
-| [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | open |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
@@ -232,7 +230,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
-| [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | open |
+| [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
 | [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
@@ -531,7 +529,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An acceptance overtook its own waiting offer](server/acceptance-overtakes-its-offer.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
 | [K39: A day's sums of payments wrapped around](server/days-sum-wraps.md) | fixed |
-| [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | open |
+| [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | fixed |
 | [Later requests overtook one that was mistimed, or held back under a retired client](server/mistimed-request-is-overtaken.md) | fixed |
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
 | [K83: A program could close tomorrow by a slip](server/program-closes-tomorrow.md) | fixed |

@@ -171,6 +171,21 @@ impl Client {
         Ok(self.replica_status().await?.history_missing_blocks == 0)
     }
 
+    /// How far the replica that answers has written its log, and how long the oldest write has waited for its sync.
+    pub async fn log_progress(&self) -> Result<(Height, Duration), Error> {
+        let status = self.replica_status().await?;
+        Ok((Height(status.durable), Duration::from_micros(status.sync_wait_us)))
+    }
+
+    /// Heights through which replicas have been final, as far as the one that answers knows. One of release 0.2.0
+    /// tells only its own.
+    pub async fn final_heights(&self) -> Result<Vec<(ReplicaId, Height)>, Error> {
+        let status = self.replica_status().await?;
+        let own = status.final_header.map(|it| (status.replica as u8, it.height));
+        let all = (0..=u8::MAX).zip(status.reported_heights).chain(own);
+        Ok(all.map(|(id, height)| (ReplicaId(id), Height(height))).collect())
+    }
+
     async fn replica_status(&self) -> Result<pb::ReplicaStatus, Error> {
         let request = pb::GetStatusRequest::default();
         self.call(request, |to, it| async { operator(to).get_status(it).await }).await

@@ -1,6 +1,6 @@
 # A growth was called healthy although two earlier voters had never stored it
 
-**Status:** open. The status now tells of it, but `check/cases/degraded_growth_is_still_undone_by_three_old_disks.py` still loses a payment, and is expected to fail.
+**Status:** fixed, except for disks that stop in the moment of the change. The command then fails, and the status is degraded.
 
 An independent test of the core found this. Five voters grew to seven, and the change released two that had been paused a moment before. `kestrel status` said "healthy", and that the two could be erased.
 After a power cut the other three started on old disks. The five served as the first epoch, and acknowledged a payment that was lost.
@@ -10,8 +10,15 @@ After a power cut the other three started on old disks. The five served as the f
 The cluster is now degraded, and no released voter is erasable, until as many of each earlier epoch's voters have reported its closing block as final, or one of them is dropped.
 That block becomes final only once its handover is synced. Each replica remembers the last height that a peer reported, so a released voter may be switched off once it is erasable.
 
-A growth that is still degraded for this reason can be undone as before, and the status says so. The cost is that the memory does not outlast a process. If every voter restarts while the released ones are off
-and still listed, the cluster is degraded until one of those is started or dropped.
+A growth that is still degraded for this reason can be undone as before, and the status says so.
 
-The tests are `growth_just_after_two_voters_pause_is_undone_by_three_old_disks.py` and `a_growth_is_healthy_only_once_enough_earlier_voters_have_stored_it`.
+A later test hung the two disks before the change, and `roster change` still succeeded. The command and `order submit` now have a block made, and send nothing until enough of the voters have synced it.
+Afterwards `roster change` asks the new voters which heights the earlier ones have reported, and succeeds only once enough have reached the closing block. That costs a growth about a second.
+A first version went by `durable` alone, and let the growth begin: that height also counts blocks which a majority has made final. It now looks at the age of the oldest unsynced write too.
+
+What is left is a disk that stops between the check and the closing block, or a program that sends `set_roster` itself. Members are served in the new epoch meanwhile.
+Making the closing block wait for four votes of five would close that gap, but two crashes would then stall the ledger with no way back, since the block may be final elsewhere.
+Replicas of 0.2.0 report neither figure. With only those, the first check passes any voter that answers, and a growth that needs a released voter's proof fails until one is dropped.
+
+The tests are `degraded_growth_is_still_undone_by_three_old_disks.py`, `growth_just_after_two_voters_pause_is_undone_by_three_old_disks.py` and `a_growth_is_healthy_only_once_enough_earlier_voters_have_stored_it`.
 A first script hung the two voters' disks instead. It held in one run without the fix, and so was not kept.

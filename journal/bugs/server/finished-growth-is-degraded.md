@@ -1,6 +1,6 @@
 # A finished growth is called unsafe after restarts
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Replicas remember only in memory that it had stored the growth.
 
 ## Fix
 
-None has been tried. Dropping that replica makes the cluster healthy.
+Each replica keeps the proofs in the file `handovers-stored`, by the hash of the closing header, so that none outlives a recovery which voids that header. One that lacks a proof takes it from its peers' reports.
 
 ## Test
 
-`check/cases/finished_growth_is_degraded_after_restarts.py` is expected to fail.
+`check/cases/finished_growth_is_degraded_after_restarts.py`.
+
+## Cost
+
+One small file. A cluster that grew under 0.2.0, and has erased a released voter without dropping it, has no such proof and is degraded until the drop.

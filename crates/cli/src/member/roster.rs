@@ -1,5 +1,6 @@
 //! `kestrel roster`: replaces voters, rotates their keys, and grows or shrinks the cluster while it serves.
 
+mod growth;
 mod holders;
 mod plan;
 
@@ -14,7 +15,7 @@ use kestrel_types::{
 use serde_json::json;
 
 use self::plan::Plan;
-pub(super) use self::{holders::Holders, plan::Leeway};
+pub(super) use self::{growth::await_stored, holders::Holders, plan::Leeway};
 use super::{
     newcomer::{Newcomer, unused_key},
     roster_order::{Current, RosterOptions, Wanted, entry_json, fetch},
@@ -24,6 +25,7 @@ use crate::output::digits;
 
 /// A replica that has not answered in this time is taken to be down.
 const ANSWER_MAX: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -197,7 +199,13 @@ fn admit(
          ready, run `kestrel roster change --promote {}`, with --release or --drop for those that they replace",
         list(ids.iter().copied())
     );
-    Ok(Wanted { roster, dropped: Vec::new(), subject: ("replicas", list(ids.into_iter())), next })
+    Ok(Wanted {
+        roster,
+        dropped: Vec::new(),
+        promotes: false,
+        subject: ("replicas", list(ids.into_iter())),
+        next,
+    })
 }
 
 fn list(ids: impl Iterator<Item = ReplicaId>) -> String {
@@ -218,7 +226,13 @@ impl Change {
         }
         let plan = Plan { session, profile, before: &current.roster, next: &roster };
         plan.await_safe(&self.leeway).await?;
-        Ok(Wanted { roster, dropped: self.drop.clone(), subject, next: self.next_steps() })
+        Ok(Wanted {
+            roster,
+            dropped: self.drop.clone(),
+            promotes: !self.promote.is_empty(),
+            subject,
+            next: self.next_steps(),
+        })
     }
 
     /// Makes each change that has not been made yet.
@@ -228,8 +242,8 @@ impl Change {
         for id in self.promote.iter().chain(&self.release).chain(&self.drop).chain(rotated) {
             ensure!(named.insert(id), "replica {id} is named twice");
             let mut rosters = (0..).map_while(|epoch| keys.roster_of(Epoch(epoch)));
-            let was_listed = rosters.any(|it| it.replicas.get(*id).is_some())
-                || current.profile.observers.get(*id).is_some();
+            let was_listed =
+                rosters.any(|it| it.replicas.get(*id).is_some()) || current.profile.observers.get(*id).is_some();
             let is_known =
                 roster.replicas.get(*id).is_some() || was_listed && self.drop.contains(id);
             ensure!(is_known, "there is no replica {id}: `kestrel roster show` lists them");

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::{
     number::{Numbering, undecided},
     proposal::Proposal,
-    roster::Holders,
+    roster::{Holders, await_stored},
     session::{Connection, Session},
 };
 use crate::{certificate, dropped::DroppedKeys, layout::Layout, output::show};
@@ -61,6 +61,8 @@ pub(super) struct Wanted {
     pub(super) roster: Roster,
     /// The replicas whose keys are not to be kept here any longer.
     pub(super) dropped: Vec<ReplicaId>,
+    /// Whether it names new voters, and so may be a growth.
+    pub(super) promotes: bool,
     /// The name and the value of the field that says whom it is about.
     pub(super) subject: (&'static str, String),
     /// What to do afterwards.
@@ -88,7 +90,8 @@ impl RosterOptions {
 
     /// Sends or proposes the roster unless it is in force, and updates the files.
     pub(super) async fn apply(&self, current: &Current, wanted: Wanted) -> Result<ExitCode> {
-        let (session, Wanted { roster, dropped, subject, mut next }) = (&current.session, wanted);
+        let (session, Wanted { roster, dropped, promotes, subject, mut next }) =
+            (&current.session, wanted);
         let mut submitted = None;
         if roster != current.roster {
             let admin = Admin::SetRoster { roster };
@@ -108,6 +111,9 @@ impl RosterOptions {
         }
         let updated = self.update_files(current, &dropped).await;
         updated.context("the roster is changed, but not the profile: run the command again")?;
+        if promotes {
+            await_stored(session).await?;
+        }
         if !dropped.is_empty() {
             let holders = Holders::among(session, session.client.profile().voters().ids()).await;
             next += if next.is_empty() { "" } else { "; " };

@@ -148,6 +148,8 @@ impl Admin {
     pub(crate) async fn keep_reporting(self: Arc<Self>) {
         tokio::spawn(self.clone().follow_roster());
         tokio::spawn(self.clone().keep_handovers());
+        let proofs = self.handovers_path.with_file_name(growths::FILE);
+        tokio::spawn(growths::keep_proofs(self.dispatcher.clone(), proofs));
         tokio::spawn(traffic::keep_summarizing(self.dispatcher.clone()));
         loop {
             let limit = traffic::latency_limit(&self.status());

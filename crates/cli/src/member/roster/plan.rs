@@ -9,9 +9,10 @@ use kestrel_server::name_replicas;
 use kestrel_types::{ReplicaId, ReplicaKey, ReplicaMap, Roster};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{ANSWER_MAX, Holders, Session, is_released, ready};
+use super::{
+    ANSWER_MAX, Holders, POLL_INTERVAL, Session, growth::hanging_disks, is_released, ready,
+};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A voter that was heard is not dropped until it has been silent this long. A running one has short gaps.
 const SILENCE_MIN: Duration = Duration::from_secs(2);
 
@@ -68,6 +69,9 @@ impl Plan<'_> {
                     });
                     let answers = join_all(asked.map(|id| self.out_of_reach(id))).await;
                     obstacles.extend(answers.into_iter().flatten());
+                }
+                if obstacles.is_empty() {
+                    obstacles.extend(hanging_disks(session, &keys, next, ready.ids()).await?);
                 }
             }
             if obstacles.is_empty() {

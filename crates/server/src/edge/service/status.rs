@@ -128,6 +128,7 @@ impl Service {
         members.extend(self.gateway.members_without_since());
         Ok(pb::ReplicaStatus {
             members_without_since: members.iter().map(|member| member.0).collect(),
+            reported_heights: self.gateway.peers().final_heights().map(|(_, it)| it.0).collect(),
             floor: extent.oldest.0,
             history_bytes: extent.bytes,
             unreachable_observers: unreachable.iter().map(|id| id.0.into()).collect(),
@@ -174,6 +175,7 @@ fn describe(status: &Status, admission: &AdmissionControl) -> pb::ReplicaStatus 
         archived: status.archived.0,
         execute_wait_us: micros(status.execute_wait),
         durable_wait_us: micros(status.durable_wait),
+        sync_wait_us: micros(status.sync_wait),
         final_wait_us: micros(status.final_wait),
         gateway_bytes: admission.bytes() as u64,
         window_bytes: status.window_bytes as u64,
