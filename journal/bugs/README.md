@@ -14,7 +14,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
 | [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | open |
-| [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
 | [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
@@ -185,7 +184,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A released voter could not be promoted again](command-line/released-voter-is-not-promoted.md) | fixed |
 | [A removed observer's key was admitted again](command-line/removed-key-is-admitted-again.md) | fixed |
 | [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
-| [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
+| [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | fixed |
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
 | [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |

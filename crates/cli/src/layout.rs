@@ -4,6 +4,7 @@
 //! cluster.toml         the clients' profile; holds no secret
 //! bootstrap.key        what `kestrel bootstrap` needs, and uses up
 //! archive-locations    where `kestrel archive` has written, one to a line
+//! dropped-ids          the ids of the replicas that commands with this profile have dropped
 //! revocations          the keys that commands with this profile have revoked
 //! lost-revocations     those that a restore or a recovery has brought back, until `kestrel open`
 //! keys/                operator.key, to keep, and member-<m>.key, to hand over; each with its .pem if it has one
@@ -38,6 +39,10 @@ impl Layout {
     /// Present until the cluster has been bootstrapped.
     pub(crate) fn bootstrap_key(&self) -> PathBuf {
         self.0.join("bootstrap.key")
+    }
+
+    pub(crate) fn dropped_ids(&self) -> PathBuf {
+        self.0.join("dropped-ids")
     }
 
     pub(crate) fn archives(&self) -> PathBuf {

@@ -1,6 +1,6 @@
 # The repeat of a command that dropped an observer fails
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ The command knows an observer only by the profile, which the first run has updat
 
 ## Fix
 
-None has been tried. `dropped-replicas` could hold ids beside its keys.
+`roster change --drop` and `observer remove` note the id in `dropped-ids` beside the profile, before they update that. An id that was never known is still refused.
 
 ## Test
 
-`check/cases/repeated_drop_of_an_observer_fails.py` is expected to fail.
+`check/cases/repeated_drop_of_an_observer_fails.py`.
+
+## Cost
+
+One more file beside the profile.

@@ -62,8 +62,7 @@ async fn carry_out(command: Command, options: &RosterOptions, json: bool) -> Res
                     && roster.key(id).is_none_or(|key| !profile.keys().has_voted(id, key)),
                 "replica {id} is or was a voter: see `kestrel roster`"
             );
-            let is_known =
-                roster.replicas.remove(id).is_some() || profile.observers.get(id).is_some();
+            let is_known = roster.replicas.remove(id).is_some() || current.knows_observer(id);
             ensure!(is_known, "there is no observer {id}: `kestrel observer list` shows them");
             (id, vec![id], String::new())
         }

@@ -243,7 +243,7 @@ impl Change {
             ensure!(named.insert(id), "replica {id} is named twice");
             let mut rosters = (0..).map_while(|epoch| keys.roster_of(Epoch(epoch)));
             let was_listed =
-                rosters.any(|it| it.replicas.get(*id).is_some()) || current.profile.observers.get(*id).is_some();
+                rosters.any(|it| it.replicas.get(*id).is_some()) || current.knows_observer(*id);
             let is_known =
                 roster.replicas.get(*id).is_some() || was_listed && self.drop.contains(id);
             ensure!(is_known, "there is no replica {id}: `kestrel roster show` lists them");

@@ -17,7 +17,7 @@ use super::{
     roster::{Holders, await_stored},
     session::{Connection, Session},
 };
-use crate::{certificate, dropped::DroppedKeys, layout::Layout, output::show};
+use crate::{certificate, dropped::DroppedKeys, layout::Layout, lists, output::show};
 
 pub(super) const KEY_FILE: &str = "signing.key";
 
@@ -42,8 +42,15 @@ pub(super) struct Current {
 }
 
 impl Current {
-    /// Notes the keys of these replicas, if this is where replicas are admitted.
+    /// Whether the profile lists this observer, or did until a command dropped it. The ledger keeps no trace of one.
+    pub(super) fn knows_observer(&self, id: ReplicaId) -> bool {
+        self.profile.observers.get(id).is_some()
+            || lists::read(&self.layout.dropped_ids()).is_ok_and(|it| it.contains(&id.to_string()))
+    }
+
+    /// Notes the ids of these replicas, and their keys if this is where replicas are admitted.
     fn remember(&self, dropped: &[ReplicaId]) -> Result<()> {
+        lists::add(&self.layout.dropped_ids(), dropped.iter().map(ReplicaId::to_string))?;
         if dropped.is_empty() || !self.layout.authority().is_dir() {
             return Ok(());
         }
