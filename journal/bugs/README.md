@@ -48,7 +48,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | open |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
@@ -429,7 +428,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
-| [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | open |
+| [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |

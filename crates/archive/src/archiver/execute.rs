@@ -45,6 +45,7 @@ impl SnapshotJob {
         let bytes = session
             .archive
             .write_snapshot(self.checkpoint, self.anchor, |write| session.persist(write))?;
+        session.persist(|| session.archive.record_first_snapshot())?;
         session.progress().note_snapshot(height, bytes);
         if self.follows_loss {
             session.source.seal(height)?;

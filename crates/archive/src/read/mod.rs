@@ -179,6 +179,9 @@ impl Reader {
                 && heights.start() <= span.end().max(span.start())
         }));
         ensure!(!spans.is_empty(), "the archive holds only blocks {} to {last}", self.first);
+        if spans[0].0 == starts[0] {
+            self.archive.require_first_snapshot()?;
+        }
 
         // If the newest snapshot is at fault, the check of its span will say so, and the others still run.
         let sealed = self.sealed_snapshots().unwrap_or(&self.snapshots);

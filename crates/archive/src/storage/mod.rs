@@ -8,6 +8,7 @@
 //! handovers/EPOCH.HASH                             the proof of the voters that followed that epoch
 //! blocks/A/B/FIRST-LAST-TERM-TIME-AFTER.HASH       a pack: consecutive blocks that end at a certificate
 //! snapshots/HEIGHT-TERM-TIME.HASH                  a snapshot's summary, and the names of its parts
+//! first-snapshot/HEIGHT-TERM.HASH                  a snapshot that has been the lowest
 //! state/HEIGHT/N.HASH                              one part of a snapshot
 //! alarms/HEIGHT.HASH, resolved/HEIGHT.HASH         what went wrong, and the operator's answer
 //!
@@ -20,6 +21,7 @@
 
 mod alarms;
 mod copies;
+mod first_snapshot;
 mod location;
 mod packs;
 mod records;

@@ -9,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use kestrel_types::{ClusterKeys, Handover, Height, Term, Timeline, Verifier};
 use serde::de::DeserializeOwned;
 
-use super::{Archive, CLUSTER, Lost, alarms, copies::numbers, start};
+use super::{
+    Archive, CLUSTER, Lost, alarms, copies::numbers, first_snapshot::FIRST_SNAPSHOT, start,
+};
 
 const HANDOVERS: &str = "handovers";
 const TIMELINES: &str = "timelines";
@@ -39,7 +41,9 @@ impl Archive {
         let height = numbers(name).map(|[it]| it).or(numbers(name).map(|[it, _]| it)).map(Height);
         match (stem.split('/').next(), height) {
             (Some(CLUSTER), _) => self.copies.put(stem, &self.cluster).map(drop),
-            (Some(start::START), Some(height)) => self.copies.put(stem, &height).map(drop),
+            (Some(start::START | FIRST_SNAPSHOT), Some(height)) => {
+                self.copies.put(stem, &height).map(drop)
+            }
             (Some(alarms::ALARMS), _) => self.replace_damaged_alarm(name),
             // Its alarm stands again.
             (Some(alarms::RESOLVED), _) => self.copies.set_aside(name),
@@ -166,9 +170,15 @@ impl Archive {
     /// The names of the small objects that say how to read the others.
     pub(crate) fn records(&self) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        for directory in
-            [CLUSTER, start::START, HANDOVERS, TIMELINES, alarms::ALARMS, alarms::RESOLVED]
-        {
+        for directory in [
+            CLUSTER,
+            start::START,
+            FIRST_SNAPSHOT,
+            HANDOVERS,
+            TIMELINES,
+            alarms::ALARMS,
+            alarms::RESOLVED,
+        ] {
             names.extend(self.list(directory)?.objects.into_keys());
         }
         Ok(names)

@@ -146,6 +146,7 @@ impl Archive {
                 archive.give_up(snapshot)?;
             }
         }
+        archive.scrub_first_snapshot()?;
         if from == Height(0) && depth == Depth::Names {
             let records = archive.records()?;
             let gone = pass.suspects.iter().filter(|it| !records.contains(it));

@@ -23,6 +23,7 @@ const PART_BYTES: usize = 16 << 20;
 pub(crate) struct Snapshot {
     pub(crate) name: String,
     pub(crate) height: Height,
+    pub(super) term: Term,
     pub(crate) time: Timestamp,
     /// Whether the archive's timeline has kept its block.
     pub(super) is_kept: bool,
@@ -78,9 +79,9 @@ impl Archive {
     pub(super) fn all_snapshots(&self) -> Result<Vec<Snapshot>> {
         let parse = |name: String| {
             let [height, term, time] = numbers(&name)?;
-            let (height, time) = (Height(height), Timestamp(time));
-            let is_kept = self.timeline.admits(BlockId { term: Term(term), height });
-            Some(Snapshot { name, height, time, is_kept })
+            let (height, term, time) = (Height(height), Term(term), Timestamp(time));
+            let is_kept = self.timeline.admits(BlockId { term, height });
+            Some(Snapshot { name, height, term, time, is_kept })
         };
         Ok(self.list(SNAPSHOTS)?.objects.into_keys().filter_map(parse).collect())
     }

@@ -1,0 +1,57 @@
+//! Which snapshot is the archive's first. Without it, no block below the next can be executed, and the objects that
+//! are left would not show the loss: an archive may begin below its first snapshot, and a killed write leaves parts.
+
+use anyhow::{Result, ensure};
+use kestrel_types::{BlockId, Height, Term};
+
+use super::{AlarmKind, Archive, Loss, Snapshot, copies::numbers};
+
+pub(super) const FIRST_SNAPSHOT: &str = "first-snapshot";
+
+impl Archive {
+    /// Records the lowest snapshot of this timeline, unless that is done.
+    pub(crate) fn record_first_snapshot(&self) -> Result<()> {
+        if let Some(Snapshot { height, term, .. }) = self.snapshots()?.first()
+            && !self.first_snapshots()?.contains(height)
+        {
+            self.copies.put(&format!("{FIRST_SNAPSHOT}/{height:013}-{term}"), height)?;
+        }
+        Ok(())
+    }
+
+    /// Raises the alarm if a first snapshot has vanished, and records the one that is first now.
+    pub(super) fn scrub_first_snapshot(&self) -> Result<()> {
+        for height in self.vanished_snapshots()? {
+            self.raise(&Loss::Snapshot(height).alarm())?;
+        }
+        self.record_first_snapshot()
+    }
+
+    /// Fails if a first snapshot has vanished, and no alarm has told of that.
+    pub(crate) fn require_first_snapshot(&self) -> Result<()> {
+        for height in self.vanished_snapshots()? {
+            let mut told = self.alarms()?.into_iter().chain(self.accepted()?);
+            ensure!(
+                told.any(|it| (it.kind, it.height) == (AlarmKind::Loss, height)),
+                "the archive has lost the snapshot at height {height}: name its other copies too"
+            );
+        }
+        Ok(())
+    }
+
+    fn vanished_snapshots(&self) -> Result<Vec<Height>> {
+        // A record is written after its snapshot, so it is read before that.
+        let (mut recorded, listed) = (self.first_snapshots()?, self.snapshots()?);
+        recorded.retain(|height| listed.iter().all(|it| it.height != *height));
+        Ok(recorded)
+    }
+
+    /// The heights of this timeline's snapshots that have ever been the first.
+    fn first_snapshots(&self) -> Result<Vec<Height>> {
+        let names = self.list(FIRST_SNAPSHOT)?.objects.into_keys();
+        let ids = names
+            .filter_map(|name| numbers(&name))
+            .map(|[height, term]| BlockId { term: Term(term), height: Height(height) });
+        Ok(ids.filter(|id| self.timeline.admits(*id)).map(|id| id.height).collect())
+    }
+}
