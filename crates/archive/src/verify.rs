@@ -110,9 +110,16 @@ impl Backup {
     /// The backups in these directories, in any order, of the cluster with these keys.
     pub fn open(dirs: &[impl AsRef<Path>], mut keys: ClusterKeys) -> Result<Self> {
         // A backup that a recovery has given up can still be read, with the handovers that it holds.
-        let (timeline, mut parts) = (keys.timeline.take(), Vec::new());
+        let mut ends = Vec::new();
         for dir in dirs.iter().map(AsRef::as_ref) {
             ensure!(dir.is_dir(), "there is no backup in {}", dir.display());
+            ends.extend(Manifest::read(&RealDisk::new(dir)?).map(|it| it.end));
+        }
+        if let Some(end) = ends.iter().max_by_key(|it| it.certificate.claim.block) {
+            keys = keys.for_history_through(end);
+        }
+        let (timeline, mut parts) = (keys.timeline.take(), Vec::new());
+        for dir in dirs.iter().map(AsRef::as_ref) {
             handover::load(&dir.join(Self::HANDOVERS_FILE), &mut keys).with_context(|| {
                 format!("the handovers in {} do not follow from the profile", dir.display())
             })?;
@@ -213,6 +220,7 @@ impl Backup {
         manifest: Manifest,
         keys: ClusterKeys,
     ) -> Result<Self> {
+        let keys = keys.for_history_through(&manifest.end);
         Ok(Self::of(Part::with(contents, manifest, keys.cluster, &keys)?, keys))
     }
 

@@ -86,6 +86,17 @@ impl ClusterKeys {
         Self { timeline, ..self }
     }
 
+    /// These keys for a history that ends at this header. If a recovery has given that up, they lack the handovers
+    /// of later timelines, which say nothing of where an epoch ended in its own.
+    #[must_use]
+    pub fn for_history_through(mut self, end: &Finality) -> Self {
+        if self.timeline.as_ref().is_some_and(|it| !it.admits_final(end)) {
+            let made_in = |it: &Certificate| it.claim.block.term.timeline();
+            self.handovers.retain(|it| made_in(&it.certificate) <= made_in(&end.certificate));
+        }
+        self
+    }
+
     /// These keys with other handovers, which the caller has verified.
     #[must_use]
     pub fn trusting(self, handovers: Vec<Handover>) -> Self {
@@ -276,6 +287,26 @@ mod tests {
         retired.certificate = certify(retired.certificate.claim, 1);
         assert_eq!(keys.extend(retired), Err(Unproven::BadSignature(ReplicaId(0))));
         assert_eq!(keys.epoch(), Epoch(2));
+    }
+
+    #[test]
+    fn only_a_later_timelines_handover_is_left_out_for_a_history_that_was_given_up() {
+        let end = BlockId { term: Term(1), height: Height(15) };
+        let timeline = Timeline::default().branch(end, Term(3), 0).unwrap();
+        let mut later = handover(1, 20);
+        later.certificate.claim.block.term = timeline.first_term;
+        let terms = [Term(1), timeline.first_term];
+        let keys = keys().in_timeline(Some(timeline)).trusting(vec![handover(0, 10), later]);
+        for (epoch, term, is_certified) in
+            [(1, terms[0], true), (0, terms[0], false), (1, terms[1], false)]
+        {
+            let header = Header { term, ..header(epoch, 30) };
+            let certificate = certify(Claim::of(&header), epoch);
+            let end = Finality { header, descendants: Vec::new(), certificate };
+            let keys = keys.clone().for_history_through(&end);
+            assert_eq!(end.verify(&keys).is_ok(), is_certified, "{epoch} {term}");
+            assert!(end.verify_kept(&keys).is_err());
+        }
     }
 
     #[test]

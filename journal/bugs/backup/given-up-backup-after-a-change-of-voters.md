@@ -1,6 +1,6 @@
 # A backup that a recovery gave up is refused once the voters have changed
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ The profile's handover ends the backup's epoch at a lower height, in another tim
 
 ## Fix
 
-None has been tried. The backup could be checked with only the handovers of its own timeline, provided that retired voters' keys gain no power by that. A profile from before the change reads it.
+A backup, an archive or a disk whose end the profile's timeline has given up is checked without the handovers of later timelines. Earlier handovers still bind it, and receipts are checked as before.
 
 ## Test
 
-`check/cases/backup_from_before_a_recovery_fails_once_the_voters_change.py`, an expected failure.
+`check/cases/backup_from_before_a_recovery_fails_once_the_voters_change.py`, and `only_a_later_timelines_handover_is_left_out_for_a_history_that_was_given_up`.
 
 ## Cost
 
-None.
+The retired keys of the epoch in which a recovery took place can certify a backup of the ended timeline. It is always reported as given up. Nothing records where that timeline ended, so no check can tell it from a true one.

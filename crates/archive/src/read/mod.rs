@@ -104,7 +104,7 @@ impl Reader {
         ensure!(last >= first, empty);
         let end = finality_of(&archive.blocks_at(last)?)?;
         // Only now, since the archiver writes a handover before the blocks that need it.
-        let keys = archive.extend(keys)?;
+        let keys = archive.extend(keys.for_history_through(&end))?;
         ensure!(
             end.certificate.claim.epoch <= keys.epoch(),
             "the archive has lost its record of the voters that followed epoch {}: name its other copies \
