@@ -432,6 +432,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
+| [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |

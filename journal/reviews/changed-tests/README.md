@@ -24,6 +24,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the fixes for fast and corrected clocks](fast-and-corrected-clocks.md). Five expected failures now pass, and the simulator's oracle has a margin that only a new family of seeds uses. A second reader found them as strict, but the new family loose: it has no upgrades and few other faults.
 - [Tests that changed when logbooks began to fill lost refusals](filled-refusals.md). Two tests demanded that nothing be sent for a refused name after a recovery. They now demand exactly one transfer of zero.
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
+- [A full disk is freed only as far as a majority has come](full-disk-needs-a-majority.md).
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.

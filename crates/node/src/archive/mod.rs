@@ -37,8 +37,11 @@ pub struct ArchiveWorker<D: Disk> {
     history: History<D>,
     reader: HistoryReader<D>,
     backfill: Backfill,
-    /// The newest snapshot on disk, or else the genesis.
+    /// The blocks above this height stay, whatever the floor. It is that of the newest snapshot that a peer can
+    /// start from, unless room had to be made.
     snapshot: Height,
+    /// The state that this process started from. Its own next start needs no block up to there.
+    start: Height,
     /// The last [`ArchiveWork::SnapshotLent`].
     lent: Option<Height>,
     /// Jobs for the snapshot worker, and the height that the history must reach for each.
@@ -51,7 +54,12 @@ impl<D: Disk> ArchiveWorker<D> {
         history.set_handovers(verifier.handovers());
         let (reader, backfill) = (history.reader(), Backfill::new(verifier));
         let (lent, waiting) = (None, Vec::new());
-        Self { history, reader, backfill, snapshot, lent, waiting }
+        Self { history, reader, backfill, snapshot, start: snapshot, lent, waiting }
+    }
+
+    /// The same worker, in a replica that has started from a later snapshot, which has no seal.
+    pub(crate) fn started_from(self, start: Height) -> Self {
+        Self { start, ..self }
     }
 
     fn trim(&mut self) -> io::Result<bool> {
@@ -93,6 +101,9 @@ impl<D: Disk> ArchiveWorker<D> {
             ArchiveJob::RaiseFloor(floor) => {
                 self.history.raise_floor(floor);
                 out(Work::Replica(Event::Floor(floor)));
+            }
+            ArchiveJob::MakeRoom(height) => {
+                self.snapshot = self.snapshot.max(height.min(self.start));
             }
             ArchiveJob::Tick(tick) => {
                 self.history.scrub(now)?;

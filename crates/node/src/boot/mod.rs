@@ -139,11 +139,7 @@ pub fn boot<D: Disk>(
     // That snapshot may be what filled the disk.
     let save = save.filter(|_| room != Room::Exhausted);
     let genesis = if store.kept().next().is_none() { start.height } else { Height(0) };
-    let needed_above = match room {
-        // It may take no block until it has room, and so gets no newer seal. It keeps nothing for its peers.
-        Room::Exhausted => start.height,
-        Room::Ample | Room::Low => store.sealed_height().unwrap_or(genesis).min(start.height),
-    };
+    let needed_above = store.sealed_height().unwrap_or(genesis).min(start.height);
     let first = snapshots::Start { genesis, save, seals: execution.seal_proof() };
     Ok(Node {
         replica,
@@ -151,7 +147,8 @@ pub fn boot<D: Disk>(
         execution,
         resolver: Resolver::new(reader.clone()),
         history: reader,
-        archive: ArchiveWorker::new(history, verifier.clone(), needed_above),
+        archive: ArchiveWorker::new(history, verifier.clone(), needed_above)
+            .started_from(start.height),
         snapshot_reader: store.reader(),
         snapshots: SnapshotWorker::new(store, (space, room), verifier, rules, &options, first)?,
     })

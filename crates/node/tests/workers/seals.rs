@@ -235,10 +235,17 @@ fn a_full_disk_is_freed_without_a_new_seal() {
     host.disk.limit_capacity(host.disk.used_bytes());
     let mut rig = host.boot();
     rig.command(Command::Archive(ArchiveJob::RaiseFloor(Height(44)))).unwrap();
-    for _ in 0..50 {
-        rig.now += Duration::from_millis(100);
-        let tick = Tick { now: rig.now, peers: Vec::new() };
-        rig.command(Command::Archive(ArchiveJob::Tick(tick))).unwrap();
+    // The snapshots are at 10, which is sealed, and at 40.
+    for (passed_by_a_majority, oldest) in [(0, 11), (20, 21), (44, 41)] {
+        rig.command(Command::Archive(ArchiveJob::MakeRoom(Height(passed_by_a_majority)))).unwrap();
+        for _ in 0..50 {
+            rig.now += Duration::from_millis(100);
+            let tick = Tick { now: rig.now, peers: Vec::new() };
+            rig.command(Command::Archive(ArchiveJob::Tick(tick))).unwrap();
+        }
+        assert_eq!(
+            rig.node.history.stored(1..=44).flatten().next().unwrap().header.height,
+            Height(oldest)
+        );
     }
-    assert_eq!(rig.node.history.stored(1..=44).flatten().next().unwrap().header.height, Height(41));
 }

@@ -1,0 +1,24 @@
+# A start on a full disk stranded a peer that was needed for a majority
+
+**Status:** fixed.
+
+## How it showed
+
+It was a known issue, and an independent test of the known bugs reproduced it. One replica of three was dead, one was below the floor, and the third started on a full disk. Nothing settled again, even once it had room.
+
+## Cause
+
+Such a start deleted the blocks up to its newest snapshot, which had no seal. A peer installs only a sealed one, and a new seal takes a majority.
+
+## Fix
+
+It deletes those blocks only as far as a majority of the voters in touch are final, and only while the disk is still full. That majority can make the next seal.
+Keeping them in every case would leave seven full disks with no room for the snapshot that frees them.
+
+## Test
+
+`check/cases/start_on_a_full_disk_strands_a_needed_peer.py`.
+
+## Cost
+
+A full replica that hears no majority frees less. A majority that is lost between the deletion and the next seal can still leave a peer stranded.
