@@ -59,7 +59,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
-| [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | open |
 
 ## Backup
 
@@ -613,7 +612,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
 | [One flipped bit made the migration delete a segment](upgrades/migration-passes-over-a-damaged-segment.md) | fixed |
 | [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
-| [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | open |
+| [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | fixed |
 | [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |
 | [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
 | [No program of 0.2.0 could close a day ahead of UTC](upgrades/previous-release-cannot-close-early.md) | fixed |

@@ -4,15 +4,22 @@ use std::{collections::VecDeque, time::Duration};
 
 use kestrel_types::{Incarnation, REPLICA_IDS, Ready, ReplicaId, ReplicaMap};
 
+use super::SERVING_FOR;
 use crate::message::Endpoint;
 
 /// The most surveys of one observer that wait for their confirmation.
 const SURVEYS_MAX: usize = 128;
 /// An observer is in touch for this long after a survey.
 const IN_TOUCH_FOR: Duration = Duration::from_millis(500);
+/// What is allowed for a survey's journey.
+const DELAY_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct Surveyors(ReplicaMap<Surveyor>);
+pub(crate) struct Surveyors {
+    all: ReplicaMap<Surveyor>,
+    /// A survey that arrives sooner may have been sent without knowing the rules in force.
+    believed_from: Duration,
+}
 
 struct Surveyor {
     incarnation: Incarnation,
@@ -25,9 +32,16 @@ struct Surveyor {
 impl Surveyors {
     /// Notes what a survey has said that was just given to [`confirm`](Self::confirm).
     pub(crate) fn note(&mut self, from: ReplicaId, ready: Option<Ready>, now: Duration) {
-        if let Some(surveyor) = self.0.get_mut(from) {
-            surveyor.heard = Some((now, ready));
+        if let Some(surveyor) = self.all.get_mut(from) {
+            surveyor.heard = Some((now, ready.filter(|_| now >= self.believed_from)));
         }
+    }
+
+    /// An activation has become final. A survey names no rules, but an observer calls itself ready only while it has
+    /// executed all that was final [`SERVING_FOR`] ago, and it stops at rules that it lacks.
+    pub(crate) fn on_new_rules(&mut self, now: Duration) {
+        self.believed_from = now + SERVING_FOR + DELAY_MAX;
+        self.all.values_mut().flat_map(|it| &mut it.heard).for_each(|(_, ready)| *ready = None);
     }
 
     /// The observers that are in touch, and whether each is ready to vote.
@@ -35,7 +49,7 @@ impl Surveyors {
         &self,
         now: Duration,
     ) -> impl Iterator<Item = (Endpoint, Option<&Ready>)> {
-        self.0.iter().filter_map(move |(replica, Surveyor { incarnation, heard, .. })| {
+        self.all.iter().filter_map(move |(replica, Surveyor { incarnation, heard, .. })| {
             let (_, ready) = heard.as_ref().filter(|(at, _)| now < *at + IN_TOUCH_FOR)?;
             Some((Endpoint { replica, incarnation: *incarnation }, ready.as_ref()))
         })
@@ -51,11 +65,12 @@ impl Surveyors {
     ) -> Option<Duration> {
         let Endpoint { replica, incarnation } = from;
         if replica.index() < REPLICA_IDS
-            && self.0.get(replica).is_none_or(|known| known.incarnation != incarnation)
+            && self.all.get(replica).is_none_or(|known| known.incarnation != incarnation)
         {
-            self.0.insert(replica, Surveyor { incarnation, waiting: VecDeque::new(), heard: None });
+            self.all
+                .insert(replica, Surveyor { incarnation, waiting: VecDeque::new(), heard: None });
         }
-        let waiting = &mut self.0.get_mut(replica)?.waiting;
+        let waiting = &mut self.all.get_mut(replica)?.waiting;
         // The oldest stay, or none would ever be confirmed while that takes long.
         waiting.truncate(SURVEYS_MAX - 1);
         waiting.push_back((sent, now));

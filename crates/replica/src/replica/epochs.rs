@@ -3,8 +3,8 @@
 use std::{mem, time::Duration};
 
 use kestrel_types::{
-    DiskState, EPOCH_TERMS, Epoch, EpochEntry, Generations, GlobalsProof, Handover, Readiness,
-    Ready, Record, ReplicaId, ReplicaSet, Term, Transition,
+    Admin, DiskState, EPOCH_TERMS, Epoch, EpochEntry, Generations, GlobalsProof, Handover,
+    Operation, Readiness, Ready, Record, ReplicaId, ReplicaSet, Term, Transition,
 };
 
 use super::Replica;
@@ -14,6 +14,7 @@ use crate::{
     interface::{
         ArchiveJob, Command, Divergence, ExecutionJob, Halt, Notice, SnapshotJob, TrustedBy,
     },
+    log::{Chain, Log},
     message::{Envelope, Message, Route, Standing},
     mode::Mode,
     observer::{Observer, Surveyors},
@@ -371,15 +372,21 @@ impl Replica {
     }
 }
 
-/// What the leader of this term writes into a block that may close the epoch.
+/// What the leader writes into a block that may close the epoch.
 pub(super) fn readiness(
-    term: Term,
+    log: &Log,
     epochs: &Epochs,
     surveyors: &Surveyors,
     cx: &Context<'_>,
 ) -> Readiness {
     let mut readiness =
         ready_replicas(epochs.ready(cx.peers.me()), epochs, surveyors, cx.peers, cx.now);
+    // No observer has shown that it can run those rules.
+    if may_change_rules(log.chain()) {
+        let observers = readiness.ready.ids().iter().filter(|id| !cx.peers.voters().contains(*id));
+        observers.for_each(|id| _ = readiness.ready.remove(id));
+    }
+    let term = log.term();
     // The next epoch's terms would belong to another timeline. That takes about 4,000 epochs.
     if Term(term.0.saturating_add(2 * EPOCH_TERMS)).timeline() != term.timeline() {
         readiness.ready = Default::default();
@@ -391,6 +398,16 @@ pub(super) fn readiness(
     readiness.successors = readiness.ready.ids().iter().collect();
     readiness.successors.sort_by_cached_key(|id| (rank(*id), floor(*id)));
     readiness
+}
+
+/// Whether a block that is not final activates new rules, or has yet to be executed and asks to.
+fn may_change_rules(chain: &Chain) -> bool {
+    let rules = chain.final_header().next_rules;
+    let activates = |operation: &Operation| matches!(operation.inner(), Operation::Admin(it) if matches!(**it, Admin::ActivateRules { .. }));
+    chain.header(chain.executed()).is_some_and(|it| it.next_rules != rules)
+        || chain
+            .blocks_after(chain.executed())
+            .any(|block| block.open(rules).requests().any(|(_, it)| activates(&it.operation)))
 }
 
 /// The present voters, and the replicas that say that they are ready. `own` is this replica's word.
