@@ -557,6 +557,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V1: A replica forgot its newest final blocks for a passing read error](storage/V1-read-error-hides-the-newest-blocks.md) | fixed |
 | [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
+| [A lost block of the operator's stopped every search by reference](storage/lost-block-stops-every-search.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
 
 ## Tests

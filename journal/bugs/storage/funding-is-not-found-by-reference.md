@@ -22,6 +22,8 @@ Three other ways were considered:
 - A marking row in the table of ids, which changes the files that the golden test holds to 0.2.0's bytes.
 - A new file that lists the complete indexes, with all others made again in the background. It would also find refused withdrawals, but it rereads the whole history, and searches cannot be answered meanwhile.
 
+A refused withdrawal mentions only its sender. Reading that member's old blocks as well would mean nearly the whole history after each start, with no search by reference answered meanwhile.
+
 ## Test
 
 [`funding_is_not_found_by_its_reference.py`](../../../check/cases/funding_is_not_found_by_its_reference.py) fails on 0.2.0, and holds now. [`funding_that_the_previous_release_indexed_is_not_found.py`](../../../check/cases/funding_that_the_previous_release_indexed_is_not_found.py) does the same for an index that 0.2.0 sealed.
