@@ -77,6 +77,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
 | [A restore forgot the dropped replicas' keys](backup/restore-forgets-dropped-replicas.md) | fixed |
+| [A restore gave up payments that another archive held](backup/restore-overlooks-other-archives.md) | fixed |
 | [`restore` overlooked what only the old disks' logs held](backup/restore-overlooks-the-logs.md) | fixed |
 
 ## Clients

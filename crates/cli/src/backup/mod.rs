@@ -4,6 +4,7 @@
 pub(crate) mod audit;
 pub(crate) mod holding;
 pub(crate) mod old_disks;
+mod other_archives;
 pub(crate) mod restore;
 pub(crate) mod take;
 

@@ -56,7 +56,7 @@ pub(crate) struct Args {
     #[arg(required = true)]
     backups: Vec<PathBuf>,
     /// Refuse an archive or a disk that does not end at this block, and give up whatever the ledger settled after it.
-    /// Without this, it is refused only if an old disk beside the profile holds more.
+    /// Without this, it is refused only if an old disk beside the profile, or an archive listed there, holds more.
     #[arg(long, value_name = "HEIGHT")]
     ends_at: Option<Height>,
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
@@ -265,7 +265,9 @@ fn confirm_end(args: &Args, end: &Header) -> Result<()> {
     match args.ends_at {
         Some(named) if named == end.height => Ok(()),
         Some(named) => Err(anyhow!("--ends-at names block {named}")),
-        None => old_disks::require_no_more(&args.cluster.layout(), end),
+        None => old_disks::require_no_more(&args.cluster.layout(), end).and_then(|()| {
+            super::other_archives::require_no_more(&args.cluster, &args.backups, end)
+        }),
     }
 }
 
