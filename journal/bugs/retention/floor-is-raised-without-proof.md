@@ -18,6 +18,8 @@ One flag, `--yes`, stood both for "these blocks are kept elsewhere" and for "the
 
 `the_floor_is_raised_by_hand_only_over_blocks_that_are_kept_or_given_up` in `crates/cli/tests/archive/floor.rs`.
 
+The replicas cannot see an archive, so they take the word of an archiver's key. `archivers_key_raises_the_floor_without_an_archive.py` shows that, and is expected to fail.
+
 ## Cost
 
 The proof takes as long as `audit --from-snapshot`. It cannot show that the backup's storage will last.

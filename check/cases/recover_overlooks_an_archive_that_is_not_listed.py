@@ -1,0 +1,31 @@
+"""The archiver has a copy of the profile, as on a machine of its own. Two disks of three are lost, and only the archive
+holds the last payment. The operator runs `recover` without --archive.
+
+Promised: data that was confirmed as saved is never lost. What happens: `recover` exits with 0 and gives the payment up.
+With --control the archiver uses the operator's profile, and `recover` refuses.
+"""
+
+import shutil
+
+from known_kit import IS_CONTROL, Site, verdict
+
+site = Site(replicas=3).open()
+assert site.pay(2, 1, 1)["verdict"] == "settled"
+site.stop(2)
+assert site.pay(0, 2, 777)["verdict"] == "settled"
+acknowledged = site.balance(0)
+(site.home / "archive").mkdir()
+profile = site.dir / "cluster.toml"
+if not IS_CONTROL:
+    (site.home / "elsewhere").mkdir()
+    profile = shutil.copy(profile, "elsewhere")
+site.run(f"archive --once --profile {profile} --key {site.keys}/archiver.key --to archive")
+site.stop(0, 1)
+site.empty(0, 1)
+site.start(0, 1, 2)
+code, said = site.attempt(f"recover --dir {site.dir} --continue-from {site.offered_height()}")
+if code:
+    assert "--without-archive" in said
+    verdict()
+site.run(f"open --dir {site.dir}")
+verdict(site.balance(0) != acknowledged and "recover gave up a payment that the archive holds")
