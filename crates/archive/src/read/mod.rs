@@ -104,7 +104,7 @@ impl Reader {
         ensure!(last >= first, empty);
         let end = finality_of(&archive.blocks_at(last)?)?;
         // Only now, since the archiver writes a handover before the blocks that need it.
-        let keys = archive.extend(keys)?;
+        let keys = archive.extend(keys.for_history_through(&end))?;
         ensure!(
             end.certificate.claim.epoch <= keys.epoch(),
             "the archive has lost its record of the voters that followed epoch {}: name its other copies \
@@ -179,6 +179,9 @@ impl Reader {
                 && heights.start() <= span.end().max(span.start())
         }));
         ensure!(!spans.is_empty(), "the archive holds only blocks {} to {last}", self.first);
+        if spans[0].0 == starts[0] {
+            self.archive.require_first_snapshot()?;
+        }
 
         // If the newest snapshot is at fault, the check of its span will say so, and the others still run.
         let sealed = self.sealed_snapshots().unwrap_or(&self.snapshots);
