@@ -10,11 +10,14 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Request, Response, Status, transport::Channel};
 
 pub(crate) use crate::tls::ledger;
-use crate::{Client, Error, Obstacle, driver::Routes, link, protocol::KEPT, session::ReadStart};
+use crate::{
+    Client, Error, Obstacle, Trouble, driver::Routes, grace::Grace, link, protocol::KEPT,
+    session::ReadStart,
+};
 
 /// A replica that has taken this long over a read is pinged, which shows whether it is still there.
 const DOUBT_AFTER: Duration = Duration::from_millis(250);
-/// A replica that answers pings but not the read is left after this long.
+/// A replica that answers pings but not the read is left after this long, or after the read's [`Grace`].
 const ATTEMPT_MAX: Duration = Duration::from_secs(8);
 /// The pause once every usable replica has been tried.
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
@@ -147,7 +150,7 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        self.call_that_waits(Duration::ZERO, message, method).await
+        self.call_that_waits(Duration::ZERO, &self.0.grace.begin(), message, method).await
     }
 
     /// Likewise, for a call that a healthy replica holds for up to `wait`. That is added to the
@@ -155,6 +158,7 @@ impl Client {
     pub(crate) async fn call_that_waits<M: Clone, R, F>(
         &self,
         wait: Duration,
+        grace: &Grace<'_>,
         message: M,
         method: impl Fn(Channel, Request<M>) -> F,
     ) -> Result<R, Error>
@@ -168,12 +172,13 @@ impl Client {
             loop {
                 if round.tried.is_empty()
                     && let Some(response) =
-                        self.ask_observers(&message, &method, &mut obstacle).await?
+                        self.ask_observers(&message, &method, &mut obstacle, grace).await?
                 {
                     return Ok(response);
                 }
                 let Some(route) = self.pick(&mut round).await? else { continue };
-                let attempt = self.attempt(route, (&message, &method), &mut round, &mut obstacle);
+                let attempt =
+                    self.attempt(route, (&message, &method), &mut round, &mut obstacle, grace);
                 if let Some(response) = attempt.await? {
                     return Ok(response);
                 }
@@ -191,6 +196,7 @@ impl Client {
         (message, method): (&M, &impl Fn(Channel, Request<M>) -> F),
         round: &mut Round,
         obstacle: &mut Obstacle,
+        grace: &Grace<'_>,
     ) -> Result<Option<R>, Error>
     where
         F: Future<Output = Result<Response<R>, Status>>,
@@ -202,8 +208,10 @@ impl Client {
         }
         let timeline = shared.token.timeline();
         let attempt = method(channel, self.0.bearer.sign(message.clone()));
-        let status = match self.watch_over(id, attempt).await {
+        let begun = Instant::now();
+        let status = match self.watch_over(id, attempt, grace).await {
             Some(Ok(response)) => {
+                grace.on_answered(begun.elapsed());
                 shared.token.raise_checked(timeline, token_of(&response).unwrap_or_default());
                 return Ok(Some(response.into_inner()));
             }
@@ -263,17 +271,28 @@ impl Client {
     }
 
     /// Waits for `attempt`, unless replica `id` is given up first.
-    async fn watch_over<T>(&self, id: ReplicaId, attempt: impl Future<Output = T>) -> Option<T> {
+    async fn watch_over<T>(
+        &self,
+        id: ReplicaId,
+        attempt: impl Future<Output = T>,
+        grace: &Grace<'_>,
+    ) -> Option<T> {
         let (mut attempt, mut routes) = (pin!(attempt), self.0.routes.clone());
-        let gone = |routes: &Routes| !routes.view.usable.contains(&id);
-        for _ in 0..ATTEMPT_MAX.div_duration_f64(DOUBT_AFTER) as u32 {
+        let declines = |it: &Routes| it.view.troubles.0.contains(&(id, Trouble::NotServing));
+        let mut waited = Duration::ZERO;
+        while waited < ATTEMPT_MAX.max(grace.get()) {
+            let has_grace = waited < grace.get();
+            let gone = |it: &Routes| !it.view.usable.contains(&id) && (!has_grace || declines(it));
             tokio::select! {
                 biased;
                 result = &mut attempt => return Some(result),
-                _ = routes.wait_for(gone) => return None,
-                () = sleep(DOUBT_AFTER) => {}
+                _ = routes.wait_for(gone) => break,
+                () = sleep(DOUBT_AFTER) => waited += DOUBT_AFTER,
             }
             self.doubt(id);
+        }
+        if !waited.is_zero() && !declines(&routes.borrow()) {
+            grace.on_lost();
         }
         None
     }

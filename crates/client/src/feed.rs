@@ -7,13 +7,15 @@ use kestrel_types::{
     AccountId, Amount, ClientId, Effect, Height, LedgerEvent, MemberId, Outcome, PaymentId, Place,
     ReplicaId, Request, ReturnOf, Timestamp,
 };
+use tokio::time::{Instant, sleep, timeout};
 use tonic::{Response, Status, Streaming};
 
-use crate::{Client, Error, call::ledger};
+use crate::{Client, Error, call::ledger, grace::Grace};
 
 /// How long a replica waits for news before it sends an empty page.
 const WAIT_FOR_NEWS: Duration = Duration::from_secs(1);
-/// A replica sends a page at least once a second, so one that is silent this long is left.
+/// A replica sends a page at least once a second, so one that is silent this long is left, unless the
+/// read has a longer [`Grace`].
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// After this long it is pinged, which shows sooner whether it has failed.
 const DOUBT_AFTER: Duration = Duration::from_millis(1250);
@@ -163,10 +165,15 @@ impl Feed {
         let page = match &mut self.pages {
             Some(pages) => {
                 let observers = self.client.0.observers.as_ref().filter(|_| !self.lacked_observer);
+                let (grace, begun) = (self.client.0.grace.begin(), Instant::now());
+                let left = async {
+                    sleep(grace.get()).await;
+                    observers.unwrap_or(&self.client).until_left(self.source, DOUBT_AFTER).await;
+                };
                 tokio::select! {
                     biased;
-                    page = read(pages) => page.ok(),
-                    () = observers.unwrap_or(&self.client).until_left(self.source, DOUBT_AFTER) => None,
+                    page = read(pages, &grace) => page.ok().inspect(|_| grace.on_answered(begun.elapsed())),
+                    () = left => None,
                 }
             }
             None => None,
@@ -194,9 +201,10 @@ impl Feed {
             takes_event_columns: Some(true),
             ..Default::default()
         };
-        let opened = self.client.call_that_waits(WAIT_FOR_NEWS, request, |to, it| async {
+        let grace = self.client.0.grace.begin();
+        let opened = self.client.call_that_waits(WAIT_FOR_NEWS, &grace, request, |to, it| async {
             let mut pages = ledger(to).feed(it).await?.into_inner();
-            Ok(Response::new((read(&mut pages).await?, pages)))
+            Ok(Response::new((read(&mut pages, &grace).await?, pages)))
         });
         let (page, pages) = opened.await?;
         self.pages = Some(pages);
@@ -206,8 +214,12 @@ impl Feed {
     }
 }
 
-async fn read(pages: &mut Streaming<pb::FeedPage>) -> Result<pb::FeedPage, Status> {
-    let page = tokio::time::timeout(SILENCE_MAX, pages.message()).await;
+async fn read(
+    pages: &mut Streaming<pb::FeedPage>,
+    grace: &Grace<'_>,
+) -> Result<pb::FeedPage, Status> {
+    let page = timeout(SILENCE_MAX.max(grace.get()), pages.message()).await;
+    let page = page.inspect_err(|_| grace.on_lost());
     page.unwrap_or(Ok(None))?.ok_or_else(|| Status::unavailable("the feed stopped"))
 }
 

@@ -11,6 +11,7 @@ use crate::{
     Client, Error, Obstacle, Trouble,
     call::{Round, operator},
     driver::Routes,
+    grace::Grace,
 };
 
 /// A new client's reads wait this long for its first connection to an observer.
@@ -38,6 +39,7 @@ impl Client {
         message: &M,
         method: &impl Fn(Channel, Request<M>) -> F,
         obstacle: &mut Obstacle,
+        grace: &Grace<'_>,
     ) -> Result<Option<R>, Error>
     where
         F: Future<Output = Result<Response<R>, Status>>,
@@ -51,7 +53,7 @@ impl Client {
         let patience = observers.0.started + FIRST_CONNECTION_MAX;
         drop(timeout_at(patience.into(), routes.wait_for(is_known)).await);
         while let Some(route) = observers.untried(&mut round) {
-            match observers.attempt(route, (message, method), &mut round, obstacle).await {
+            match observers.attempt(route, (message, method), &mut round, obstacle, grace).await {
                 Ok(None) if round.needs_voter => break,
                 Ok(None) => {}
                 ended => return ended,

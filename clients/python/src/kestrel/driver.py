@@ -18,11 +18,12 @@ from google.protobuf.message import Message
 from . import errors
 from .continuity import Continuity
 from .directory import Directory
+from .grace import Grace, RecentGrace
 from .interrupts import Deadline, shielded
 from .keepalive import PROBE_INTERVAL_S, probe_connections_to
 from .outbox import Batch, End, Outbox, Sign
 from .profile import Profile
-from .route import CONNECTING, HANG_UP_MIN_S, Action, Replica, Route, Stream
+from .route import CONNECTING, HANG_UP_MIN_S, NOT_SERVING, Action, Replica, Route, Stream
 from .v1.ledger_pb2 import GetHandoversRequest, GetHandoversResponse, SubmitRequest, SubmitResponse
 from .v1.operation_pb2 import Request
 
@@ -33,7 +34,7 @@ Responses: TypeAlias = "grpc._CallIterator[SubmitResponse]"
 TICK_S, IDLE_TICK_S = 0.005, 0.1
 # A replica that has taken this long over a read is pinged, which shows whether it is still there.
 DOUBT_AFTER_S = 0.25
-# A replica that answers pings but not the read is left after this long.
+# A replica that answers pings but not the read is left after this long, or after the read's grace.
 ATTEMPT_MAX_S = 8.0
 # The pause once every usable replica has been asked for a read.
 ROUND_PAUSE_S = 0.05
@@ -73,11 +74,13 @@ class Link:
         self.unsent.put(None)
         self._open()
 
-    def start(self, method: str, request: Message, reply: type[M]) -> "grpc._CallFuture[M]":
+    def start(
+        self, method: str, request: Message, reply: type[M], grace_s: float = 0.0
+    ) -> "grpc._CallFuture[M]":
         call: grpc.UnaryUnaryMultiCallable[Message, M] = self._channel.unary_unary(
             f"/kestrel.v1.{method}", type(request).SerializeToString, reply.FromString
         )
-        return call.future(request, ATTEMPT_MAX_S, self._metadata)
+        return call.future(request, max(ATTEMPT_MAX_S, grace_s), self._metadata)
 
     def answers_within(self, limit_s: float) -> bool:
         """Pings the replica. This uses up the stream."""
@@ -135,6 +138,7 @@ class Driver:
         self._outbox, self._links = Outbox(self._continuity.ended, sign), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
+        self._recent_grace = RecentGrace()
         self._is_closed = False
         self._lock = threading.RLock()
         self._got_busy = threading.Condition(self._lock)
@@ -256,9 +260,10 @@ class Driver:
 
     def _read(self, method: str, request: Message, reply: type[M], deadline: Deadline) -> M:
         asked, obstacle, met_overload = set[int](), "no replica has answered", False
+        grace = Grace(time.monotonic(), self._recent_grace)
         while deadline.left_s():
             if self._observers and not asked:
-                response = self._observers._ask_each(method, request, reply, deadline)
+                response = self._observers._ask_each(method, request, reply, deadline, grace)
                 if response is not None:
                     return response
             with self._lock:
@@ -274,8 +279,8 @@ class Driver:
                     continue
                 asked.add(replica.id)
                 timeline = self._continuity.timeline
-                attempt = self._links[replica.id].start(method, request, reply)
-            if not self._watch_over(replica, attempt, deadline):
+                attempt = self._links[replica.id].start(method, request, reply, grace.seconds())
+            if not self._watch_over(replica, attempt, deadline, grace):
                 attempt.cancel()
             elif attempt.code() == grpc.StatusCode.OK:
                 self._continuity.observe(timeline, _token(attempt))
@@ -287,7 +292,7 @@ class Driver:
         raise self._unknown(obstacle)
 
     def _ask_each(
-        self, method: str, request: Message, reply: type[M], deadline: Deadline
+        self, method: str, request: Message, reply: type[M], deadline: Deadline, grace: Grace
     ) -> M | None:
         """Asks each observer that serves, the nearest first. None leaves the call to the voters."""
         route, asked = self._route, set[int]()
@@ -305,8 +310,8 @@ class Driver:
                     break
                 asked.add(replica.id)
                 timeline = self._continuity.timeline
-                attempt = self._links[replica.id].start(method, request, reply)
-            if not self._watch_over(replica, attempt, deadline):
+                attempt = self._links[replica.id].start(method, request, reply, grace.seconds())
+            if not self._watch_over(replica, attempt, deadline, grace):
                 attempt.cancel()
             elif attempt.code() == grpc.StatusCode.OK:
                 self._continuity.observe(timeline, _token(attempt))
@@ -318,9 +323,29 @@ class Driver:
         return None
 
     def _watch_over(
-        self, replica: Replica, attempt: "grpc._CallFuture[M]", deadline: Deadline
+        self, replica: Replica, attempt: "grpc._CallFuture[M]", deadline: Deadline, grace: Grace
     ) -> bool:
         """Waits for `attempt` to end. False if its replica is given up first, or time is."""
+        begun, grace_s = time.monotonic(), grace.seconds()
+        with self._lock:
+            replica.reads_in_grace += bool(grace_s)
+        try:
+            has_ended = self._wait_for(replica, attempt, deadline, begun + grace_s)
+        finally:
+            with self._lock:
+                replica.reads_in_grace -= bool(grace_s)
+        now = time.monotonic()
+        if has_ended and attempt.code() == grpc.StatusCode.OK:
+            grace.on_answered(now, now - begun)
+        elif now - begun >= DOUBT_AFTER_S:
+            has_spoken = replica.trouble == NOT_SERVING or (has_ended and _problem(attempt))
+            if not has_spoken:
+                grace.on_lost()
+        return has_ended
+
+    def _wait_for(
+        self, replica: Replica, attempt: "grpc._CallFuture[M]", deadline: Deadline, grace_end: float
+    ) -> bool:
         doubt_at = time.monotonic() + DOUBT_AFTER_S
         while True:
             try:
@@ -331,7 +356,9 @@ class Driver:
             except grpc.FutureTimeoutError:
                 with self._lock:
                     now = time.monotonic()
-                    if self._is_closed or not replica.is_usable() or deadline.at <= now:
+                    has_grace = now < grace_end and replica.trouble != NOT_SERVING
+                    is_gone = not replica.is_usable() and not has_grace
+                    if self._is_closed or is_gone or deadline.at <= now:
                         return False
                     if doubt_at <= now and not replica.owes():
                         doubt_at = now + DOUBT_AFTER_S

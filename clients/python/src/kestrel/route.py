@@ -71,6 +71,8 @@ class Replica:
     probation_since: float = -math.inf
     redial_pause_s: float = 0.0
     hang_up_after_s: float = HANG_UP_MIN_S
+    # The reads that wait for it although it may seem silent. Hanging up would end them.
+    reads_in_grace: int = 0
 
     def round_trip(self) -> float:
         return min(self.round_trips, default=0.0)
@@ -256,7 +258,7 @@ class Route:
                 return Action.DIAL
         # One that is not yet found silent may be the gateway, if it was this process that stalled.
         elif replica.stream is Stream.OPENING or (replica.owes() and replica.trouble == SILENT):
-            if quiet_s >= replica.hang_up_after_s:
+            if quiet_s >= replica.hang_up_after_s and not replica.reads_in_grace:
                 replica.hang_up_after_s = min(2 * replica.hang_up_after_s, HANG_UP_MAX_S)
                 replica.close(now, "timed out")
                 return Action.HANG_UP
@@ -267,7 +269,7 @@ class Route:
         is_measured = len(replica.round_trips) == SAMPLES
         if replica.stream is not Stream.OPEN or replica.pinged_at is not None:
             return None
-        if is_measured and not is_wanted and not replica.owes():
+        if is_measured and not is_wanted and not replica.owes() and not replica.reads_in_grace:
             replica.close(now, None)
             return Action.HANG_UP
         # One that does not serve will say when it does, unless its machine goes down meanwhile.
