@@ -106,7 +106,10 @@ impl Pulls {
         let may_read_ahead = self.read_ahead > 0 && least_busy.is_some();
         let through = (may_read_ahead || next.is_some()).then_some(through);
         let pull = Pull { peer, after, through };
-        self.asked.insert(after, (pull, now + TIMEOUT + 2 * self.answer_time));
+        // Before the first answer, only the configured rate says how long one takes. Bulk gets half of that.
+        let expected = tuning.link_bytes_per_second.map(|it| time_for(RANGE_BYTES as u64, it / 2));
+        let answer_time = self.answer_time.max(expected.unwrap_or_default());
+        self.asked.insert(after, (pull, now + TIMEOUT + 2 * answer_time));
         self.sent.push_front((pull, now));
         self.sent.truncate(2 * RANGES_MAX);
         Some(pull)

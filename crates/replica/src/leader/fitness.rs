@@ -5,7 +5,7 @@
 //!
 //! | It waits | That counts against the leader | As with |
 //! |---|---|---|
-//! | in the pipeline | unless the workers of a majority lag, or most links are as full as its own | lost or trickling blocks or batches, a hung thread, followers that cannot certify |
+//! | in the pipeline | unless the workers of a majority lag, most links are as full as its own, or it is still sending a large block | lost or trickling blocks or batches, a hung thread, followers that cannot certify |
 //! | in the leader's queue | only if the followers are half idle, and have twice its executor or its link | a slow uplink or executor, but no overload of the whole cluster |
 //!
 //! One gateway is no majority, and a member can lengthen only the queue. Some faults of all replicas still look
@@ -93,6 +93,7 @@ impl Fitness {
         let is_bottleneck = self.is_bottleneck(&followers, chain, cx);
         // A full queue that moves refuses probes too.
         let is_overloaded = (is_full && !is_bottleneck && self.ordered.get(cx.now) > 0)
+            || (cx.now < cx.uplink.large_until() && !is_bottleneck)
             || (cx.now - self.received_at < LINK_QUEUE_MAX
                 && are_all_links_full(&followers, chain, cx));
         if followers.is_empty() || is_overloaded || prompt_voters(health, cx).len() < cx.quorum() {

@@ -2,9 +2,11 @@
 //!
 //! A lane of its own keeps a vote from waiting behind a snapshot in a socket, but not in the queue of
 //! the site's uplink, which TCP fills if it is let. So all bulk together gets half of the link.
+//! A [large](large_message_bytes) block or batch counts as bulk in this, so that heartbeats pass it.
 
-use std::{io, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
+use kestrel_replica::large_message_bytes;
 use kestrel_types::TokenBucket;
 use parking_lot::Mutex;
 use tokio::{
@@ -12,10 +14,18 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::wire;
+use super::wire::{self, TrafficClass};
 
 /// Timers are this coarse, so a slice may go this much sooner to make up for the last.
 const SLACK: Duration = Duration::from_millis(2);
+/// Each slice is a packet at least, and a smaller one would be mostly headers.
+const SLICE_BYTES_MIN: usize = 1100;
+
+/// The pace that a link keeps for messages of at least `bytes_min`.
+pub(super) struct Pace {
+    pub(super) limiter: Arc<BulkLimiter>,
+    pub(super) bytes_min: usize,
+}
 
 pub(super) struct BulkLimiter {
     bytes_per_ms: usize,
@@ -31,13 +41,23 @@ impl BulkLimiter {
         Self { bytes_per_ms, process_clock: Instant::now(), bytes }
     }
 
+    /// What a lane of this class must pace.
+    pub(super) fn pace(self: &Arc<Self>, traffic_class: TrafficClass) -> Option<Pace> {
+        let bytes_min = match traffic_class {
+            TrafficClass::Bulk => 0,
+            TrafficClass::Urgent => large_message_bytes(2000 * self.bytes_per_ms as u64) as usize,
+            TrafficClass::Signal => return None,
+        };
+        Some(Pace { limiter: self.clone(), bytes_min })
+    }
+
     /// Writes a millisecond's worth at a time, in turn with the other links.
     pub(super) async fn write(
         &self,
         writer: &mut (impl AsyncWrite + Unpin),
         bytes: &[u8],
     ) -> io::Result<()> {
-        for slice in bytes.chunks(self.bytes_per_ms) {
+        for slice in bytes.chunks(self.bytes_per_ms.max(SLICE_BYTES_MIN)) {
             let turn = self.take_turn(Instant::now(), slice.len());
             if turn > Instant::now() {
                 sleep_until(turn).await;

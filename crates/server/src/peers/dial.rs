@@ -237,8 +237,7 @@ impl Peers {
             *self.peers[id].resolved.lock() = stream.get_ref().0.peer_addr().ok();
         }
         let (reader, writer) = tokio::io::split(stream);
-        outbox
-            .open(writer, (traffic_class == TrafficClass::Bulk).then(|| self.bulk_limiter.clone()));
+        outbox.open(writer, self.bulk_limiter.pace(traffic_class));
         self.set_outbound(id, traffic_class, Some(key));
         self.note_trouble(id, traffic_class, None);
         if let Some(bytes) = *self.peers[id].segment_bytes_max[traffic_class as usize].lock() {

@@ -83,7 +83,7 @@ impl Peers {
         let replaced = replaced.notified();
         let (_turn, is_bulk) = (turn.lock().await, traffic_class == TrafficClass::Bulk);
         let (reader, writer) = tokio::io::split(stream);
-        outbox.open(writer, is_bulk.then(|| self.bulk_limiter.clone()));
+        outbox.open(writer, self.bulk_limiter.pace(traffic_class));
         let Err(broken) = tokio::select! {
             biased;
             () = replaced => Err(Broken::Closed),

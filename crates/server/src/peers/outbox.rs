@@ -8,7 +8,6 @@ use std::{
     convert::Infallible,
     io, mem,
     pin::Pin,
-    sync::Arc,
     task::{Context, Poll, Waker, ready},
 };
 
@@ -17,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::{io::AsyncWrite, sync::Notify, time::timeout};
 
 use super::{
-    bulk_limiter::BulkLimiter,
+    bulk_limiter::Pace,
     wire::{self, KEEP_ALIVE},
 };
 
@@ -42,8 +41,9 @@ struct Link {
     frames: Vec<u8>,
     /// `None` while the task writes. An error is one that a sender met.
     stream: Option<io::Result<Stream>>,
-    /// The pace that the link must keep, if any. Only the task can wait for that.
-    bulk_limiter: Option<Arc<BulkLimiter>>,
+    pace: Option<Pace>,
+    /// Whether `frames` must keep that pace. Only the task can wait for it.
+    is_paced: bool,
 }
 
 impl Outbox {
@@ -54,10 +54,12 @@ impl Outbox {
 
     /// Queues the message that `fill` appends, until the next [`flush`](Self::flush).
     pub(super) fn put(&self, number: u64, fill: impl FnOnce(&mut Vec<u8>)) {
-        let Some(Link { frames, .. }) = &mut *self.link.lock() else { return };
+        let Some(Link { frames, pace, is_paced, .. }) = &mut *self.link.lock() else { return };
         let before = frames.len();
         wire::put_message(frames, number, fill);
-        assert!(frames.len() - before <= ENVELOPE_BYTES_MAX, "no peer would take this envelope");
+        let bytes = frames.len() - before;
+        assert!(bytes <= ENVELOPE_BYTES_MAX, "no peer would take this envelope");
+        *is_paced |= pace.as_ref().is_some_and(|it| bytes >= it.bytes_min);
     }
 
     /// Sets what is queued on its way, without waiting.
@@ -65,7 +67,7 @@ impl Outbox {
         let mut guard = self.link.lock();
         let Some(link) = guard.as_mut().filter(|link| !link.frames.is_empty()) else { return };
         let Some(Ok(stream)) = &mut link.stream else { return };
-        if link.bulk_limiter.is_none() && link.frames.len() <= DIRECT_BYTES_MAX {
+        if !link.is_paced && link.frames.len() <= DIRECT_BYTES_MAX {
             match try_write(stream, &mut link.frames) {
                 Poll::Ready(Ok(())) => return,
                 Poll::Ready(Err(error)) => link.stream = Some(Err(error)),
@@ -76,28 +78,29 @@ impl Outbox {
         self.handed_over.notify_one();
     }
 
-    pub(super) fn open(
-        &self,
-        stream: impl AsyncWrite + Send + 'static,
-        bulk_limiter: Option<Arc<BulkLimiter>>,
-    ) {
-        *self.link.lock() =
-            Some(Link { frames: Vec::new(), stream: Some(Ok(Box::pin(stream))), bulk_limiter });
+    pub(super) fn open(&self, stream: impl AsyncWrite + Send + 'static, pace: Option<Pace>) {
+        *self.link.lock() = Some(Link {
+            frames: Vec::new(),
+            stream: Some(Ok(Box::pin(stream))),
+            pace,
+            is_paced: false,
+        });
     }
 
     /// The task's part, between opening and closing: it writes what senders could not.
     pub(super) async fn keep_writing(&self) -> io::Result<Infallible> {
-        let bulk_limiter = self.with_link(|link| link.bulk_limiter.clone());
+        let limiter = self.with_link(|link| link.pace.as_ref().map(|it| it.limiter.clone()));
         loop {
             _ = timeout(KEEP_ALIVE, self.handed_over.notified()).await;
-            let (mut frames, stream) =
-                self.with_link(|link| (mem::take(&mut link.frames), link.stream.take()));
+            let (mut frames, is_paced, stream) = self.with_link(|link| {
+                (mem::take(&mut link.frames), mem::take(&mut link.is_paced), link.stream.take())
+            });
             let mut stream = stream.expect("only the task takes the stream")?;
             if frames.is_empty() {
                 wire::put_frame(&mut frames, |_| {});
             }
-            match &bulk_limiter {
-                Some(bulk_limiter) => bulk_limiter.write(&mut stream, &frames).await?,
+            match limiter.as_ref().filter(|_| is_paced) {
+                Some(limiter) => limiter.write(&mut stream, &frames).await?,
                 None => wire::write(&mut stream, &frames).await?,
             }
             self.with_link(|link| link.stream = Some(Ok(stream)));
