@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kestrel_types::{Height, ReplicaId};
+use kestrel_types::{Claim, Height, ReplicaId};
 
 use super::fitness::{Fitness, are_most_late};
 use crate::{
@@ -85,6 +85,11 @@ impl Handover {
         {
             return Verdict::StepDown(Cause::Lost);
         }
+        if lacks_agreeing_majority(chain, cx)
+            && let Some(to) = better_connected(cx).filter(|to| keeps_up(*to))
+        {
+            return Verdict::HandOver(to, Cause::Unfit);
+        }
         if expects_a_return(cx) {
             self.restart_until = now + CONFIRM_FOR;
         }
@@ -136,6 +141,24 @@ impl Handover {
 fn sees_as_many(follower: ReplicaId, cx: &Context<'_>) -> bool {
     let own = cx.peers.reach(cx.now).len();
     cx.peers.last_heartbeat(follower).is_some_and(|it| it.reach.len() <= own)
+}
+
+/// Whether followers have signed other results than the leader's, and too few others are in touch to say who is right.
+fn lacks_agreeing_majority(chain: &Chain, cx: &Context<'_>) -> bool {
+    let differs = |claim: &Claim| {
+        let own = chain.header(claim.block.height);
+        own.is_some_and(|own| own.id() == claim.block && !claim.certifies(own))
+    };
+    let claims = cx.peers.live(cx.now).filter_map(|(_, it)| Some(it.vote?.claim));
+    let differing = claims.filter(differs).count();
+    differing > 0 && cx.peers.trusted(cx.now) + 1 < cx.quorum() + differing
+}
+
+/// The follower that is in touch with the most peers, if those are more than the leader's.
+fn better_connected(cx: &Context<'_>) -> Option<ReplicaId> {
+    let active = cx.peers.live(cx.now).filter(|(_, it)| it.standing == Standing::Active);
+    let (best, _) = active.max_by_key(|(_, it)| it.reach.len())?;
+    (!sees_as_many(best, cx)).then_some(best)
 }
 
 /// The best of the other replicas.

@@ -25,7 +25,6 @@ fn progresses_in_a_partial_partition(one_miscomputes: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "no progress for 15s")]
 fn a_wrong_result_during_a_partial_partition_does_not_stall_the_ledger() {
     assert!(progresses_in_a_partial_partition(false));
     assert!(progresses_in_a_partial_partition(true), "no progress for 15s");
