@@ -18,7 +18,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An order that ends a second overdraft is refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
-| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | open |
 | [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
@@ -212,7 +211,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H7: Full links were choked by the replicas' own resends](consensus/H7-full-links.md) | fixed |
 | [H8: A long stall made a block too large to send](consensus/H8-barriers-fill-a-block.md) | fixed |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
-| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
+| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | fixed |
 | [H13: Links never cross a narrow black hole again once all of them have been down](consensus/H13-black-hole-outlasts-a-restart.md) | fixed |
 | [H14: Two stale rejections stopped a leader's appends to a follower for good](consensus/H14-probe-below-what-matched.md) | fixed |
 | [H15: a site waits a round trip when every copy of a fragment is lost](consensus/H15-every-copy-is-lost.md) | fixed |
@@ -232,6 +231,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Clocks that were ahead and were corrected stalled the ledger](consensus/corrected-clocks-stall-the-ledger.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
+| [A flood on thin links filled the log with repeats](consensus/flood-on-thin-links-repeats-itself.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | open |
 | [One large batch unseated every leader on thin links](consensus/large-batch-unseats-every-leader.md) | fixed |
@@ -241,6 +241,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
 | [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
+| [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
 | [A wrong result during a partial partition stalled the ledger](consensus/wrong-result-in-a-partial-partition.md) | fixed |

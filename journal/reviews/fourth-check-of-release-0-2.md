@@ -42,7 +42,7 @@ It "waited 120 s in vain until a flood is held back, overtaken and settled", and
 The checker had started aimed cases on the same five cores, beside two runs. The log shows 170 to 7,400 requests a second, where the slowed executor allows 20,000, and seven terms in 40 s.
 
 The same seed was then run once with fewer neighbours. The episode took 16 s, and all 185,240 calls held. So starvation is the likely cause, as in [T7](../bugs/tests/T7-check-chokes-its-own-flood.md), but that is not proved.
-Towards its end four fifths of the log were repeats, so the clients' own retries also kept the queues full. That resembles [H11](../bugs/consensus/H11-retries-behind-a-narrow-window.md#still-open), which was not ruled out.
+Towards its end four fifths of the log were repeats, so the clients' own retries also kept the queues full. That resembles [H11](../bugs/consensus/H11-retries-behind-a-narrow-window.md#why-that-was-not-enough), which was not ruled out.
 
 ## Aimed cases
 

@@ -29,7 +29,7 @@ Someone who wrote none of the code traced each failure. The seeds have no `--har
 ## The causes
 
 - **Backlog.** One client's batches drain too slowly through gateways of 2 KiB or 16 transfers. This is [the stated limit H11](../bugs/consensus/H11-leader-wakes-and-serves.md#still-open).
-- **Retries.** Behind a window of 1 KiB, [a member's retries keep its own queue longer than its clients wait](../bugs/consensus/H11-retries-behind-a-narrow-window.md#still-open).
+- **Retries.** Behind a window of 1 KiB, [a member's retries keep its own queue longer than its clients wait](../bugs/consensus/H11-retries-behind-a-narrow-window.md#why-that-was-not-enough).
   That bug was thought to be fixed. It is open again, with a test that is expected to fail.
 - **Frozen clock.** The simulator paused a machine from 1.0 to 6.2 s, restarted it meanwhile, and left its raw clock standing. The replica recovered at 4.4 s, so the oracle stopped excusing it, and the clock went on losing time.
   At 11.1 s the replica withdrew its blocks above 34 and started again untrusted, as [a paused leader should](../../docs/runbooks.md#paused-and-restored-machines).

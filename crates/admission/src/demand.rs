@@ -5,6 +5,8 @@ use kestrel_types::{
     Admin, Batch, Expiry, Height, Identity, KeyId, MemberId, Operation, ReadToken, codec,
 };
 
+use crate::overdraft::BatchName;
+
 const BATCH_BYTES: usize = 32;
 const SIGNATURE_BYTES: usize = 72;
 const REQUEST_BYTES: usize = 32;
@@ -110,6 +112,7 @@ impl Quota {
 
 /// A valid batch that asks to be let in.
 pub struct Offer {
+    pub(crate) name: BatchName,
     pub(crate) cost: Cost,
     pub(crate) requests: usize,
     /// When its signature expires, if it has one.
@@ -139,6 +142,7 @@ impl Offer {
         let submission = Submission::new(call, batch).while_wanted(interest);
         Self {
             cost: Cost::of(batch),
+            name: (batch.client.number, batch.requests.last().map(|it| it.seq)),
             requests: batch.requests.len(),
             is_query: batch.annex.query.is_some(),
             expires: batch.annex.signature.as_ref().map(|it| it.expires),

@@ -8,7 +8,9 @@
 mod backoff;
 mod control;
 mod demand;
+mod drain;
 mod member;
+mod overdraft;
 mod refusal;
 mod session;
 mod signature;

@@ -52,10 +52,9 @@ fn a_backlog_behind_tiny_gateways_and_a_narrow_window_drains_in_time() {
     assert_eq!(late, None, "H11: a backlog outlasts the deadline");
 }
 
-/// In these scenarios a window of 1 KiB meets long links. One member's retries wait for over 15 s to be
-/// ordered, and its client gives each request up after 3 s and sends it again. About one run in five fails.
+/// This one is fixed. In these scenarios a window of 1 KiB meets long links. One member's retries once waited for
+/// over 15 s to be ordered, while its client gave each request up after 3 s and sent it again.
 #[test]
-#[should_panic(expected = "H11: retries keep a queue full")]
 fn a_members_retries_behind_a_narrow_window_drain_in_time() {
     const SCENARIOS: [u64; 2] = [2_045_103, 2_051_966];
     const RUNS: u64 = 40;

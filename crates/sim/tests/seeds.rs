@@ -28,12 +28,7 @@ fn a_thousand_seeds_that_begin_under_rules_2_keep_every_promise() {
 #[test]
 #[ignore = "takes minutes; .ci/run runs it"]
 fn the_rest_of_twenty_thousand_seeds_keep_every_promise() {
-    // H11: gateways of 16 transfers refuse one batch for 15 s. That seed is expected to fail, in just that way.
-    const STARVED: (u64, &str) =
-        (10_809, r#"no progress for 15s on [(1, "errands open")]; [1, 2] are healed"#);
-    let failures = run_seeds(2000..20_000, |_| {}).failures;
-    let failures = Vec::from_iter(failures.iter().map(|it| (it.seed, &*it.violation.evidence)));
-    assert_eq!(failures, [STARVED]);
+    assert_eq!(run_seeds(2000..20_000, |_| {}).failures, []);
 }
 
 #[test]

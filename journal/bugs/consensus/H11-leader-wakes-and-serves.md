@@ -1,6 +1,6 @@
 # H11: A leader that woke from a pause said that it served
 
-**Status:** open in part. The bug is fixed, but under bounds that no real replica has, a backlog drains slowly and [one batch can starve](../../reviews/changed-tests/seed-10809.md).
+**Status:** open in part. The bug is fixed, but under bounds that no real replica has, a backlog drains slowly.
 
 ## How it showed
 

@@ -8,3 +8,5 @@ No answer was wrong. The earlier seeds of H11 missed the deadline of 30 s, and t
 The seed still runs with the same faults and limits. The test demands exactly this failure of it, and none of any other seed.
 
 A second reader confirmed the cause, and found the test as strict for every other seed. This one ends at its failure, so nothing after that is checked. The trace does not show which of the two bounds refused the batch.
+
+The bug [has since been fixed](../../bugs/consensus/returning-batch-is-refused-for-ever.md), and the test again demands that no seed fails.

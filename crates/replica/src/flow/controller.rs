@@ -60,6 +60,10 @@ const DUTY_DIVISOR: u32 = 2;
 /// A block may always hold this many transfers. A smaller one is mostly overhead, which would
 /// lower the measured capacity, and so make the next one smaller still.
 const BLOCK_TRANSFERS_MIN: u64 = 256;
+/// The part of the evidence on the size of transfers that is kept at each block.
+const SIZES_KEPT: f64 = 7.0 / 8.0;
+/// So many transfers in so many bytes are added to it. Nearly empty blocks are all overhead, which a load would not have.
+const SIZE_PRIOR: (f64, f64) = (1024.0, 16.0 * 1024.0);
 
 /// What a replica reports of itself in each heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +176,8 @@ pub(crate) struct FlowController {
     batch_due: Duration,
     paced_until: Duration,
     last_cut: Cut,
+    /// The transfers and the bytes of recent blocks, both decaying exponentially.
+    recent: (f64, f64),
 }
 
 /// What the pace after a block is worked out from.
@@ -207,6 +213,7 @@ impl FlowController {
             batch_due: Duration::ZERO,
             paced_until: Duration::ZERO,
             last_cut: Cut::default(),
+            recent: (0.0, 0.0),
         }
     }
 
@@ -276,6 +283,8 @@ impl FlowController {
     pub(crate) fn on_cut(&mut self, now: Duration, height: Height, held: Contents, own_rate: u64) {
         let (Limits { interval, link_rate, .. }, transfers) = (self.limits, held.transfers);
         self.transfers_in_flight += transfers;
+        self.recent.0 = self.recent.0 * SIZES_KEPT + transfers as f64;
+        self.recent.1 = self.recent.1 * SIZES_KEPT + held.bytes as f64;
         let share = transfers as f64 / self.transfers_in_flight.max(1) as f64;
         let before = self.in_flight.back().map_or(now, |block| block.timed_from);
         let timed_from = before.max(now + held.lateness);
@@ -317,10 +326,17 @@ impl FlowController {
 
     /// How things stand, with `queued` transfers waiting for a block.
     pub(crate) fn admission(&self, own_rate: u64, queued: u64) -> Admission {
-        let theirs = self.followers_rate();
+        let (theirs, link) = (self.followers_rate(), self.link_limit());
+        let theirs = if link < theirs.0 { (link, Bottleneck::Quorum) } else { theirs };
         let (rate, bottleneck) =
             if own_rate < theirs.0 { (own_rate, Bottleneck::Leader) } else { theirs };
         Admission { rate, bottleneck, queue_delay: time_for(queued, rate) }
+    }
+
+    /// The transfers a second that the pace of the leader's link allows, at their recent size.
+    fn link_limit(&self) -> u64 {
+        let size = (self.recent.1 + SIZE_PRIOR.1) / (self.recent.0 + SIZE_PRIOR.0);
+        self.limits.link_rate.map_or(u64::MAX, |rate| (rate as f64 / size) as u64)
     }
 
     /// The lesser of the two terms that the leader knows only from reports.

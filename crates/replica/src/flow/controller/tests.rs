@@ -203,3 +203,11 @@ fn a_block_that_was_paced_by_a_low_report_is_paced_anew_by_the_next() {
     controller.update(&reports(), 4);
     assert!(controller.paced_until() <= 2 * MS, "{:?}", controller.paced_until());
 }
+
+#[test]
+fn the_admission_rate_is_no_more_than_the_link_carries() {
+    let mut controller = controller(Limits { link_rate: Some(200_000), ..LIMITS }, |_| {});
+    (1..=20).for_each(|height| cut(&mut controller, Duration::ZERO, height, 1000));
+    let Admission { rate, bottleneck, .. } = controller.admission(RATE, 0);
+    assert_eq!((rate / 1000, bottleneck), (10, Bottleneck::Quorum));
+}
