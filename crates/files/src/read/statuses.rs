@@ -46,11 +46,11 @@ fn verdict(status: Element<'_>) -> Result<Verdict> {
     }
 }
 
-/// The status of a return, a reversal or a recall repeats the ids of a payment, but is no answer to its offer.
+/// The status of a return, a recall, an enquiry or a cover repeats the ids of a payment, but is no answer to its offer.
 fn check_subject(group: Element<'_>) -> Result<()> {
     let is_other = |name: &Element<'_>| {
         let name = name.text().to_lowercase();
-        ["pacs.003", "pacs.004", "pacs.007", "camt."].iter().any(|it| name.starts_with(it))
+        ["pacs.", "camt."].iter().any(|it| name.starts_with(it)) && !name.starts_with("pacs.008")
     };
     group.find(&["OrgnlMsgNmId"])?.filter(is_other).map_or(Ok(()), |name| {
         Err(name
@@ -64,7 +64,8 @@ fn check_group(group: Element<'_>, listed: &[Verdict]) -> Result<()> {
     let verdict = if status.text() == "PART" { Verdict::Accepted } else { verdict(status)? };
     let count =
         group.find(&["OrgnlNbOfTxs"])?.map(|it| it.parse(str::parse::<usize>)).transpose()?;
-    let covers_others = !listed.contains(&verdict) || count > Some(listed.len());
+    let are_all_listed = verdict == Verdict::Accepted && count == Some(listed.len());
+    let covers_others = !listed.contains(&verdict) && !are_all_listed || count > Some(listed.len());
     if verdict != Verdict::Pending && covers_others {
         Err(status.error(format_args!(
             "is {} for transactions that are not listed: give each a TxInfAndSts that names its group",
