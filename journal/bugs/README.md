@@ -14,7 +14,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
-| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
 | [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | partly fixed |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
@@ -142,6 +141,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
+| [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
 
 ## Command line
 
@@ -205,7 +205,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H7: Full links were choked by the replicas' own resends](consensus/H7-full-links.md) | fixed |
 | [H8: A long stall made a block too large to send](consensus/H8-barriers-fill-a-block.md) | fixed |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
-| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
+| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | fixed |
 | [H13: Links never cross a narrow black hole again once all of them have been down](consensus/H13-black-hole-outlasts-a-restart.md) | fixed |
 | [H14: Two stale rejections stopped a leader's appends to a follower for good](consensus/H14-probe-below-what-matched.md) | fixed |
 | [H15: a site waits a round trip when every copy of a fragment is lost](consensus/H15-every-copy-is-lost.md) | fixed |
@@ -225,8 +225,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Clocks that were ahead and were corrected stalled the ledger](consensus/corrected-clocks-stall-the-ledger.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
+| [A flood on thin links filled the log with repeats](consensus/flood-on-thin-links-repeats-itself.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
+| [One large batch unseated every leader on thin links](consensus/large-batch-unseats-every-leader.md) | fixed |
 | [A late heartbeat made a sound peer abstain, and a sound replica restart](consensus/late-heartbeat-silences-a-witness.md) | fixed |
 | [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
@@ -234,9 +236,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
+| [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
 | [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | partly fixed |
+| [A wrong result during a partial partition stalled the ledger](consensus/wrong-result-in-a-partial-partition.md) | fixed |
 
 ## Files
 
