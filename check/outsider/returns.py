@@ -27,13 +27,17 @@ class LedgerWithReturns(LedgerWithOffers):
                 self.unreturned[id, moved.payer, moved.payee] += moved.amount
         return refusal, movements
 
+    def has_payment(self, it: pb.Return) -> bool:
+        t = it.transfer
+        return (it.payment_id, t.to, payer(t)) in self.unreturned and bool(self._own(it.payer, t.to))
+
     def return_payment(self, member: int, it: pb.Return) -> list[Movement]:
         t = it.transfer
         require(t.amount > self.is_trial(self.height), "zero_amount")
         require(payer(t) != t.to, "same_account")
         self._own_accounts_agree(member, t)
         name = (it.payment_id, t.to, payer(t))
-        require(name in self.unreturned and self._own(it.payer, t.to), "unknown_payment")
+        require(self.has_payment(it), "unknown_payment")
         require(t.amount <= self.unreturned[name], "exceeds_payment")
         movements: list[Movement] = self.transfer(member, t)
         self.unreturned[name] -= t.amount

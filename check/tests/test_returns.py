@@ -51,15 +51,39 @@ def funded() -> LedgerWithDays:
 def test_a_return_that_races_its_payment(
     log: list[list[pb.LogEntry]], is_true: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    findings = replay(log, monkeypatch)[1]
+    assert findings.tried[RULE] == 2
+    assert (RULE not in findings.broken) == is_true
+
+
+@pytest.mark.parametrize(
+    ("log", "times_sent", "is_true"),
+    [
+        pytest.param([[PAID], [HELD_BACK], [SETTLED]], 1, True, id="a gateway that lagged"),
+        pytest.param([[HELD_BACK], [PAID], [HELD_BACK]], 1, True, id="a search that went out of date"),
+        pytest.param([[PAID], [HELD_BACK], [HELD_BACK]], 2, True, id="two gateways that lagged"),
+        pytest.param([[PAID], [HELD_BACK], [HELD_BACK]], 1, False, id="a second search that missed it"),
+        pytest.param([[HELD_BACK]] * 5, 1, False, id="a fifth ordering"),
+    ],
+)
+def test_a_return_is_over_bound_only_for_a_reason(log, times_sent, is_true, monkeypatch):
+    broken = replay(log, monkeypatch, times_sent)[1].broken
+    assert any(rule.startswith("R a return waits") for rule in broken) != is_true
+
+
+@pytest.mark.parametrize("orderings", [1, 3, 4])
+def test_its_sender_may_be_told_so_only_after_the_last_ordering(orderings, monkeypatch):
+    assert bool(replay([[HELD_BACK]] * orderings, monkeypatch)[0].over_bound) == (orderings == 4)
+
+
+def replay(log, monkeypatch, times_sent=1):
     monkeypatch.setattr("outsider.history.LedgerWithDays", funded)
     blocks = [pb.LogBlock(height=height, entries=entries) for height, entries in enumerate(log, 1)]
     calls = [Call("ReadLog", 0, 0, 0, 1, 2, None, pb.ReadLogResponse(blocks=blocks))]
     for height in range(len(log) + 1):
         calls.append(Call("GetHeader", 0, 0, 0, 1, 2, None, SimpleNamespace(header=pb.Header(height=height))))
-    for entry in (entry for entries in log for entry in entries):
+    for entry in {entry.request.payment_id: entry for entries in log for entry in entries}.values():
         sent = Call("SubmitBatch", 0, 0, 0, 1, 2, pb.SubmitBatchRequest(requests=[entry.request]), None)
-        calls.append(replace(sent, member=entry.member))
+        calls += [replace(sent, member=entry.member)] * times_sent
     findings = Findings()
-    History(SimpleNamespace(calls=calls), findings)
-    assert findings.tried[RULE] == 2
-    assert (RULE not in findings.broken) == is_true
+    return History(SimpleNamespace(calls=calls), findings), findings

@@ -80,7 +80,7 @@ Three seeds in ten add long pauses, a lost majority or restored memory. The orac
 | Missing rules below a closing block stalled the cluster, and a released voter took itself for left out. | Both are fixed. |
 | A machine that was restored with its memory entered an epoch twice. | Handovers carry the [evidence](restored-memory.md) that heartbeats do. |
 | The new voters knew nothing of each other's clocks. | An observer's surveys carry its clock. |
-| A second `recover` voided a handover that was final, in one seed of 2,000. | The handover is kept. That seed has since shifted, and no test holds the case. |
+| A second `recover` voided a handover that was final, in one seed of 2,000. | The handover is kept. That seed has since shifted, and `a_second_recovery_keeps_a_handover_that_the_first_made_final` holds the case. |
 
 [The model](../../experiments/epochs/README.md) checks the rules within small bounds, without keys, receipts and `recover`. Its 15 errors are also [planted in the real code](../../check/planted/README.md#epochs).
 

@@ -20,6 +20,7 @@ from ..load import NO_FLOOD, PATIENCE_S
 from ..proxy import BROKEN, HELD, OPEN
 from .machines import Machines, frame_ends
 
+HEALTHY = "the cluster is healthy again"
 KINDS = """kill terminate reboot power_cut blackout go_back spoil move copy amnesia pause stutter cut split bridge flap
 lose_packets step_clock slow_disk stuck_disk failing_disk retune vouch upgrade""".split()
 
@@ -116,7 +117,7 @@ class Storm(Faults):
             knobs.clock_ns = 0
         self.must_settle("nothing")
         self.wait("the cluster is healthy", self.cluster.healthy)
-        self.note("held", "the cluster is healthy again")
+        self.note("held", HEALTHY)
         self.revive = set()
 
     def wait(self, what, condition):

@@ -6,6 +6,7 @@
 //! - A peer repeats the last heartbeat that it has had. One that this process did not send is proof.
 //! - A peer says what this machine's [clock](crate::clocks) must have reached. That also works for a peer
 //!   that has heard nothing since the snapshot, but it cannot tell a restored machine from a paused one.
+//! - A peer that has rebooted remembers neither, but its [uptime](crate::uptimes) can still show lost time.
 //!
 //! The check must come before anything is counted, at both ends. So after a silence, and on a new link, a
 //! replica *challenges* its peer. Until the peer has repeated a later heartbeat, and so has passed the check,
@@ -24,6 +25,7 @@ use crate::{
     clocks::{ClockReading, Clocks, LOST_TIME_MAX},
     interface::{Clock, Restored},
     message::{Envelope, Greeting, Message},
+    uptimes::Uptimes,
 };
 
 /// How many of its own heartbeats a process remembers: two minutes' worth at the default interval.
@@ -48,6 +50,7 @@ pub(crate) struct MemoryCheck {
     /// that they were released.
     peers: ReplicaMap<Peer>,
     doubt: Option<Doubt>,
+    uptimes: Uptimes,
 }
 
 #[derive(Default)]
@@ -122,7 +125,15 @@ impl Peer {
 impl MemoryCheck {
     pub(crate) fn new(clocks: Clocks, voters: ReplicaSet) -> Self {
         let peers = voters.map(|_| Peer::default());
-        Self { clocks, saved: None, sent: VecDeque::new(), voters, peers, doubt: None }
+        Self {
+            clocks,
+            saved: None,
+            sent: VecDeque::new(),
+            voters,
+            peers,
+            doubt: None,
+            uptimes: Uptimes::default(),
+        }
     }
 
     /// What it remembers of its peers is still evidence against them.
@@ -190,6 +201,9 @@ impl MemoryCheck {
         if let Some(greeting) = &envelope.greeting {
             self.check(from, greeting, clock)?;
         }
+        if self.uptimes.is_accuser(from) {
+            return Ok(None);
+        }
         if let Some(doubt) = &self.doubt {
             match &mut envelope.message {
                 Message::Heartbeat(heartbeat) if doubt.agrees[from] != Some(false) => {
@@ -205,6 +219,9 @@ impl MemoryCheck {
         if let Some(greeting) = &envelope.greeting {
             peer.answered = peer.answered.max(greeting.heard);
             self.note_clock(from, greeting.own_clock, clock);
+            if self.acquits(from, greeting) {
+                self.uptimes.acquit();
+            }
         }
         let peer = &mut self.peers[from];
         if let Message::Heartbeat(heartbeat) = &mut envelope.message {
@@ -246,6 +263,16 @@ impl MemoryCheck {
     /// cannot show whether this machine has lost time.
     pub(crate) fn abstains(&self, peer: ReplicaId, at: Duration) -> bool {
         self.peers[peer].rebooted_at.is_some_and(|met| at < met + DOUBT_TIMEOUT)
+            || self.uptimes.is_accuser(peer)
+    }
+
+    /// Whether a greeting that has passed the check answers the accusation of another peer's uptime.
+    fn acquits(&self, from: ReplicaId, greeting: &Greeting) -> bool {
+        let is_witness = |since| greeting.heard >= Some(since) && !self.abstains(from, since);
+        self.uptimes.accused_at().is_some_and(is_witness)
+            && greeting.your_clock.is_some_and(|it| it.series == self.clocks.series)
+            && self.voters.contains(from)
+            && self.doubt.is_none()
     }
 
     /// Runs whenever heartbeats are sent. Returns the clocks if they are to be saved.
@@ -254,11 +281,19 @@ impl MemoryCheck {
             self.sent.pop_front();
         }
         self.sent.push_back(clock.monotonic);
+        let is_up = |id: &ReplicaId| {
+            self.uptimes.is_accuser(*id) || !self.peers[*id].is_silent(clock.monotonic)
+        };
+        let up = self.voters.iter().filter(is_up).count();
+        self.uptimes.on_heartbeats_sent(up + 1 >= self.voters.quorum());
         self.is_save_due(clock).then(|| self.saved.insert((self.clocks, clock.monotonic)).0)
     }
 
     /// Decides on an accusation, once enough peers have spoken or the time is up.
     pub(crate) fn decide(&mut self, now: Duration) -> Result<(), Restored> {
+        if let Some(lost) = self.uptimes.lost() {
+            return Err(Restored::LostTime(lost));
+        }
         let Some(doubt @ Doubt { since, lost, agrees, .. }) = &self.doubt else { return Ok(()) };
         let count = |word| agrees.values().filter(|said| **said == Some(word)).count();
         let majority = agrees.ids().quorum();
@@ -289,6 +324,7 @@ impl MemoryCheck {
             return Err(Restored::Heartbeat(from));
         }
         let own = self.clocks.own(clock.raw);
+        self.uptimes.hear(from, greeting, own, clock.monotonic);
         let Some(least) =
             greeting.your_clock.filter(|it| it.series == own.series && self.voters.contains(from))
         else {

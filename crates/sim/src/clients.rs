@@ -325,6 +325,7 @@ impl World {
         ensure!(trusted || refusal, ComingBack, "suspect replica {replica} gave {reply:?}");
         match (&reply, &call) {
             (Reply::Answered(_, answers), Call::ById(batch)) => {
+                self.chain.unrecorded.check_answers(batch, answers)?;
                 let oldest = self.too_old_below(replica);
                 if batch.requests[0].operation.answer().is_some() {
                     self.chain.offers.check_answers(oldest, batch, answers, &mut self.marks)?;

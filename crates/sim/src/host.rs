@@ -124,7 +124,7 @@ impl World {
         let is_for_its_memory = self.may_stop_for_its_memory(replica, fatal);
         let machine = &mut self.machines[replica.index()];
         let miscomputes = machine.process.as_ref().is_some_and(|process| process.miscomputes);
-        let is_damaged = machine.process.as_ref().is_some_and(|it| !it.before_damage.is_empty());
+        let is_damaged = machine.process.as_ref().is_some_and(|it| it.has_damaged_snapshot);
         let death = match (fatal, machine.failing) {
             (Fatal::Disk(_), Some((fault, death))) => {
                 self.marks.hit(match (fault, thread) {
@@ -239,7 +239,6 @@ impl World {
             Work::Resolve(kestrel_node::ResolveWork::Repeats(batch)) => {
                 self.port(replica).on_resolving(batch.call)
             }
-            Work::Replica(Event::Executed(it, _)) => self.mistimed.on_executed(&it.header),
             _ => {}
         }
         match work {

@@ -1,10 +1,10 @@
 //! A replica's machine: what outlasts its processes, and the truth about its disk.
 
-use std::{collections::BTreeSet, mem, ops::Range, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
 use kestrel_replica::TrustedBy;
 use kestrel_store::{Disk, SimDisk};
-use kestrel_types::{Digest, DiskState, Header, Height, Incarnation, ReplicaId};
+use kestrel_types::{Digest, DiskState, Executed, Header, Height, Incarnation, ReplicaId, Term};
 
 use crate::{
     event_queue::Moment,
@@ -28,7 +28,7 @@ pub(crate) enum Death {
 pub(crate) enum Loss {
     Emptied,
     Restored,
-    /// The machine was restored from a snapshot with its memory, or was paused for so long that it cannot tell.
+    /// The machine was restored from a snapshot with its memory.
     Resumed,
     Damaged,
     /// The replica ran on another host meanwhile, and was perhaps trusted there.
@@ -44,6 +44,8 @@ pub(crate) struct Taint {
     pub(crate) wrong_headers: bool,
     /// The highest block at which a chain of wrong headers began.
     wrong_from: Height,
+    /// The term that the machine led when it was restored. A later process may be the first to execute those blocks.
+    pub(crate) orphans_term: Option<Term>,
 }
 
 /// A host that the replica has left, and that has not rebooted since.
@@ -86,9 +88,9 @@ pub(crate) struct Machine {
     /// What its replica has told the others, in all its lives.
     pub(crate) word: Word,
     pub(crate) custody: Custody,
-    /// The headers of blocks that it cut after a restore, in the places of blocks that it had forgotten. That
+    /// By their headers: blocks that it cut after a restore, in the places of blocks that it had forgotten. That
     /// cannot be helped. No other replica may take them, and it must have dropped them when it recovers.
-    pub(crate) orphans: BTreeSet<Digest>,
+    pub(crate) orphans: BTreeMap<Digest, Arc<Executed>>,
     pub(crate) taint: Taint,
     /// How its disk went back since the replica was last trusted.
     loss: Option<Loss>,
@@ -127,7 +129,7 @@ impl Machine {
     /// Its replica is trusted again. Returns what it has come back from.
     pub(crate) fn regain_trust(&mut self, by: TrustedBy) -> Option<Loss> {
         self.ever_trusted = true;
-        self.orphans.clear();
+        (self.orphans, self.taint.orphans_term) = Default::default();
         self.former_host.iter_mut().for_each(|host| host.superseded = true);
         match self.loss {
             // The disk still lacks what was synced on the other host, and a peer may yet say so.
@@ -235,6 +237,7 @@ impl Machine {
     pub(crate) fn resume(&mut self, past: Self, lost: Range<Moment>) {
         (self.process, self.abandoned) = (past.process, false);
         (self.disk, self.taint) = (past.disk, past.taint);
+        self.taint.orphans_term = self.process.as_ref().and_then(|process| process.led);
         (self.boot_marker, self.boot) = (past.boot_marker, past.boot);
         (self.monotonic_start, self.raw) = (past.monotonic_start, past.raw);
         self.raw.pause(lost.start, lost.end);
@@ -250,7 +253,7 @@ impl Machine {
         self.go_back(self.loss.filter(|_| self.is_on_former_host()).unwrap_or(Loss::Resumed));
     }
 
-    /// Whether it has been restored with its memory, or paused for long, and has not recovered since.
+    /// Whether it has been restored with its memory, and has not recovered since.
     pub(crate) fn is_memory_in_doubt(&self) -> bool {
         self.loss == Some(Loss::Resumed)
     }
@@ -272,6 +275,10 @@ impl Machine {
             self.disk.remove(&file).ok()?;
             file
         };
+        if let Some(process) = &mut self.process {
+            process.has_damaged_snapshot |=
+                process.transfer.is_some() && file.starts_with("snapshot");
+        }
         self.taint.damaged = true;
         self.go_back(Loss::Damaged);
         Some(file)

@@ -16,7 +16,7 @@ use kestrel_types::{Claim, Digest, Epoch, Height, Term};
 use crate::{
     clients::Call,
     event_queue::{Moment, NEVER},
-    oracle::{Sighting, Unexecuted},
+    oracle::{Appended, Sighting, Unexecuted},
     rng::Rng,
 };
 
@@ -119,6 +119,7 @@ pub(crate) struct Process {
     pub(crate) trusted: bool,
     /// The last epoch that it has entered, to which that refers.
     pub(crate) epoch: Epoch,
+    pub(crate) was_trusted_in: Vec<Epoch>,
     /// Whether it has been trusted in any epoch, or has been current as an observer.
     pub(crate) may_answer: bool,
     /// If it came out of a snapshot of its machine: its monotonic clock then, and the time that it lost.
@@ -135,8 +136,11 @@ pub(crate) struct Process {
     pub(crate) final_height: Height,
     pub(crate) transfer: Option<Transfer>,
     pub(crate) unexecuted: Unexecuted,
+    pub(crate) appended: Appended,
     /// What was durable before each time that its disk was damaged under it.
     pub(crate) before_damage: Vec<SimDisk>,
+    /// Whether that hit a file of a snapshot, while it fetched or installed one.
+    pub(crate) has_damaged_snapshot: bool,
 }
 
 impl Process {
@@ -158,6 +162,7 @@ impl Process {
             calls: BTreeMap::new(),
             trusted: false,
             epoch: status.epoch,
+            was_trusted_in: Vec::new(),
             may_answer: false,
             resumed: None,
             miscomputes: false,
@@ -168,7 +173,9 @@ impl Process {
             final_height: status.final_header.height,
             transfer: None,
             unexecuted: Unexecuted::new(),
+            appended: Appended::default(),
             before_damage: Vec::new(),
+            has_damaged_snapshot: false,
         }
     }
 

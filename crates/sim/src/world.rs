@@ -15,7 +15,7 @@ use crate::{
     links::{LinkStep, Links},
     machine::{Death, Machine},
     members::Step,
-    nemesis::{Fault, Mistimed, Nemesis},
+    nemesis::{Fault, Nemesis},
     network::Network,
     oracle::{Answers, Chain, Lifetimes, Recency},
     phases::Phase,
@@ -69,7 +69,6 @@ pub(crate) struct World {
     pub(crate) clients: Clients,
     pub(crate) real_clients: RealClients,
     pub(crate) nemesis: Nemesis,
-    pub(crate) mistimed: Mistimed,
     /// What the run was asked for.
     pub(crate) family: Option<Hardship>,
     /// What its voters suffer.
@@ -161,7 +160,6 @@ impl World {
             clients,
             real_clients: RealClients::new(replicas),
             nemesis: Nemesis::default(),
-            mistimed: Mistimed::default(),
             family,
             hardship,
             observers: if has_observers {
@@ -194,6 +192,11 @@ impl World {
 
     /// Runs until every phase is over or a promise is broken.
     pub(crate) fn run(&mut self) -> Checked {
+        self.set_up();
+        self.run_until(|_| false)
+    }
+
+    pub(crate) fn set_up(&mut self) {
         self.restore();
         self.start_real_clients();
         for replica in self.replicas() {
@@ -209,7 +212,13 @@ impl World {
         if self.upgrade.is_planned() {
             self.event_queue.after(ms(1000), Happening::Upgrade);
         }
-        while let Some(happening) = self.event_queue.advance().filter(|_| self.phase != Phase::Over)
+    }
+
+    /// Goes on as [`run`](Self::run) does, but stops early once the condition holds.
+    pub(crate) fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Checked {
+        while !condition(self)
+            && let Some(happening) =
+                self.event_queue.advance().filter(|_| self.phase != Phase::Over)
         {
             self.steps += 1;
             ensure!(self.steps < STEPS_MAX, KeepsRunning, "something spins");

@@ -29,13 +29,6 @@ fn latency_returns_to_normal_after_a_leader_was_paused_in_an_overload() {
     assert_eq!(failures(&[605, 1531, 1539]), []);
 }
 
-/// The only replica pauses for 40 s, accepts the clients' fourth connections, and loses power before it
-/// has answered their first pings. That was so when it failed. Its pause is now too short for the case.
-#[test]
-fn a_client_returns_to_a_replica_that_lost_power_just_after_a_long_pause() {
-    assert_eq!(run_hard_seed(Some(Hardship::LongPause), 35_000_398, false).failures, []);
-}
-
 /// Two stale rejections arrive after a follower's acknowledgement, and only that follower is left. That was so
 /// when it failed. The workload has changed since, so a test of the replica's `order` module holds the case.
 #[test]

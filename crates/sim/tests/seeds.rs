@@ -1,6 +1,8 @@
 //! The simulator's share of the test suite. `kestrel-lab sim --from S --seeds 1 --trace` shows what
 //! happened in a seed that fails.
 
+mod failing;
+
 use kestrel_sim::{Mark, run_each, run_seed, run_seed_from_rules_2, run_seeds};
 
 #[global_allocator]
@@ -9,14 +11,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[test]
 fn two_thousand_seeds_keep_every_promise() {
     let tally = run_seeds(0..2000, |_| {});
-    assert_eq!(tally.failures, []);
+    failing::assert_as_listed("plain", 0..2000, &tally.failures);
 }
 
 /// Only under rules 2 does the ledger's table forget ids in so short a run.
 #[test]
 fn a_thousand_seeds_that_begin_under_rules_2_keep_every_promise() {
     let tally = run_each(0..1000, |seed| run_seed_from_rules_2(seed, false), |_| {});
-    assert_eq!(tally.failures, []);
+    failing::assert_as_listed("rules-2", 0..1000, &tally.failures);
     for wanted in [Mark::RulesActivated, Mark::PaymentIdTooOld] {
         assert!(
             tally.marks.counts().any(|(mark, count)| mark == wanted && count > 0),
@@ -28,12 +30,8 @@ fn a_thousand_seeds_that_begin_under_rules_2_keep_every_promise() {
 #[test]
 #[ignore = "takes minutes; .ci/run runs it"]
 fn the_rest_of_twenty_thousand_seeds_keep_every_promise() {
-    // H11: gateways of 16 transfers refuse one batch for 15 s. That seed is expected to fail, in just that way.
-    const STARVED: (u64, &str) =
-        (10_809, r#"no progress for 15s on [(1, "errands open")]; [1, 2] are healed"#);
-    let failures = run_seeds(2000..20_000, |_| {}).failures;
-    let failures = Vec::from_iter(failures.iter().map(|it| (it.seed, &*it.violation.evidence)));
-    assert_eq!(failures, [STARVED]);
+    let tally = run_seeds(2000..20_000, |_| {});
+    failing::assert_as_listed("plain", 2000..20_000, &tally.failures);
 }
 
 #[test]

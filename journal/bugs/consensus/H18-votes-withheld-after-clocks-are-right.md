@@ -22,4 +22,4 @@ We did not exempt a ledger's first date from the bound. That would have ended th
 ## Test
 
 `votes_that_wrong_clocks_have_withheld_are_given_once_the_clocks_are_right`, in `crates/replica/src/ledger_time/tests.rs`.
-The simulator never corrected these clocks, and its operator [now follows the runbook](../../reviews/changed-tests/mistimed-blocks-and-recency.md).
+The simulator never corrects these clocks, so seed 19476 [is expected to fail](../../reviews/changed-tests/strict-again.md).

@@ -1,6 +1,6 @@
 # A restored machine that no peer can tell loses a payment, or hides it from a read
 
-**Status:** open. Two cases are fixed, one attempt failed, and the proof for the rest awaits a second reading.
+**Status:** open. Three cases are fixed, one attempt failed, and most of the rest is proved to have no fix.
 
 ## How it showed
 
@@ -21,11 +21,25 @@ The test is `a_replica_is_not_current_below_a_certificate_that_it_knows`. An obs
 **Three rebooted peers outvoted one that could tell.** They read R's clock afresh, and then agreed with it. A peer that R first met after a reboot within a second before the accusation, or since, now abstains.
 The test is `rebooted_peers_do_not_outvote_one_that_can_tell`. If a clock jumps ahead within that second, a sound replica may restart for want of witnesses.
 
+**Peers that had all rebooted could not tell.** A greeting holds a lower bound on R's clock, and the peer's next boot comes after it was sent. That bound and the peer's new uptime therefore add up to another bound,
+which no delay can raise. If the new reading is above the old one, only the difference counts, since a peer that has merely lost its boot marker keeps its clock.
+R drops the messages of a peer that accuses it in this way. It goes on once any peer that does not abstain agrees with its clock. If none does for 100 heartbeats in which R could have made a majority, it restarts as after a pause.
+No message and no file changed, so peers of 0.2.0 give the same evidence. That was not run.
+
+The tests are `a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted`, its sound twin, and `rebooted_peers_overlook_lost_time.py`. `restored-memory` seed 34 diverged once the simulator restored machines beside rebooted peers, and passes with this fix.
+
+- **Cost.** A peer that has moved to another host shows that host's uptime, and is ignored until another peer has answered a heartbeat. If all others in touch have just rebooted or moved too, a sound R restarts, and with three down it needs a vouch.
+  A paused machine that used to go unnoticed among rebooted peers now restarts too.
+- **Rejected without a trial.** Counting from when the old boot was last heard accuses a stopped process whose messages waited in a socket: see `a_heartbeat_that_waited_out_its_senders_reboot_accuses_nobody`.
+  Using the ordinary doubt would let one moved replica restart three sound ones.
+- **Left.** The peers rebooted before the snapshot, or after about as long as R lost. One that cannot tell met R over a second before one that can. Or R's process restarted, since these readings are only in memory.
+  The last has a fix left to try: save them every few seconds, in a new file beside the boot marker.
+
 ## The attempt that failed
 
 For case 2, R dropped all messages of a peer whose clock had begun a new series, until some peer with an older reading had answered a challenge. These two tests differ only in whether R was restored:
 
-| Test | As it is | With abstention |
+| Test | As it was | With abstention |
 |---|---|---|
 | `a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted` | loses the block | holds |
 | `a_sound_replica_makes_a_majority_with_peers_that_have_all_rebooted` | serves | stalls for all of the test's 10 s |
@@ -61,9 +75,9 @@ Only evidence from outside the machine breaks the symmetry: a generation counter
 ## Test
 
 These are expected to fail: `a_restored_machine_that_no_peer_can_tell_makes_no_majority`, `a_restored_machine_does_not_count_as_current`, `a_leader_that_loses_a_moment_makes_no_second_block_final`
-and `a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted`. The last two keep the two kinds of history that the simulator calls off.
+and `a_restored_machine_makes_no_majority_with_peers_that_rebooted_before_its_snapshot`. So is `restored-memory` seed 1005107.
 
 ## A second reading
 
-Cases 1, 3 and 4 were found sound. Case 2 is proved only if the peers rebooted before the snapshot. Otherwise a fix is left to try: a peer's new uptime is evidence if it exceeds the time since its old boot was last heard.
+Cases 1, 3 and 4 were found sound. Case 2 is proved only if the peers rebooted before the snapshot. Otherwise a fix was left to try, and has since been made: a peer's new uptime is evidence if it exceeds the time since its old boot was last heard.
 The proof also omits two causes: that the restored machine had itself rebooted, and that a peer could keep no boot marker.

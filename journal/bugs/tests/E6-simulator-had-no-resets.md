@@ -23,7 +23,7 @@ We did not make the client shorten its time-out as soon as a stream opens. A gat
 
 ## Test
 
-`a_client_returns_to_a_replica_that_lost_power_just_after_a_long_pause`, in `crates/sim/tests/known_seeds.rs`. The simulator has no sockets, so it cannot show that the real client turns keep-alives on.
+`clients_return_to_a_replica_that_loses_power_as_it_accepts_them_after_a_long_pause`, in `crates/sim/src/scripts.rs`. The simulator has no sockets, so it cannot show that the real client turns keep-alives on.
 `check/cases/dial_outlives_a_power_cut.py` does. The Python client [did not always](../clients/E6-first-ping-outlives-a-power-cut.md).
 
 ## Cost

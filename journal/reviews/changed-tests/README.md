@@ -66,6 +66,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Smaller changes to tests since 0.2.0](smaller-changes-since-0-2.md). A second reading compared every older test with 0.2.0, and every case with its finder's script. These changes had no page, and none is looser.
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Tests changed for the status page, a fork under a lost pack, titles and killed commands](status-and-forks.md).
+- [The checks that release 0.2.0 loosened are strict again](strict-again.md). An audit found eleven groups of checks that had been loosened or never run, K94 to K104. This page says what each now demands, and what it still excuses.
 - [Tests that changed when salts began to name their leader](tagged-salts.md). Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).

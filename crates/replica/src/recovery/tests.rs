@@ -2,6 +2,7 @@
 
 mod elapsed;
 mod flapping;
+mod handovers;
 mod honest_clocks;
 mod lies;
 mod miscomputed;

@@ -3,7 +3,7 @@
 //! A process cannot be copied, but a run can be repeated. So the snapshot comes from a second run of the same
 //! seed, which ends at the moment of the snapshot.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use kestrel_node::Fatal;
 use kestrel_replica::{Event, Restored, Standing};
@@ -29,7 +29,7 @@ const NOTICEABLE: Duration = ms(7000);
 /// How a restore goes. Each of them leaves one check to notice it first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Plot {
-    /// A follower goes back by less than a heartbeat, and meets blocks that hold its own next tickets.
+    /// A machine, mostly a follower's, goes back by less than a heartbeat, and meets blocks that hold its own next tickets.
     /// Its generation counter is noticed only later.
     Blink,
     /// It loses too little time for clocks to tell, but its peers have heard what it has forgotten.
@@ -89,20 +89,21 @@ impl World {
         match fatal {
             Fatal::Restored(_) | Fatal::Replaced if was_restored => true,
             Fatal::Restored(Restored::LostTime(_)) => machine.raw.lost(self.now()) > LOST_TIME_MAX,
+            Fatal::Restored(Restored::Block(_)) => machine.taint.orphans_term.is_some(),
             Fatal::Restored(Restored::Successor) => machine.is_on_former_host(),
             _ => false,
         }
     }
 
     /// Whether this block is one of the replica's [orphans](crate::machine::Machine::orphans).
-    pub(crate) fn is_orphan(&mut self, replica: ReplicaId, executed: &Executed) -> bool {
-        let is_own =
-            self.is_restored(replica) && self.process(replica).led == Some(executed.block.id.term);
+    pub(crate) fn is_orphan(&mut self, replica: ReplicaId, executed: &Arc<Executed>) -> bool {
+        let is_own = self.machine(replica).taint.orphans_term == Some(executed.block.id.term);
         let (orphans, header) = (&mut self.machines[replica.index()].orphans, executed.header);
-        if is_own && (self.chain.has_rival(&executed.block) || orphans.contains(&header.parent)) {
-            orphans.insert(header.hash());
+        if is_own && (self.chain.has_rival(&executed.block) || orphans.contains_key(&header.parent))
+        {
+            orphans.insert(header.hash(), executed.clone());
         }
-        !orphans.is_empty() && orphans.contains(&header.hash())
+        !orphans.is_empty() && orphans.contains_key(&header.hash())
     }
 
     /// Whether the replica's present process came out of a snapshot.
@@ -147,13 +148,8 @@ impl World {
         self.plan_restore(ms(600), Step::Save);
     }
 
-    /// Only a follower blinks.
-    fn fits(&self, victim: ReplicaId, plot: Plot) -> bool {
-        plot != Plot::Blink || self.status(victim).is_none_or(|it| it.leader != Some(victim))
-    }
-
     fn save_machine(&mut self, victim: ReplicaId, plot: Plot) {
-        if !self.replicas().all(|id| self.is_whole(id)) || !self.fits(victim, plot) {
+        if !self.replicas().all(|id| self.is_whole(id)) {
             return;
         }
         let (now, trip) = (self.now(), 4 * self.scenario.delay_max);
@@ -174,7 +170,7 @@ impl World {
     }
 
     fn stop_machine(&mut self, victim: ReplicaId, plot: Plot) {
-        if !self.may_set_back(victim) || !self.fits(victim, plot) {
+        if !self.may_set_back(victim) {
             return;
         }
         let downtime =
@@ -194,17 +190,6 @@ impl World {
         let mut past = Self::under(self.scenario.rules, self.family, self.seed, Trace::new(false));
         past.ends_at_snapshot = Some(number);
         past.run().expect("this run has come that far");
-        // A peer that has rebooted has no reading of the victim's clock. That is a stated limit. One that
-        // ran on despite a disk fault could keep no boot marker, and so restarts as after a reboot.
-        // A generation counter needs no peer.
-        let has_rebooted = |id: ReplicaId| {
-            let (now, then) = (&self.machines[id.index()], &past.machines[id.index()]);
-            now.boot != then.boot || then.failing.is_some() && now.lives != then.lives
-        };
-        if plot != Plot::Counted && self.replicas().filter(|id| *id != victim).any(has_rebooted) {
-            self.machines[victim.index()].abandoned = false;
-            return self.kill(victim, Death::Machine);
-        }
         let Restore { ignorant, saved_at, .. } = self.restore.as_ref().expect("it is under way");
         let (mut side, now, lost) = (ignorant.clone(), self.now(), self.now() - *saved_at);
 

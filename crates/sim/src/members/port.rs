@@ -156,6 +156,11 @@ impl Port {
         self.calls = std::mem::take(&mut past.calls);
     }
 
+    #[cfg(test)]
+    pub(crate) fn has_unanswered_stream(&self) -> bool {
+        self.streams.values().any(|stream| !stream.has_responded)
+    }
+
     /// The machine is back, and resets each half-open connection when its next packet comes. That is
     /// a TCP keep-alive, or a retransmission, whose pauses double and so may be as long as the outage.
     /// This waits for both. A connection that has had a response is left to the client's own time-out.

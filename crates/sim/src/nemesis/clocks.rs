@@ -6,7 +6,6 @@ use super::Fault;
 use crate::{
     event_queue::Moment,
     process::WorkerThread,
-    raw_clock::LOST_TIME_MAX,
     rng::{ms, us},
     world::{Happening, World},
 };
@@ -22,22 +21,19 @@ impl World {
 
     /// Sets the victim's wall clock, or else pauses its machine with both its clocks until then.
     pub(super) fn disturb_clocks(&mut self, victim: ReplicaId, until: Moment) {
-        // A leader that has lost so much time may give up blocks, as one that was restored does.
-        let lost = self.machines[victim.index()].raw.lost(self.now()) + (until - self.now());
-        let is_long = lost > LOST_TIME_MAX;
-        let may_pause =
-            self.may_have_wrong_clock(victim) && (!is_long || self.may_set_back(victim));
-        if !(may_pause && self.rng.chance(0.2)) {
+        if !(self.may_have_wrong_clock(victim) && self.rng.chance(0.2)) {
             return self.set_clock(victim);
         }
+        self.pause_machine(victim, until);
+    }
+
+    /// The machine loses nothing but time, so its disk must still hold all that it has signed.
+    pub(crate) fn pause_machine(&mut self, victim: ReplicaId, until: Moment) {
         let (now, machine) = (self.now(), &mut self.machines[victim.index()]);
         let Some(process) = &mut machine.process else { return };
         WorkerThread::ALL.into_iter().for_each(|it| process.stall(it, until));
         machine.raw.pause(now, until);
         machine.wall.lose(until - now);
-        if is_long {
-            machine.doubt_memory();
-        }
     }
 
     fn set_clock(&mut self, victim: ReplicaId) {

@@ -7,7 +7,6 @@
 mod clocks;
 mod faults;
 mod forgery;
-mod mistimed;
 mod plots;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -17,7 +16,6 @@ use kestrel_replica::{Envelope, Message, RaftKind, Tuning};
 use kestrel_types::{Incarnation, ReplicaId};
 use plots::{FigureEight, Forgetting};
 
-pub(crate) use self::mistimed::Mistimed;
 use crate::{
     event_queue::Moment,
     rng::{Rng, ms, us},

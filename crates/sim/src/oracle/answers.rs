@@ -48,6 +48,7 @@ impl Answers {
         marks: &mut Marks,
     ) -> Checked {
         ensure!(answers.len() == batch.requests.len(), NeverLost, "{answers:?} for {batch:?}");
+        chain.unrecorded.check_answers(batch, answers)?;
         for (request, answer) in batch.requests.iter().zip(answers) {
             self.check_answer((chain, oldest), (batch.client, request), *answer, marks)?;
         }
@@ -85,11 +86,11 @@ impl Answers {
             }
             Answer::TooOld => (repeated && is_forgotten, Some(Mark::TooOld)),
             Answer::HistoryMissing => (repeated, Some(Mark::HistoryMissing)),
-            Answer::KeyRevoked => (fate.is_some_and(|it| it.turned_away), Some(Mark::KeyRevoked)),
-            Answer::OverBound => (fate.is_some_and(|it| it.turned_away), Some(Mark::OverBound)),
-            Answer::Denied(_) => (fate.is_some_and(|it| it.turned_away), None),
-            Answer::Suspended => (fate.is_some_and(|it| it.turned_away), Some(Mark::Suspended)),
-            Answer::Mistimed => (fate.is_some_and(|it| it.turned_away), None),
+            // `Unrecorded` has demanded the reasons for these.
+            Answer::KeyRevoked => (true, Some(Mark::KeyRevoked)),
+            Answer::OverBound => (true, Some(Mark::OverBound)),
+            Answer::Suspended => (true, Some(Mark::Suspended)),
+            Answer::Denied(_) | Answer::Mistimed => (true, None),
             Answer::Retired => (chain.is_retired(client) && first.is_none(), Some(Mark::Retired)),
         };
         ensure!(

@@ -59,8 +59,6 @@ pub(crate) struct Fate {
     pub(crate) first: Option<(Operation, Outcome, Place)>,
     /// Whether it came again after that.
     pub(crate) repeated: bool,
-    /// Whether it ever came with a revoked key, or beyond a bound.
-    pub(crate) turned_away: bool,
 }
 
 pub(crate) struct Chain {
@@ -78,6 +76,7 @@ pub(crate) struct Chain {
     pub(crate) offers: super::offers::Offers,
     pub(crate) days: super::days::Days,
     pub(crate) returns: super::returns::Returns,
+    pub(crate) unrecorded: super::unrecorded::Unrecorded,
     retired: BTreeSet<ClientId>,
 }
 
@@ -96,6 +95,7 @@ impl Chain {
             offers: Default::default(),
             days: Default::default(),
             returns: Default::default(),
+            unrecorded: Default::default(),
             retired,
         }
     }
@@ -337,6 +337,7 @@ impl Chain {
     /// Notes the fate of each request, and returns the balances that its settled ones lead to.
     fn record_requests(&mut self, executed: &Executed) -> Checked<Vec<i64>> {
         check_timelines(executed)?;
+        self.unrecorded.record(executed);
         self.payment_ids.record(executed, self.floor())?;
         self.returns.record(executed, self.floor())?;
         let mut balances = self.tip().balances();
@@ -368,15 +369,13 @@ impl Chain {
                     ensure!(is_retired, NeverLost, "{client:?} is not retired");
                     fate.repeated = true;
                 }
-                Effect::OtherTimeline => {}
-                Effect::Denied(_)
+                Effect::OtherTimeline
+                | Effect::Denied(_)
                 | Effect::OverBound
                 | Effect::HeldBack(_)
                 | Effect::KeyRevoked
                 | Effect::Suspended
-                | Effect::Mistimed => {
-                    fate.turned_away = true;
-                }
+                | Effect::Mistimed => {}
             }
             if effect != Effect::Recorded(Outcome::Settled) {
                 continue;

@@ -5,7 +5,9 @@ use kestrel_store::{
     Disk,
     snapshot::{self, SnapshotFile},
 };
-use kestrel_types::{BlockId, DiskState, HardState, Record, ReplicaId, Term, codec};
+use kestrel_types::{
+    BlockId, DiskState, Epoch, HardState, Record, ReplicaId, Term, Verifier, codec,
+};
 
 use crate::{
     Mark,
@@ -20,8 +22,9 @@ impl World {
         let process = self.process(replica);
         (process.trusted, process.may_answer) = (true, true);
         let (term, epoch) = (process.sealed_in, process.epoch);
+        process.was_trusted_in.push(epoch);
         if self.has_forgotten_an_epoch(replica) {
-            return Ok(());
+            return self.check_return_to_a_closed_epoch(replica, by, epoch);
         }
         let machine = &mut self.machines[replica.index()];
         machine.word.trusted_in = epoch;
@@ -61,6 +64,22 @@ impl World {
         }
         self.on_trusted(replica);
         self.check_memory_of_votes(replica)
+    }
+
+    /// Only a machine that has kept its memory can go by that. Any other must regain what it signed in that epoch.
+    fn check_return_to_a_closed_epoch(
+        &self,
+        replica: ReplicaId,
+        by: TrustedBy,
+        epoch: Epoch,
+    ) -> Checked {
+        if !matches!(by, TrustedBy::BootMarker | TrustedBy::ClosingBlock) {
+            return self.check_memory_of_votes_through(replica, epoch);
+        }
+        let machine = self.machine(replica);
+        let has_reason = machine.is_on_former_host() || machine.is_memory_in_doubt();
+        ensure!(has_reason, ComingBack, "replica {replica} is back in {epoch:?} by {by:?}");
+        Ok(())
     }
 
     /// A replica is about to mark its disk as current. It must not be going by a boot marker that
@@ -148,9 +167,13 @@ impl World {
     }
 
     pub(super) fn check_memory_of_votes(&self, replica: ReplicaId) -> Checked {
+        self.check_memory_of_votes_through(replica, self.chain.keys().epoch())
+    }
+
+    fn check_memory_of_votes_through(&self, replica: ReplicaId, epoch: Epoch) -> Checked {
         let status = self.status(replica).expect("it is running");
         let votes = self.machines[replica.index()].word.votes.iter();
-        let votes = votes.filter(|claim| self.chain.is_final(claim));
+        let votes = votes.filter(|claim| claim.epoch <= epoch && self.chain.is_final(claim));
         let signed = votes.filter_map(|claim| Some(self.chain.header(claim.block.height)?.id()));
         // Figure 8: a leader may replace a block that is not final yet, and a later one revive it.
         // That takes a term between the block's own and the one that made it final.

@@ -49,9 +49,6 @@ impl World {
     ) -> Checked {
         while let Ok(claim) = self.process(replica).signed.try_recv() {
             let block = claim.block;
-            if self.machines[replica.index()].orphans.contains(&claim.header) {
-                continue;
-            }
             let just_trusted =
                 out.iter().any(|work| matches!(work, Work::Notice(Notice::Trusted(_))));
             let process = self.process(replica);
@@ -69,7 +66,9 @@ impl World {
             let wrong_from = wrong.map(|(_, from)| *from);
             let final_height = process.final_height;
             let machine = &mut self.machines[replica.index()];
-            let Some(executed) = self.chain.executed(&claim) else {
+            let orphan = machine.orphans.get(&claim.header).cloned();
+            let is_orphan = orphan.is_some();
+            let Some(executed) = orphan.or_else(|| self.chain.executed(&claim)) else {
                 ensure!(
                     wrong_from.is_some(),
                     OneOrder,
@@ -94,6 +93,10 @@ impl World {
                 Durable,
                 "replica {replica} signed {block:?} before the block and its header were synced"
             );
+            // No other replica may execute an orphan, so this vote stays alone, and its block must go.
+            if is_orphan {
+                continue;
+            }
             machine.word.votes.push(claim);
             machine.custody.on_signed(final_height, claim);
             self.chain.count_vote(replica, &claim, &mut self.marks)?;
@@ -204,6 +207,9 @@ impl World {
         {
             self.process(replica).term = timeline.first_term;
         }
+        if let Record::Block(block) = record {
+            self.check_succession(replica, block)?;
+        }
         let process = self.process(replica);
         match record {
             Record::HardState(hard_state) => {
@@ -219,9 +225,7 @@ impl World {
                 word.term_max = word.term_max.max(hard_state.term);
             }
             Record::Block(block)
-                if process.led == Some(block.id.term)
-                    && process.resumed.is_none()
-                    && !block.bytes.is_empty() =>
+                if process.led == Some(block.id.term) && !block.bytes.is_empty() =>
             {
                 // Its first, empty block bypasses the window.
                 let ahead = block.id.height.above(process.final_height);
@@ -243,13 +247,14 @@ impl World {
             self.haunt(replica);
         }
         // A message that has waited for a sync may leave after its sender has entered the next epoch.
-        if envelope.route.epoch < self.process(replica).epoch {
-            return Ok(());
-        }
+        let (epoch, process) = (envelope.route.epoch, self.process(replica));
+        let is_late = epoch < process.epoch;
+        let is_trusted =
+            if is_late { process.was_trusted_in.contains(&epoch) } else { process.trusted };
         if let Message::Heartbeat(heartbeat) = &envelope.message
             && let Some(pre_vote) = heartbeat.pre_vote
         {
-            ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} gave a pre-vote");
+            ensure!(is_trusted, ComingBack, "suspect {replica} gave a pre-vote");
             self.machines[replica.index()].word.pre_voted = pre_vote.term;
         }
         let RaftMessage { term, kind } = match &envelope.message {
@@ -257,17 +262,13 @@ impl World {
             Message::Compact(compact) => &compact.append,
             _ => return Ok(()),
         };
-        ensure!(self.process(replica).trusted, ComingBack, "suspect {replica} sent {kind:?}");
+        ensure!(is_trusted, ComingBack, "suspect {replica} sent {kind:?}");
         let RaftKind::ElectionVote(ElectionVote { candidate: backed, .. }) = *kind else {
             return Ok(());
         };
         // A recovery round voids a forgotten vote only up to the term after the highest that it finds.
-        let voters = self.chain.voters_of(envelope.route.epoch);
-        let first = self
-            .chain
-            .handover_to(envelope.route.epoch)
-            .map(|it| it.first_term())
-            .unwrap_or_default();
+        let voters = self.chain.voters_of(epoch);
+        let first = self.chain.handover_to(epoch).map(|it| it.first_term()).unwrap_or_default();
         let near = voters
             .iter()
             .filter(|id| self.machine(*id).word.term_max.max(first).next() >= *term)
@@ -283,6 +284,10 @@ impl World {
             OneOrder,
             "replica {replica} backed both {before:?} and {backed} in term {term}"
         );
+        // That election decides nothing any more, so no fault is aimed at it.
+        if is_late {
+            return Ok(());
+        }
         if backed == replica && before.is_none() {
             self.haunt(replica);
         } else if self.rng.chance(0.2) {
@@ -321,7 +326,6 @@ impl World {
                     KeepsRunning,
                     "{replica} refused the times of honest leader {leader}"
                 );
-                self.mistimed.on_alarm();
                 return Ok(());
             }
             Notice::RolledBack { blocks: 30.. } => Mark::DeepRollback,

@@ -5,9 +5,9 @@
 //! - [`conduct`] checks what replicas sign, promise and finalise, and [`coming_back`] what they
 //!   remember of it. [`custody`] checks that they keep the blocks that they signed.
 //! - [`answers`], [`reads`] and [`feeds`] check what clients are told, and [`retention`] when they
-//!   may be told that something is forgotten.
+//!   may be told that something is forgotten. [`unrecorded`] checks why they are turned away.
 //! - [`recency`] checks how current replicas claim to be.
-//! - [`time`] checks the blocks' times and the holds' lifetimes.
+//! - [`time`] checks the blocks' times and the holds' lifetimes, and [`succession`] what a new leader counts.
 
 mod answers;
 mod chain;
@@ -24,7 +24,9 @@ mod reads;
 mod recency;
 mod retention;
 mod returns;
+mod succession;
 mod time;
+mod unrecorded;
 
 pub(crate) use answers::Answers;
 pub(crate) use chain::Chain;
@@ -33,4 +35,5 @@ pub(crate) use custody::Custody;
 pub(crate) use memory::Unexecuted;
 pub(crate) use reads::Sighting;
 pub(crate) use recency::Recency;
+pub(crate) use succession::Appended;
 pub(crate) use time::Lifetimes;

@@ -118,7 +118,7 @@ impl Offers {
                         .any(|(end, ended)| (end.outcome_of(asked), *ended) == (outcome, place))
                 }
                 Answer::TooOld => oldest > Height(1),
-                // These say nothing of the offer.
+                // `Unrecorded` has demanded the reasons for these.
                 Answer::HistoryMissing | Answer::OverBound | Answer::Suspended => true,
                 _ => false,
             };

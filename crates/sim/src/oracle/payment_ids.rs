@@ -99,7 +99,7 @@ impl PaymentIds {
                         .and_then(|(it, _)| it.operation.identified())
                         .is_some_and(|it| it.created_s != 0)
                 }
-                // These say nothing of the id.
+                // `Unrecorded` has demanded the reasons for these.
                 Answer::HistoryMissing | Answer::OverBound | Answer::Suspended => true,
                 _ => false,
             };

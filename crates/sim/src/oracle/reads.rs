@@ -86,9 +86,10 @@ impl World {
         let (newest, next) = (history.newest(), history.newest().next());
         let processes = self.machines.iter().flat_map(|machine| &machine.process);
         let mut proofs = processes.flat_map(|it| it.node.history.finality(newest));
-        // Below the floor, peers show no proof, and nobody owes one.
-        let may_be_proven_later =
-            newest < self.chain.floor() || proofs.any(|proof| !proof.descendants.is_empty());
+        // Below the floor, peers show no proof, and nobody owes one. The archive has then yet to follow a snapshot.
+        let is_overtaken = self.status(replica).is_some_and(|it| it.final_header.height > newest);
+        let may_be_proven_later = newest < self.chain.floor() && is_overtaken
+            || proofs.any(|proof| !proof.descendants.is_empty());
         if self.scenario.is_swamped() && may_be_proven_later {
             staying.push(next..=next);
         }

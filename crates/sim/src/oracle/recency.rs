@@ -43,9 +43,7 @@ impl World {
         let Some(at) = status.current_at.map(|at| self.process(replica).moment_of(at)) else {
             return Ok(());
         };
-        // A machine that has lost a few milliseconds may go unnoticed, which is a stated limit.
-        let is_exact = !self.replicas().any(|id| self.is_restored(id));
-        let finalized = if is_exact { self.recency.final_before(at) } else { Height(0) };
+        let finalized = self.recency.final_before(at);
         let (has, out) =
             (status.final_header.height, self.answers.revealed_before(at).max(finalized));
         ensure!(has >= out, OnlyFinal, "{replica} is at {has}, and not current: {out} is out");

@@ -9,7 +9,7 @@ use crate::*;
 pub(super) const STEP: Duration = Duration::from_millis(5);
 pub(super) const SECOND: Duration = Duration::from_secs(1);
 
-struct Credulous(usize);
+pub(super) struct Credulous(pub(super) usize);
 
 impl Verifier for Credulous {
     fn voters(&self) -> ReplicaSet {

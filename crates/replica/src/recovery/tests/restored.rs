@@ -2,7 +2,7 @@
 //!
 //! A cluster runs the same way each time, so a snapshot of a machine is taken from a second cluster.
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use kestrel_types::*;
 
@@ -68,7 +68,10 @@ impl Cluster {
 
     /// Takes a machine back to where [`Self::serving`] left it.
     fn restore(&mut self, id: usize) {
-        let mut past = Self::serving();
+        self.restore_from(Self::serving(), id);
+    }
+
+    fn restore_from(&mut self, mut past: Self, id: usize) {
         (self.machines[id], self.clocks[id]) = (past.machines.swap_remove(id), past.clocks[id]);
     }
 
@@ -226,19 +229,36 @@ fn a_restored_machine_that_no_peer_can_tell_makes_no_majority() {
     assert!(!cluster.serve(&ids[3..]), "a final block is lost");
 }
 
-/// Three reboot in turn while the fourth replica is away, and then the other three crash.
-fn left_with_rebooted_peers(is_restored: bool) -> bool {
+/// Three reboot in turn while the fourth replica is away. Their clocks go on, or start again from `uptime`.
+fn with_rebooted_peers(uptime: Option<Duration>) -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::serving();
     let ids = cluster.by_role();
     for id in &ids[4..] {
         cluster.reboot(*id);
+        cluster.clocks[*id] = uptime.unwrap_or(cluster.clocks[*id]);
         cluster.run(&[&ids[..3], &ids[4..]].concat(), 3 * SECOND);
     }
+    (cluster, ids)
+}
+
+fn finalize_without_the_last_three(cluster: &mut Cluster, ids: &[usize]) {
+    cluster.read(ids[0]);
+    cluster.run(&ids[..4], 3 * SECOND);
+    assert!(cluster.status(ids[0]).final_header.height > cluster.status(ids[4]).ordered);
+}
+
+/// After those reboots the other three crash. Returns whether the rest serve.
+fn left_with_rebooted_peers(is_restored: bool, uptime: Option<Duration>) -> bool {
+    let (mut cluster, ids) = with_rebooted_peers(uptime);
     if is_restored {
-        cluster.read(ids[0]);
-        cluster.run(&ids[..4], 3 * SECOND);
-        assert!(cluster.status(ids[0]).final_header.height > cluster.status(ids[4]).ordered);
+        finalize_without_the_last_three(&mut cluster, &ids);
         cluster.restore(ids[3]);
+        let before = cluster.status(ids[4]).ordered;
+        cluster.read(ids[4]);
+        cluster.run(&ids[3..], 10 * SECOND);
+        assert!(matches!(cluster.evidence(ids[3]), Some(Restored::LostTime(_))));
+        assert!(ids[4..].iter().all(|id| cluster.status(*id).ordered <= before));
+        return cluster.serve(&ids[4..]);
     }
     cluster.run(&ids[3..], 10 * SECOND);
     cluster.serve(&ids[3..])
@@ -246,13 +266,55 @@ fn left_with_rebooted_peers(is_restored: bool) -> bool {
 
 #[test]
 fn a_sound_replica_makes_a_majority_with_peers_that_have_all_rebooted() {
-    assert!(left_with_rebooted_peers(false));
+    assert!(left_with_rebooted_peers(false, None));
+    assert!(left_with_rebooted_peers(false, Some(Duration::ZERO)));
+}
+
+#[test]
+fn a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted() {
+    assert!(!left_with_rebooted_peers(true, None));
+    assert!(!left_with_rebooted_peers(true, Some(Duration::ZERO)));
 }
 
 #[test]
 #[should_panic(expected = "a final block is lost")]
-fn a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted() {
-    assert!(!left_with_rebooted_peers(true), "a final block is lost");
+fn a_restored_machine_makes_no_majority_with_peers_that_rebooted_before_its_snapshot() {
+    let (mut cluster, ids) = with_rebooted_peers(Some(Duration::ZERO));
+    finalize_without_the_last_three(&mut cluster, &ids);
+    cluster.restore_from(with_rebooted_peers(Some(Duration::ZERO)).0, ids[3]);
+    cluster.run(&ids[3..], 10 * SECOND);
+    assert!(!cluster.serve(&ids[3..]), "a final block is lost");
+}
+
+#[test]
+fn a_heartbeat_that_waited_out_its_senders_reboot_accuses_nobody() {
+    let (mut cluster, waiting) = (Cluster::serving(), RefCell::new(Vec::new()));
+    let ids = cluster.by_role();
+    cluster.run_with(ALL, SECOND / 10, |it| {
+        let waits = it.route.to.replica.index() == ids[3];
+        waiting.borrow_mut().extend(waits.then(|| it.clone()));
+        !waits
+    });
+    for id in &ids[4..] {
+        cluster.reboot(*id);
+        cluster.run(&[&ids[..3], &ids[4..]].concat(), 3 * SECOND);
+    }
+    waiting.take().into_iter().for_each(|it| cluster.tell(ids[3], Event::Message(it)));
+    cluster.run(&ids[3..], 10 * SECOND);
+    assert!(cluster.serve(&ids[3..]));
+}
+
+#[test]
+fn peers_that_move_to_hosts_with_long_uptimes_restart_nobody() {
+    for moved in 1..=3 {
+        let mut cluster = Cluster::serving();
+        (0..moved).for_each(|id| cluster.reboot(id));
+        cluster.pass(&ALL[..moved], 3600 * SECOND);
+        cluster.run(&[0, 6], 10 * SECOND);
+        cluster.run(ALL, 10 * SECOND);
+        assert!(cluster.serve(ALL), "{moved} have moved");
+        assert!((0..7).all(|id| cluster.evidence(id).is_none()));
+    }
 }
 
 #[test]

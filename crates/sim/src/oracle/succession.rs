@@ -1,0 +1,50 @@
+//! How late a change of leader may make a hold. By docs/guarantees.md, the new leader counts all the time since
+//! its predecessor's last block reached it.
+
+use std::time::Duration;
+
+use kestrel_types::{Block, Height, ReplicaId, Term};
+
+use super::time::{ROUNDING, drift_in};
+use crate::{
+    event_queue::Moment,
+    rng::us,
+    violation::{Checked, ensure},
+    world::World,
+};
+
+/// What a process has appended to its log.
+#[derive(Default)]
+pub(crate) struct Appended {
+    end: Height,
+    /// The term of the last block with times, when that block came, and what the machine had lost in pauses by then.
+    stamp: Option<(Term, Moment, Duration)>,
+}
+
+impl World {
+    /// The replica appends a block to its log.
+    pub(super) fn check_succession(&mut self, replica: ReplicaId, block: &Block) -> Checked {
+        let (now, clock, id) = (self.now(), &self.machine(replica).raw, block.id);
+        let (lost, gains) = (clock.lost(now), clock.gain.is_some());
+        let process = self.process(replica);
+        let Appended { end, stamp } = &mut process.appended;
+        if std::mem::replace(end, id.height).next() != id.height {
+            *stamp = None;
+        }
+        let Some(times) = block.times() else { return Ok(()) };
+        let Some((term, came, lost_before)) = stamp.replace((id.term, now, lost)) else {
+            return Ok(());
+        };
+        if term == id.term || process.led != Some(id.term) || gains {
+            return Ok(());
+        }
+        let age = self.lifetimes.cut_at(id).saturating_sub(came + (lost - lost_before));
+        let counted = us(times.elapsed_us);
+        ensure!(
+            counted + drift_in(age) + ROUNDING >= age,
+            OnTime,
+            "new leader {replica} counts {counted:?} in {id:?}, and has had the last block for {age:?}"
+        );
+        Ok(())
+    }
+}
