@@ -1,6 +1,6 @@
 """A machine's clock loses time while three peers reboot. The operator vouches for those, since three others are down.
 
-Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore restarts by itself, and makes no majority.
+Promised (docs/runbooks.md): a replica that cannot tell a pause from a restore restarts, and makes no majority.
 The rebooted peers have no reading of its clock, so only their uptimes give it away. `--control` only stops its process,
 and the four must then settle.
 """

@@ -13,10 +13,12 @@ async fn what_the_replicas_call_too_old_is_in_every_copy_although_two_archivers_
     let last = pay(&cluster, 1..=60).await?[59];
     archivers[0].until(|it| it.floor > last.height).await?;
     until_too_old(&cluster, last).await?;
+    drop(archivers);
+    assert_holds(&cluster, &COPIES, 60).await?;
+
     // A restore knows of the floor only once the block that raised it is archived.
     let raised_by = bank(&cluster)?.header(None).await?.0.height;
-    archivers[0].until(|it| it.archived_height >= raised_by).await?;
-    drop(archivers);
+    Embedded::start(&cluster, KEEP_NOTHING)?.until(|it| it.archived_height >= raised_by).await?;
     assert_holds(&cluster, &COPIES, 60).await?;
 
     let rebuilt = ReplicaId(2);
