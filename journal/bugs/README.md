@@ -268,6 +268,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Sound rows were refused as split amounts](files/full-rows-are-called-split.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
+| [A listed IBAN under `Othr` paid the settlement account](files/iban-under-othr.md) | fixed |
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
 | [A whole file was refused as cut short](files/id-that-ends-like-its-amount.md) | fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
@@ -280,6 +281,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A local time hid another customer's old payment](files/local-time.md) | fixed |
 | [A reused TxId of 32 digits, or RtrId, was called settled](files/long-transaction-id.md) | fixed |
 | [A file never finished under a low limit on the rate](files/low-rate-limit.md) | fixed |
+| [A message that gained UETRs was paid again](files/message-that-gains-uetrs.md) | fixed |
 | [Round millions were paid as thousands](files/millions-with-an-apostrophe.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A message id past retention barred every later file](files/name-past-retention.md) | fixed |

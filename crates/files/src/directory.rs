@@ -167,6 +167,11 @@ impl Directory {
         let numbered =
             party.number.filter(|_| iban.is_none()).and_then(whole_number).map(AccountId);
         let account = (iban.as_ref().and_then(|iban| self.accounts.get(iban).copied()))
+            .or_else(|| {
+                self.accounts
+                    .get(&checked_iban(party.number.filter(|_| iban.is_none())?).ok()?)
+                    .copied()
+            })
             .or_else(|| numbered.filter(|account| bic.is_none() || is_listed(account)))
             .or_else(|| by_bic(&self.settlement, bic.as_ref()?));
         let account = account.ok_or_else(|| match (&iban, &bic, party.number) {

@@ -63,6 +63,9 @@ impl Run<'_> {
     /// Returns the place of the name's first claim, if the file has a name.
     async fn judge_and_claim_name(&mut self) -> Result<Result<Option<Place>, Objection>, Error> {
         let Some(name) = self.name() else {
+            if self.was_sent_without_ids().await? {
+                return Ok(Err(Doubt::OtherIdForm.into()));
+            }
             return Ok(self.judge(None).await?.map_or(Ok(None), Err));
         };
         let (content, mut lost_version) = (Content::of(&self.file.items), None);
@@ -94,6 +97,16 @@ impl Run<'_> {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Whether the `MsgId` of a message whose payments all have ids was claimed for rows of its payer that had none.
+    async fn was_sent_without_ids(&self) -> Result<bool, Error> {
+        let items = &self.file.items;
+        let pays = items.first().is_some_and(|it| matches!(it.action, Action::Pay { .. }));
+        let Some(name) = self.file.message_id.as_ref().filter(|_| pays) else { return Ok(false) };
+        let claims = self.claims(name).await?;
+        Ok(claims.iter().any(|(it, _)| !it.has_stable_ids && it.has_payer_of(items))
+            && self.find(items[0].id).await?.is_none())
     }
 
     /// Compares the file with the `last` version that its name has claimed, and with what has been paid besides.

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Error, Freshness, Recorded};
-use kestrel_types::{AccountId, Outcome, PaymentId, Place, Transfer};
+use kestrel_types::{AccountId, Operation, Outcome, PaymentId, Place, Transfer};
 
 use super::{Doubt, READS_MAX, Run, Status, age, claim};
 use crate::{
     Item,
+    file::Origin,
     ids::{IdMaker, IdSource, SAMPLED_ROWS_MAX, former_ids, is_sampled},
 };
 
@@ -163,7 +164,7 @@ impl Run<'_> {
         Ok(strays.filter_map(|(at, recorded)| Stray::of(*at, recorded)).collect())
     }
 
-    /// The payments that a sample of the rows made since the file's date, before they had their UETRs.
+    /// The payments that a sample of the rows made before they had their UETRs.
     async fn without_uetrs(&self, claimed: usize) -> Result<Vec<Stray>, Error> {
         let items = &self.file.items;
         let sample = (claimed..items.len()).filter(|at| is_sampled(self.file, *at));
@@ -177,12 +178,23 @@ impl Run<'_> {
         let mut strays = Vec::new();
         for (at, recorded) in found {
             let (item, Some(id)) = (&items[at], items[at].origin.id_without_uetr) else { continue };
-            // A run that claimed this TxId has also claimed its row's id.
-            let claim = claim::of_transaction(&Item { id, ..item.clone() }).payment_id();
-            let ids = Vec::from_iter(claim.into_iter().chain([item.id]).map(|id| (at, id)));
-            if Some(recorded.decision.place.height) > last_older
+            let claim = claim::of_transaction(&Item {
+                id,
+                origin: Origin { source: IdSource::Transaction, ..item.origin.clone() },
+                ..item.clone()
+            });
+            // A TxId's claim shows whether it was this very transaction. An offer under a new id is a new offer.
+            let is_this_one =
+                match self.find_all(claim.payment_id().map(|id| (at, id))).await?.pop() {
+                    Some((_, made)) => {
+                        made.operation.transfers() == claim.transfers()
+                            && matches!(recorded.operation.inner(), Operation::Transfer(_))
+                    }
+                    None => Some(recorded.decision.place.height) > last_older,
+                };
+            if is_this_one
                 && !matches!(recorded.decision.outcome, Outcome::Refused(_))
-                && self.find_all(ids).await?.is_empty()
+                && self.find(item.id).await?.is_none()
             {
                 strays.extend(Stray::of(at, &recorded));
             }

@@ -1,0 +1,23 @@
+# A message that gained UETRs was paid again
+
+**Status:** fixed for up to 32 rows of a message. A transaction that loses its UETR in a new message is still paid again.
+
+## How it showed
+
+An independent test of the clients and files sent a paid message again with UETRs and a corrected amount. It also sent a paid TxId in a new message, with a UETR.
+
+## Cause
+
+A message whose rows all have ids did not read its MsgId's claim. And a payment under the bare TxId was passed over if that had a claim.
+
+## Fix
+
+Such a message is refused if its MsgId was claimed for its payer's rows without ids. A transfer whose TxId has claimed the same parties, text and date is not sent again.
+
+## Test
+
+`check/cases/corrected_message_that_gains_uetrs_ignores_its_claim.py` and `transaction_id_that_gains_a_uetr_is_paid_again.py`.
+
+## Cost
+
+One or two more searches for each message.
