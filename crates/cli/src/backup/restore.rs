@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kestrel_archive::{Backup, StoppedDisk};
-use kestrel_ledger::Ledger;
+use kestrel_ledger::{KeyState, Ledger};
 use kestrel_server::{
     Config, HANDOVERS_FILE, NEEDS_ORDER, list_restored_history, mark_closed, restored_history_dir,
     with_history, write_secret,
@@ -27,7 +27,7 @@ use kestrel_types::{
     Admin, Batch, Block, BlockId, Certificate, Claim, ClientId, ClusterId, ClusterKeys, Effect,
     Epoch, FinalBlock, Header, Height, Identity, Incarnation, KeyId, MemberId, MemberKey,
     Operation, Outcome, Parcel, Power, ReplicaId, Request, Role, RulesSet, Seq, SigningKey, Term,
-    Ticket, TimelineId, Timestamp, Warrant, codec, quorum,
+    Ticket, TimelineId, Timestamp, Warrant, codec, is_plausible_date, quorum,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -42,12 +42,15 @@ use crate::{
     member::session::Cluster,
     old_files::refuse_old_files,
     output::show,
-    revocations::{ASK_MEMBERS, Revocations, describe_lost},
+    revocations::{ASK_MEMBERS, ExactKey, Revocations, describe_lost},
     warrant::WarrantOptions,
 };
 
 /// A backup of the last hour leaves nearly a day in which the new cluster needs no confirmed date.
 const FRESH_BACKUP_AGE_US_MAX: u64 = 3_600_000_000;
+/// A jump of the date cannot be undone, so this machine's clock must not confirm a long one.
+const CONFIRM_DATE: &str = "\n\nThe backup is over a week old, so payments wait until you run \
+    `kestrel date confirm YYYY-MM-DD` with today's date.";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -56,7 +59,7 @@ pub(crate) struct Args {
     #[arg(required = true)]
     backups: Vec<PathBuf>,
     /// Refuse an archive or a disk that does not end at this block, and give up whatever the ledger settled after it.
-    /// Without this, it is refused only if an old disk beside the profile holds more.
+    /// Without this, it is refused only if an old disk beside the profile, or an archive listed there, holds more.
     #[arg(long, value_name = "HEIGHT")]
     ends_at: Option<Height>,
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
@@ -95,7 +98,6 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let warrant = args.warrant.given()?;
     let dropped = DroppedKeys::load(&args.cluster.layout());
     let mut revoked = Revocations(args.cluster.layout().revocations(), old.cluster).read()?;
-    revoked.extend(old_disks::later_revocations(&args.cluster.layout(), &end));
     let old_tags = Vec::from_iter(
         old.timeline
             .unwrap_or_default()
@@ -108,7 +110,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let may_raise_floor = args.shorten_history || args.from_height.is_some();
     let (mut ledger, [operator, archiver]) =
         refound(&backup, may_lower_floor, may_raise_floor, &first, cluster, &keys)
-            .and_then(|made| ensure_approved(&made.0, warrant, (old.cluster, power)).map(|()| made))
+            .and_then(|made| {
+                ensure_approved(&made.0, &revoked, warrant, (old.cluster, power)).map(|()| made)
+            })
             .inspect_err(|_| {
                 // Nothing unproven is left where it could be mistaken for a replica's disk.
                 let _ = fs::remove_dir_all(layout.replica(ReplicaId(0)));
@@ -123,8 +127,13 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         // A copy onto an old replica's directory must replace the old cluster's file.
         fs::write(layout.replica(id).join(HANDOVERS_FILE), "")?;
     }
-    let revived = members_keys_in_force(&ledger, revoked);
-    Revocations(layout.lost_revocations(), cluster).add(&revived)?;
+    let stored = |id| stored_key(&ledger, id);
+    for id in old_disks::later_revocations(&args.cluster.layout(), &end, stored) {
+        let key = stored(id).map(|it| ExactKey { id, fingerprint: it.credential.fingerprint() });
+        revoked.extend(key.filter(|it| !revoked.contains(it)));
+    }
+    Revocations(layout.revocations(), cluster).add(&revoked)?;
+    let revived = keys_in_force(&ledger, &revoked);
     let cluster = found(&layout, &sites, &ReplicaKeys::made_here(keys), &mut ledger)?.cluster.0;
     match dropped {
         Ok(old) => DroppedKeys::load(&layout)?.inherit(old)?,
@@ -181,26 +190,39 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
          that the operator did after the backup: above all each key revocation, suspension, freeze \
          and retirement. {ASK_MEMBERS} Then let the members in, with `kestrel open --dir {dir}`."
     );
-    show(json, &summary, text + &describe_lost(&revived))
+    let last = ledger.final_header().time;
+    let advice = if last.0 == 0 || is_plausible_date(now(), last) { "" } else { CONFIRM_DATE };
+    show(json, &summary, text + advice + &describe_lost(&revived))
 }
 
-fn members_keys_in_force(ledger: &Ledger, mut keys: Vec<Identity>) -> Vec<Identity> {
-    keys.sort_by_key(|it| (it.member, it.key));
-    keys.dedup();
-    keys.retain(|&Identity { member, key }| {
-        let owner = ledger.final_state().member(member).filter(|_| member != MemberId::OPERATOR);
-        owner.is_some_and(|owner| owner.keys.iter().any(|it| it.id == key && !it.revoked))
-    });
-    keys
+fn stored_key(ledger: &Ledger, id: Identity) -> Option<KeyState> {
+    ledger.final_state().member(id.member)?.keys.into_iter().find(|it| it.id == id.key)
 }
 
-/// Fails unless the approvers in the backup, if it requires any, have allowed this very restore.
+fn keys_in_force(ledger: &Ledger, keys: &[ExactKey]) -> Vec<Identity> {
+    let is_in_force = |key: &&ExactKey| {
+        stored_key(ledger, key.id)
+            .is_some_and(|it| !it.revoked && it.credential.fingerprint() == key.fingerprint)
+    };
+    keys.iter().filter(is_in_force).map(|it| it.id).collect()
+}
+
+/// Fails unless the approvers in the backup, if it requires any, have allowed this very restore. Those that
+/// were `revoked` since do not count, unless the backup could then never be restored.
 fn ensure_approved(
     ledger: &Ledger,
+    revoked: &[ExactKey],
     warrant: Option<Warrant>,
     (cluster, power): (ClusterId, Power),
 ) -> Result<()> {
-    let Some(approvers) = ledger.final_state().approvers() else { return Ok(()) };
+    let Some(mut approvers) = ledger.final_state().approvers() else { return Ok(()) };
+    let mut sound = approvers.public_keys.clone();
+    sound.retain(|key| {
+        !revoked.iter().any(|it| it.id.member == MemberId::OPERATOR && it.fingerprint == key.0)
+    });
+    if sound.len() >= approvers.approvals.get().into() {
+        approvers.public_keys = sound;
+    }
     let allowed = approvers.check(&warrant.context(NEEDS_ORDER)?, cluster, now())?;
     ensure!(allowed == power, "the order is not for a restore of this backup");
     Ok(())
@@ -265,7 +287,9 @@ fn confirm_end(args: &Args, end: &Header) -> Result<()> {
     match args.ends_at {
         Some(named) if named == end.height => Ok(()),
         Some(named) => Err(anyhow!("--ends-at names block {named}")),
-        None => old_disks::require_no_more(&args.cluster.layout(), end),
+        None => old_disks::require_no_more(&args.cluster.layout(), end).and_then(|()| {
+            super::other_archives::require_no_more(&args.cluster, &args.backups, end)
+        }),
     }
 }
 
@@ -372,8 +396,8 @@ fn floor_of(ledger: &Ledger) -> Height {
 /// those may have been thrown away, or revoked because it had leaked. The archiver gets a new key too.
 /// The approvers stay, so whoever restores cannot issue money alone. The block also sets the floor to `first`, if that is given.
 ///
-/// Unless the backup is fresh, the block also confirms this machine's date. The new cluster can then jump to
-/// it at once, if its own clocks agree.
+/// Unless the backup is fresh or over a week old, the block also confirms this machine's date. The new cluster can
+/// then jump to it at once, if its own clocks agree.
 fn replace_operator_keys(
     ledger: &mut Ledger,
     first: Option<Header>,
@@ -403,7 +427,8 @@ fn replace_operator_keys(
     let revoke = old.iter().map(|&key| (id, Admin::RevokeKey { member, key }));
     let date = now();
     let is_fresh = date.0.saturating_sub(parent.time.0) <= FRESH_BACKUP_AGE_US_MAX;
-    let confirm = (!is_fresh).then_some((id, Admin::ConfirmDate { date }));
+    let confirms = !is_fresh && is_plausible_date(date, parent.time);
+    let confirm = confirms.then_some((id, Admin::ConfirmDate { date }));
     let commands = add.into_iter().chain(revoke).chain(raise).chain(confirm);
     let batches = commands.zip(first_seq..).map(|((key, admin), seq)| {
         let request = Request { seq: Seq(seq), operation: Operation::Admin(admin.into()) };

@@ -8,11 +8,14 @@
 
 mod archives;
 mod gate;
+mod lost_removals;
 mod lost_revocations;
 mod mandate;
 mod observers;
 mod plan;
 mod report;
+mod rivals;
+mod stored_keys;
 mod uncertified;
 
 use std::{
@@ -28,6 +31,7 @@ use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb;
 use kestrel_client::{Profile, ping_replica, recover_replica, refresh_profile};
+use kestrel_server::NEEDS_ORDER;
 use kestrel_types::{
     BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
     SigningKey, Term, Timeline, Verifier, quorum,
@@ -91,12 +95,12 @@ pub(crate) struct Args {
     /// requests, which the recovery would execute. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
     revoked: Vec<Identity>,
-    /// Leave out the uncertified requests of the revoked keys. Before rules 3, this gives up the first block that
-    /// holds one, and all after it.
-    #[arg(long, requires = "revoked", conflicts_with = "keep")]
+    /// Leave out the uncertified requests of the keys that --revoked names, or `revocations` in --dir lists.
+    /// Before rules 3, this gives up the first block that holds one, and all after it.
+    #[arg(long, conflicts_with = "keep")]
     cut: bool,
     /// Execute the uncertified requests of the revoked keys all the same.
-    #[arg(long, requires = "revoked")]
+    #[arg(long)]
     keep: bool,
     /// The one key of the operator's that is honoured until `kestrel open` [default: keys/operator.key in --dir]
     #[arg(long, value_name = "FILE")]
@@ -131,8 +135,12 @@ impl Args {
     }
 }
 
-pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
+pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     let layout = Layout(args.dir.clone());
+    ensure!(
+        !(args.cut || args.keep) || !args.revoked.is_empty() || layout.revocations().exists(),
+        "--cut and --keep apply to revoked keys: name each with --revoked"
+    );
     if let Some(proposed) =
         args.warrant.propose(|| mandate::subject(&layout, args.key.as_deref()), as_json)?
     {
@@ -145,13 +153,14 @@ pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
         && let Plan::Branch { best, timeline } = replicas.plan(&disks)?
     {
         ensure_height(&disks, confirmed, "nothing was changed")?;
-        let elsewhere = replicas.ask_observers().await.advice(&disks, &args.without_observer);
+        let elsewhere =
+            replicas.ask_observers(&layout).await.advice(&disks, &args.without_observer);
         ensure!(
             elsewhere.is_empty(),
             "this could give up blocks that an observer holds, so nothing was changed.{elsewhere}"
         );
         let best = disk_of(&disks, best);
-        let uncertified = replicas.uncertified(&disks, best, &mut args).await?;
+        let uncertified = replicas.uncertified(&disks, best, &args).await?;
         replicas.order(&disks, (best, timeline), &uncertified, &args, "nothing was changed")?;
         let closed = replicas.close(&layout, args.key.as_deref()).await;
         closed.context("these replicas may still be open to members, so nothing was recovered")?;
@@ -161,7 +170,7 @@ pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
         (table(&disks), json!({ "disks": Vec::from_iter(disks.iter().map(describe)) }));
     let (plan, mut elsewhere) = (replicas.plan(&disks), String::new());
     if args.continue_from.is_none() && !matches!(plan, Ok(Plan::Nothing)) {
-        let observed = replicas.ask_observers().await;
+        let observed = replicas.ask_observers(&layout).await;
         (summary["observers"], elsewhere) =
             (observed.json(), observed.advice(&disks, &args.without_observer));
     }
@@ -169,7 +178,7 @@ pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
         Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
         Plan::Branch { best, timeline } => {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
-            let uncertified = replicas.uncertified(&disks, best, &mut args).await?;
+            let uncertified = replicas.uncertified(&disks, best, &args).await?;
             summary["continue_from"] = height.0.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
@@ -222,7 +231,13 @@ pub(crate) async fn run(mut args: Args, as_json: bool) -> Result<ExitCode> {
         if replicas.note_timeline(&layout, &timeline)? && !text.contains(NEW_PROFILE) {
             text += NEW_PROFILE;
         }
-        text += &replicas.list_lost_revocations(&layout, args.key.as_deref()).await;
+        if replicas.warrant.is_some()
+            && let Err(error) = replicas.honour_a_key(&layout, args.key.as_deref()).await
+        {
+            text +=
+                &format!("\n\nThe closed cluster may honour no key of the operator's: {error:#}.");
+        }
+        text += &replicas.describe_lost_revocations(&layout, args.key.as_deref()).await;
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -253,9 +268,9 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
     }
     ensure!(
         uncertified.cut_after().is_none() || args.cut || args.keep,
-        "a revoked key has uncertified requests, so {effect}. Run this command again with --revoked for each \
-         of {}, and add --cut or --keep\n\n{}",
-        revocations::name(&args.revoked),
+        "a revoked key has uncertified requests ({}), so {effect}. Run this command again, and add --cut or \
+         --keep. Only a key that `revocations` does not list needs --revoked\n\n{}",
+        revocations::name(&Vec::from_iter(uncertified.revoked.iter().map(|(key, _)| *key))),
         uncertified.text(best, true).trim_end()
     );
     Ok(())
@@ -318,6 +333,15 @@ impl Replicas {
                  a backup that goes further: see docs/backup.md",
                 began.height
             );
+            if let (Plan::Branch { best, .. }, Some(last)) = (&plan, &self.profile.timeline) {
+                ensure!(
+                    !disk_of(disks, *best).was_given_up_by(last),
+                    "an earlier recovery gave up the last blocks of the disk that is now at replica {best}. Its \
+                     heights mean other transfers than members have been told of since, and it lacks all of those. \
+                     Put a later disk in its place, or restore a backup from after that recovery. If there is \
+                     neither, stop every replica, and give `kestrel restore` that replica.toml: see docs/backup.md"
+                );
+            }
             Ok(plan)
         });
         plan.map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))
@@ -343,7 +367,7 @@ impl Replicas {
             advice.is_empty(),
             "this could give up blocks that an archive holds, so {effect}.{advice}"
         );
-        let revoked = if args.cut { args.revoked.clone() } else { Vec::new() };
+        let revoked = if args.cut { uncertified.revoked.clone() } else { Vec::new() };
         Ok(RecoveryOrder {
             timeline,
             incarnations: disks.iter().map(|disk| disk.incarnation).collect(),
@@ -387,7 +411,7 @@ impl Replicas {
             let progress = async |(id, answer): (ReplicaId, &Result<Disk>)| match answer {
                 Ok(disk) => Progress::of(disk.is_serving),
                 // An open replica takes the ledger's approvers, and may then refuse the order.
-                Err(_) if self.warrant.is_some() && self.serves_members(id).await => {
+                Err(error) if self.may_be_refusal(error) && self.serves_members(id).await => {
                     Progress::Serving
                 }
                 Err(_) if is_heard(id) => Progress::Straggling,
@@ -397,6 +421,10 @@ impl Replicas {
         };
         let unreachable = wait_for_stragglers(deadline, self.keys.ids(), probe).await?;
         Ok((unreachable, newest.into_inner()))
+    }
+
+    fn may_be_refusal(&self, error: &anyhow::Error) -> bool {
+        self.warrant.is_some() || error.root_cause().to_string().contains(NEEDS_ORDER)
     }
 
     async fn serves_members(&self, id: ReplicaId) -> bool {
@@ -492,12 +520,13 @@ impl Replicas {
     }
 
     async fn call(&self, id: ReplicaId, order: &RecoveryOrder) -> Result<Disk> {
-        read(id, self.send(id, order).await?).with_context(|| format!("replica {id}"))
+        read(id, self.send(id, self.request(id, order)).await?)
+            .with_context(|| format!("replica {id}"))
     }
 
-    async fn send(&self, id: ReplicaId, order: &RecoveryOrder) -> Result<pb::RecoverResponse> {
+    fn request(&self, id: ReplicaId, order: &RecoveryOrder) -> pb::RecoverRequest {
         let signature = self.keys[id].sign(&order.message(self.profile.cluster));
-        let request = pb::RecoverRequest {
+        pb::RecoverRequest {
             incarnations: order.incarnations.iter().map(|life| life.0).collect(),
             timeline: Some(order.timeline.clone().into()),
             signature: signature.to_bytes().into(),
@@ -505,7 +534,15 @@ impl Replicas {
             cut_through: order.cut_through.map(Into::into),
             read_after: order.read_after.map(|height| height.0),
             cut_only: order.cut_only.as_deref().map(Into::into),
-        };
+            read_keys: None,
+        }
+    }
+
+    async fn send(
+        &self,
+        id: ReplicaId,
+        request: pb::RecoverRequest,
+    ) -> Result<pb::RecoverResponse> {
         let call = recover_replica(&self.profile, self.certificate.as_deref(), id, request);
         let answer = timeout(CALL_TIMEOUT, call).await.context("it does not answer");
         let answer = answer.and_then(|it| it.map_err(|status| anyhow!("{}", status.message())));
