@@ -75,7 +75,7 @@ Only evidence from outside the machine breaks the symmetry: a generation counter
 ## Test
 
 These are expected to fail: `a_restored_machine_that_no_peer_can_tell_makes_no_majority`, `a_restored_machine_does_not_count_as_current`, `a_leader_that_loses_a_moment_makes_no_second_block_final`
-and `a_restored_machine_makes_no_majority_with_peers_that_rebooted_before_its_snapshot`. So are four seeds in `crates/sim/tests/failing/seeds.txt`.
+and `a_restored_machine_makes_no_majority_with_peers_that_rebooted_before_its_snapshot`. So are two seeds in `crates/sim/tests/failing/seeds.txt`.
 In one of them, 293, the restored process dies before its peers can show it a forgotten heartbeat. The proof does not cover that, since those peers do know something.
 
 ## A second reading

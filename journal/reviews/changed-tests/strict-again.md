@@ -31,7 +31,7 @@ The narrower excuses of K98, and those of K102 in the simulator, have no planted
 ## What they found
 
 - `restored-memory` seed 34 diverged beside a peer that had rebooted. [That is fixed](../../bugs/recovery/restores-that-no-peer-can-tell.md#what-is-fixed).
-- `restored-memory` seeds 293, 431 and 1005107, and `epochs` seed 932, meet restores that no peer can tell, and are listed. Seed 293 fails the older checks too.
+- `restored-memory` seeds 293, 431 and 1005107, and `epochs` seed 932, met restores that no peer can tell. Later changes moved 431 and 932, and the other two are listed. Seed 293 fails the older checks too.
   Its process dies just after the restore, and forgotten heartbeats are no evidence against the next one.
 - **One excuse had to grow.** In `restored-memory` seeds 13 and 1006179, a later process found the restored leader's rival block on its disk, or on an old copy of it. It executed that block while it was still untrusted,
   and in the second seed then restarted to drop it. [That is how rivals are now removed](../../bugs/recovery/restored-leader-keeps-rivals.md), but the oracle knew them only in the restored process. It now follows the disk, until the replica is trusted again.
