@@ -24,6 +24,7 @@ If all peers are within a round trip of 10 ms, the leader brings its heartbeat f
 | The leader waits only while all blocks are final | Built and replaced. It covered no ledger under load, and it delayed every gateway's batches. |
 | Every batch of the leader's gateway waits for a majority | Built. In the simulator, with three of seven sites down at a million a second, the worst p99 reached 264 ms. The test's limit is 205. |
 | Every such batch waits for the nearest peer alone, with a heartbeat every 7.5 ms | Built. The 29 sets that were measured stayed within 200 ms, but one worst site was 67 ms above its floor. That test's limit is 10. |
+| A peer counts as down once it has missed an election timeout | Built and replaced. Thin links delay heartbeats that long, and one scenario then recovered too slowly on one seed of 21. |
 
 The wrong guess was that the leader's site always has a round trip to spare.
 
@@ -34,7 +35,7 @@ With a bare majority up, a payment through the leader's gateway takes a round tr
 ## Still open
 
 If a peer is over 10 ms away, a batch that follows the gateway's previous one within 100 ms does not wait, because of those two limits.
-Nor is a payment covered whose gateway was paused together with the leader, or whose leader lost its spare voters during the pause.
+Nor is a payment covered whose gateway was paused together with the leader, or whose leader lost its spare voters during the pause. A voter that fell silent up to 2 s before, with its link unbroken, counts as lost then.
 
 ## Test
 

@@ -13,6 +13,8 @@ use crate::{context::Context, message::Standing};
 
 /// Peers that are no further than this are near.
 const NEAR_ROUND_TRIP_MAX: Duration = Duration::from_millis(10);
+/// A peer that has been silent for less is taken to be up, since full links delay heartbeats.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A gateway is busy while its batches follow each other within this time.
 const BUSY_GAP_MAX: Duration = Duration::from_millis(100);
 
@@ -32,8 +34,12 @@ fn are_peers_near(cx: &Context<'_>) -> bool {
 
 /// Whether the other voters make no majority without this one.
 fn is_indispensable(cx: &Context<'_>) -> bool {
-    let active = cx.peers.live(cx.now).filter(|(_, it)| it.standing == Standing::Active);
-    active.filter(|(id, _)| !cx.peers.is_disconnected(*id)).count() < cx.quorum()
+    let is_up = |id: &_| {
+        cx.peers.last_heartbeat(*id).is_some_and(|it| it.standing == Standing::Active)
+            && cx.peers.heard_at(*id).is_some_and(|at| cx.now < at + SILENCE_MAX)
+            && !cx.peers.is_disconnected(*id)
+    };
+    cx.peers.others().filter(is_up).count() < cx.quorum()
 }
 
 /// The latest arrival at which a batch of the leader's own gateway may now be ordered.
