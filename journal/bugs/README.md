@@ -168,6 +168,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A confirmation with a retained `since` was too old](command-line/confirmation-ignores-its-since.md) | fixed |
 | [`roster change --drop` said to erase the only copy of the history](command-line/drop-says-to-erase-the-last-copy.md) | fixed |
 | [A voter that 0.2.0 had dropped needed a certificate](command-line/dropped-voter-needs-a-certificate.md) | fixed |
+| [An empty `XDG_STATE_HOME` hid an unfinished payment](command-line/empty-state-home.md) | fixed |
 | [A followed feed that ended before its first entry gave no cursor](command-line/followed-feed-without-a-cursor.md) | fixed |
 | [A command that lost its terminal deleted its record, and its repeat paid again](command-line/hangup-deletes-the-record.md) | fixed |
 | [A hung `member keys add` deleted a key that was in force](command-line/hung-addition-deletes-a-key.md) | fixed |
@@ -567,6 +568,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
 | [One wrong clock judged the close of a day](server/one-clock-judges-a-close.md) | fixed |
 | [K83: A program could close tomorrow by a slip](server/program-closes-tomorrow.md) | fixed |
+| [A POST passed over a timeline in its query](server/query-of-a-post.md) | fixed |
 | [A raw `set_roster` could drop every voter, or make an unsafe growth](server/raw-roster-is-unchecked.md) | fixed |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Released disks were called replaceable before any new voter had begun](server/released-disks-replaceable-too-soon.md) | fixed |

@@ -61,6 +61,10 @@ pub(crate) async fn read_body(
 
 /// The message in a POST's body, whatever type that claims to be: `curl -d` calls JSON a form.
 pub(super) async fn body<M: Name + Default>(request: Request) -> Result<M, Rejection> {
+    let query = form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes());
+    let misplaced = query
+        .map(|(name, _)| name)
+        .find_map(|name| json::descriptor::<M>().get_field_by_name(&name));
     let upload = timeout(UPLOAD_MAX, read_body(request.into_body(), BATCH_BYTES_MAX)).await;
     let bytes = upload.map_err(|_| incomplete())??;
     let bytes = bytes.ok_or_else(|| {
@@ -69,6 +73,12 @@ pub(super) async fn body<M: Name + Default>(request: Request) -> Result<M, Rejec
             Problem::new(ProblemCode::Invalid, too_long()),
         )
     })?;
+    if let Some(field) = misplaced {
+        return Err(malformed(format!(
+            "{}: belongs in the body, and not in the query",
+            field.name()
+        )));
+    }
     json::decode_text(&bytes).map_err(malformed)
 }
 
