@@ -12,7 +12,7 @@ The command compared the disks with each other, and not with the profile's timel
 
 ## Fix
 
-It refuses a best disk that has missed the profile's timeline, if that timeline did not keep the disk's last final block. `restore` takes such a disk, warns, and makes a new cluster.
+The command notices a best disk that has missed the profile's timeline, if that timeline did not keep the disk's last final block. It then says what would be lost and what would stand again, and promises only the height that the earlier recovery named.
 
 ## Test
 
@@ -21,3 +21,7 @@ It refuses a best disk that has missed the profile's timeline, if that timeline 
 ## Cost
 
 None.
+
+## Wrong guesses
+
+Refusing such a disk was tried first. But an operator may choose to go back to disks that turn up, and two tests of that failed.

@@ -1,13 +1,17 @@
 //! Observers whose removal a recovery has lost. `kestrel open` removes them first.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use kestrel_server::name_replicas;
 use kestrel_types::Admin;
+use tokio::time::sleep;
 
 use super::{CALL_TIMEOUT, Replicas, lost_revocations::settle};
 use crate::{dropped::DroppedKeys, layout::Layout, output::note};
+
+/// A replica shuts an observer out within a second of executing its removal.
+const LINKS_CLOSE_WITHIN: Duration = Duration::from_secs(2);
 
 impl Replicas {
     /// Returns what to tell the operator. An observer moves no money, so a failure keeps no member out.
@@ -39,7 +43,8 @@ impl Replicas {
         settle(&client, Admin::SetRoster { roster })
             .await
             .with_context(|| format!("cannot remove {names} again"))?;
-        note(format_args!("removed {names} again"));
+        note(format_args!("removed {names} from the observers again"));
+        sleep(LINKS_CLOSE_WITHIN).await;
         Ok(())
     }
 }

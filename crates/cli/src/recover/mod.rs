@@ -180,6 +180,9 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
             let uncertified = replicas.uncertified(&disks, best, &args).await?;
             summary["continue_from"] = height.0.into();
+            let is_fork =
+                replicas.profile.timeline.as_ref().is_some_and(|it| best.was_given_up_by(it));
+            summary["undoes_a_recovery"] = is_fork.into();
             summary["uncertified"] = uncertified.json();
             let Some(confirmed) = args.continue_from else {
                 let archives = replicas.archive_advice(&disks, &timeline, &args)?;
@@ -187,14 +190,14 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                 elsewhere += &archives;
                 let text = format!(
                     "{table}{elsewhere}\n\n{}",
-                    proposal(&disks, best, &uncertified, &args)
+                    proposal(&disks, best, is_fork, &uncertified, &args)
                 );
                 return show(as_json, &summary, text).map(|_| ExitCode::FAILURE);
             };
             let effect = "the replicas were only closed to members";
             ensure_height(&disks, confirmed, effect)?;
             let order = replicas.order(&disks, (best, timeline), &uncertified, &args, effect)?;
-            let mut text = aftermath(height, &args);
+            let mut text = aftermath(height, is_fork, &args);
             if let Some(kept) = order.cut_through.and(order.timeline.branch_points.last()) {
                 summary["cut_after"] = kept.height.0.into();
                 text += &format!("\n\nThe blocks above height {} were cut.", kept.height);
@@ -333,15 +336,6 @@ impl Replicas {
                  a backup that goes further: see docs/backup.md",
                 began.height
             );
-            if let (Plan::Branch { best, .. }, Some(last)) = (&plan, &self.profile.timeline) {
-                ensure!(
-                    !disk_of(disks, *best).was_given_up_by(last),
-                    "an earlier recovery gave up the last blocks of the disk that is now at replica {best}. Its \
-                     heights mean other transfers than members have been told of since, and it lacks all of those. \
-                     Put a later disk in its place, or restore a backup from after that recovery. If there is \
-                     neither, stop every replica, and give `kestrel restore` that replica.toml: see docs/backup.md"
-                );
-            }
             Ok(plan)
         });
         plan.map_err(|error| anyhow!("{error}.\n\n{}", table(disks)))

@@ -9,9 +9,14 @@ use crate::{member::time, revocations::ASK_MEMBERS};
 pub(super) const NEW_PROFILE: &str = " The directory's cluster.toml now says what the recovery kept. Give it \
     to every member, and to whoever checks receipts: an older one still takes those of lost payments.";
 
+/// The last height at which a disk that a recovery left out is sure to agree with what members were told since.
+const FORK: &str = "the height that the recovery which left this log out had named";
+
+/// `is_fork` says whether an earlier recovery gave up the last blocks of the `best` disk.
 pub(super) fn proposal(
     disks: &[Disk],
     best: &Disk,
+    is_fork: bool,
     uncertified: &Uncertified,
     args: &Args,
 ) -> String {
@@ -19,7 +24,15 @@ pub(super) fn proposal(
     let certified = disks.iter().map(|disk| disk.certified.height).max().unwrap_or_default();
     let disputed = disks.iter().filter_map(|disk| disk.disputed).min();
     let lost = disks.iter().filter(|disk| disk.is_lost).count();
+    let kept = match is_fork {
+        true => format!(
+            "This would UNDO AN EARLIER RECOVERY. Only the answers up to {FORK} would be kept for sure. The \
+             blocks from there to height {height}, which members were told are void, would stand again"
+        ),
+        false => format!("All up to height {height} is final, and would be kept"),
+    };
     let loss = match certified.above(end) {
+        _ if is_fork => "All that has settled since that recovery would be lost.".into(),
         0 if lost < quorum(disks.len()) => "A majority of the disks are kept, so no block is lost.".into(),
         0 => "A majority of the disks are lost. No disk knows of a later block, but the lost disks may \
               have certified some by themselves. Their transfers would be lost, although members \
@@ -55,7 +68,7 @@ pub(super) fn proposal(
     let without = without.chain(archives).chain(given_up);
     let (best, options) = (best.replica, String::from_iter(without.chain(revoked)) + choice);
     format!(
-        "All up to height {height} is final, and would be kept. So would the rest of the best log, \
+        "{kept}. So would the rest of the best log, \
          that of replica {best}, which ends at height {end}. {loss}{dispute}{cut}\n\n\
          {requests}Nothing was changed. If any lost disk can still be read, put it back and run this again. If \
          an archiver runs on another machine, name its archive with --archive. If \
@@ -67,10 +80,11 @@ pub(super) fn proposal(
     )
 }
 
-pub(super) fn aftermath(height: Height, args: &Args) -> String {
+pub(super) fn aftermath(height: Height, is_fork: bool, args: &Args) -> String {
     let options = args.for_opening();
+    let kept = if is_fork { FORK.into() } else { format!("height {height}") };
     format!(
-        "The cluster serves again, but only the operator. It has kept all up to height {height}. \
+        "The cluster serves again, but only the operator. It has kept all up to {kept}. \
          First do again whatever you did after that: revoke, freeze, suspend and retire. {ASK_MEMBERS} Then let \
          the members in, with `kestrel open {options}`. Tell every member that height. \
          Every answer above it is void, and some of those requests may now have another outcome. So a \
