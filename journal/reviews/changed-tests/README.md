@@ -16,6 +16,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [A test of recovery waits for its own block](change-that-only-the-last-disk-holds.md).
 - [Tests that changed with the claims of files](claims-of-files.md). Four tests relied on a reused name or on advice that was unsafe. Each still reaches its trigger.
 - [Tests that demanded four copies](copies-become-parity.md).
+- [`--cut` without `--revoked`](cut-without-revoked.md).
 - [Doctored records that hold offers](doctors-and-offers.md). The doctors of `check/tests/test_doctored.py` that alter an answer or a receipt now pick one of a request. New doctors alter those of offers.
 - [Tests that changed when more doubtful amounts were refused](doubtful-amounts.md). Two unit tests of the CSV reader gave it files that are now refused.
 - [Tests that changed when holds moved to elapsed time](elapsed-time.md).

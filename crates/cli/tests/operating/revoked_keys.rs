@@ -137,6 +137,10 @@ async fn the_operator_is_shown_the_requests_and_must_choose() -> Result<()> {
     assert_eq!(shown["uncertified"]["revoked"].as_array().map(Vec::len), Some(1));
 
     let go_on = format!(" --continue-from {}", shown["continue_from"]);
+    let (is_done, said) = recover(&cluster, &go_on)?;
+    ensure!(!is_done && said.contains("add --cut or --keep"), "{said}");
+    // From here on, the command knows only the keys that it is given.
+    fs::remove_file(cluster.dir().join("revocations"))?;
     for (options, words) in [
         (" --revoked 1:1", "add --cut or --keep"),
         (" --revoked 1", "such as 7:2"),
