@@ -11,14 +11,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
-| [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
-| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
-| [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | open |
-| [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
+| [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
+| [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | partly fixed |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
@@ -39,7 +36,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
-| [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | open |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
@@ -47,7 +43,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
-| [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | open |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
@@ -55,7 +50,6 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [K49: A migrated ledger of over 100,000 positions cannot close a day](upgrades/migrated-ledger-cannot-close.md) | open |
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
-| [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | open |
 
 ## Backup
 
@@ -69,12 +63,13 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
 | [The archiver never uploaded over a thin line](backup/archiver-on-a-thin-line.md) | fixed |
-| [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | open |
+| [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | fixed |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
 | [A restore forgot the dropped replicas' keys](backup/restore-forgets-dropped-replicas.md) | fixed |
+| [A restore gave up payments that another archive held](backup/restore-overlooks-other-archives.md) | fixed |
 | [`restore` overlooked what only the old disks' logs held](backup/restore-overlooks-the-logs.md) | fixed |
 
 ## Clients
@@ -128,6 +123,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K23: A logbook took its copy's command, or a retirement, for its own answer](clients/logbook-wrote-names-before-its-check.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
+| [The minimal client never found new voters](clients/minimal-client-misses-new-voters.md) | fixed |
 | [A mistimed Python call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
@@ -145,6 +141,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
+| [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
 
 ## Command line
 
@@ -184,7 +181,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A removed observer's key was admitted again](command-line/removed-key-is-admitted-again.md) | fixed |
 | [A repeat paid again while the first command had no terminal](command-line/repeat-after-a-hangup.md) | fixed |
 | [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
-| [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | open |
+| [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | fixed |
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
 | [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
@@ -208,7 +205,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [H7: Full links were choked by the replicas' own resends](consensus/H7-full-links.md) | fixed |
 | [H8: A long stall made a block too large to send](consensus/H8-barriers-fill-a-block.md) | fixed |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
-| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | open |
+| [H11: Gateways let in half a minute's worth of retries behind a narrow window](consensus/H11-retries-behind-a-narrow-window.md) | fixed |
 | [H13: Links never cross a narrow black hole again once all of them have been down](consensus/H13-black-hole-outlasts-a-restart.md) | fixed |
 | [H14: Two stale rejections stopped a leader's appends to a follower for good](consensus/H14-probe-below-what-matched.md) | fixed |
 | [H15: a site waits a round trip when every copy of a fragment is lost](consensus/H15-every-copy-is-lost.md) | fixed |
@@ -228,16 +225,22 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Clocks that were ahead and were corrected stalled the ledger](consensus/corrected-clocks-stall-the-ledger.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
+| [A flood on thin links filled the log with repeats](consensus/flood-on-thin-links-repeats-itself.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
-| [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | open |
+| [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
+| [One large batch unseated every leader on thin links](consensus/large-batch-unseats-every-leader.md) | fixed |
+| [A late heartbeat made a sound peer abstain, and a sound replica restart](consensus/late-heartbeat-silences-a-witness.md) | fixed |
 | [A leader's slow clock let an expired hold be paid](consensus/leaders-slow-clock.md) | fixed |
 | [After a growth, a minority of old disks forked the ledger](consensus/old-disks-undo-a-growth.md) | fixed |
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
-| [A leader that was paused with its clocks backdates a payment](consensus/paused-leader-backdates-a-payment.md) | open |
+| [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
+| [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
+| [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | partly fixed |
+| [A wrong result during a partial partition stalled the ledger](consensus/wrong-result-in-a-partial-partition.md) | fixed |
 
 ## Files
 
@@ -265,6 +268,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Sound rows were refused as split amounts](files/full-rows-are-called-split.md) | fixed |
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
+| [A listed IBAN under `Othr` paid the settlement account](files/iban-under-othr.md) | fixed |
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
 | [A whole file was refused as cut short](files/id-that-ends-like-its-amount.md) | fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
@@ -276,6 +280,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A listed account beside its BIC became the settlement account](files/listed-account.md) | fixed |
 | [A local time hid another customer's old payment](files/local-time.md) | fixed |
 | [A reused TxId of 32 digits, or RtrId, was called settled](files/long-transaction-id.md) | fixed |
+| [A file never finished under a low limit on the rate](files/low-rate-limit.md) | fixed |
+| [A message that gained UETRs was paid again](files/message-that-gains-uetrs.md) | fixed |
 | [Round millions were paid as thousands](files/millions-with-an-apostrophe.md) | fixed |
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A message id past retention barred every later file](files/name-past-retention.md) | fixed |
@@ -450,13 +456,15 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A damaged pack stopped the archiver for good](retention/damaged-pack-stops-the-archiver.md) | fixed |
 | [A failed read let a fork into the archive](retention/failed-read-lets-a-fork-in.md) | fixed |
 | [The first requests for history were not paced, and their answers held up final blocks](retention/first-pieces-of-history-are-not-paced.md) | fixed |
-| [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | open |
+| [An archive's first snapshot vanishes unnoticed](retention/first-snapshot-vanishes.md) | fixed |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
 | [The floor passed blocks below the archive's start](retention/floor-passes-blocks-below-the-archive.md) | fixed |
 | [The floor rose over an archive that could not be read](retention/floor-rises-over-an-unreadable-archive.md) | fixed |
 | [The floor rose over an archive that had lost a handover](retention/floor-rises-without-a-handover.md) | fixed |
+| [A start on a full disk stranded a peer that was needed for a majority](retention/full-disk-strands-a-peer.md) | fixed |
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
+| [K48: One lost block stopped every plain transfer](retention/lost-block-stops-plain-transfers.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [K22: An offer past retention could be made again as it ended](retention/offer-made-again-as-it-ends.md) | fixed |
 | [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |
@@ -551,9 +559,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y8: A drain told a batch that it had recorded nothing, and it was recorded](server/Y8-turned-away-but-recorded.md) | fixed |
 | [Z3: A statement with no start left out payments in silence](server/Z3-short-statement.md) | fixed |
 | [An acceptance overtook its own waiting offer](server/acceptance-overtakes-its-offer.md) | fixed |
+| [A blackout that reset one clock to 1970 stalled all seven](server/clock-of-1970.md) | fixed |
 | [No receipt from a block that closed a day had its signature](server/closing-block-loses-signatures.md) | fixed |
 | [K39: A day's sums of payments wrapped around](server/days-sum-wraps.md) | fixed |
-| [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | open |
+| [A finished growth is called unsafe after restarts](server/finished-growth-is-degraded.md) | fixed |
 | [Later requests overtook one that was mistimed, or held back under a retired client](server/mistimed-request-is-overtaken.md) | fixed |
 | [A newcomer with the id of a voter that was just dropped never joined](server/newcomer-takes-itself-for-released.md) | fixed |
 | [One wrong clock judged the close of a day](server/one-clock-judges-a-close.md) | fixed |
@@ -584,6 +593,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V1: A replica forgot its newest final blocks for a passing read error](storage/V1-read-error-hides-the-newest-blocks.md) | fixed |
 | [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
+| [A lost block of the operator's stopped every search by reference](storage/lost-block-stops-every-search.md) | fixed |
+| [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
 
 ## Tests
@@ -640,7 +651,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The migration set the floor below blocks that nobody held](upgrades/migration-misplaces-the-floor.md) | partly fixed |
 | [One flipped bit made the migration delete a segment](upgrades/migration-passes-over-a-damaged-segment.md) | fixed |
 | [An observer of a migrated ledger called header 0 too old](upgrades/observer-lacks-the-first-header.md) | fixed |
-| [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | open |
+| [Observers that lack the rules are promoted](upgrades/observers-that-lack-the-rules.md) | fixed |
 | [Missing blocks of the first rules stopped payments by id](upgrades/old-blocks-stop-ids.md) | fixed |
 | [A replica that was empty at the migration refused a good cursor](upgrades/plan-lacks-certificates.md) | fixed |
 | [No program of 0.2.0 could close a day ahead of UTC](upgrades/previous-release-cannot-close-early.md) | fixed |

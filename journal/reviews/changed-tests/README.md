@@ -25,6 +25,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the fixes for fast and corrected clocks](fast-and-corrected-clocks.md). Five expected failures now pass, and the simulator's oracle has a margin that only a new family of seeds uses. A second reader found them as strict, but the new family loose: it has no upgrades and few other faults.
 - [Tests that changed when logbooks began to fill lost refusals](filled-refusals.md). Two tests demanded that nothing be sent for a refused name after a recovery. They now demand exactly one transfer of zero.
 - [Tests that changed with format 2](format-2.md). The golden tests of 0.1.0 moved to the frozen reader, five tests name another version, and two tests of unreleased TLS files changed.
+- [A full disk is freed only as far as a majority has come](full-disk-needs-a-majority.md).
 - [Changed tests: harnesses](harnesses.md).
 - [Changed tests: a header covers its block's bytes](header-covers-its-block.md).
 - [Two tests that told a leader of an hour which no clock showed](hearsay-about-time.md). Both altered a message to claim an hour while all clocks agreed that none had passed, and demanded that the leader believe it. That is now a refused lie, so their clocks no longer contradict it.
@@ -69,6 +70,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Smaller changes to tests since 0.2.0](smaller-changes-since-0-2.md). A second reading compared every older test with 0.2.0, and every case with its finder's script. These changes had no page, and none is looser.
 - [Three tests whose fixtures no longer fitted](smaller-snapshots.md). Smaller snapshots, renamed threads and a longer greeting each broke a fixture. No assertion, limit or seed has changed.
 - [Tests changed for the status page, a fork under a lost pack, titles and killed commands](status-and-forks.md).
+- [The checks that release 0.2.0 loosened are strict again](strict-again.md). An audit found eleven groups of checks that had been loosened or never run, K94 to K104. This page says what each now demands, and what it still excuses.
 - [Tests that changed when salts began to name their leader](tagged-salts.md). Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).

@@ -14,10 +14,10 @@ use serde_json::{Value, json};
 use super::{
     number::{Numbering, undecided},
     proposal::Proposal,
-    roster::Holders,
+    roster::{Holders, await_stored},
     session::{Connection, Session},
 };
-use crate::{certificate, dropped::DroppedKeys, layout::Layout, output::show};
+use crate::{certificate, dropped::DroppedKeys, layout::Layout, lists, output::show};
 
 pub(super) const KEY_FILE: &str = "signing.key";
 
@@ -42,8 +42,15 @@ pub(super) struct Current {
 }
 
 impl Current {
-    /// Notes the keys of these replicas, if this is where replicas are admitted.
+    /// Whether the profile lists this observer, or did until a command dropped it. The ledger keeps no trace of one.
+    pub(super) fn knows_observer(&self, id: ReplicaId) -> bool {
+        self.profile.observers.get(id).is_some()
+            || lists::read(&self.layout.dropped_ids()).is_ok_and(|it| it.contains(&id.to_string()))
+    }
+
+    /// Notes the ids of these replicas, and their keys if this is where replicas are admitted.
     fn remember(&self, dropped: &[ReplicaId]) -> Result<()> {
+        lists::add(&self.layout.dropped_ids(), dropped.iter().map(ReplicaId::to_string))?;
         if dropped.is_empty() || !self.layout.authority().is_dir() {
             return Ok(());
         }
@@ -61,6 +68,8 @@ pub(super) struct Wanted {
     pub(super) roster: Roster,
     /// The replicas whose keys are not to be kept here any longer.
     pub(super) dropped: Vec<ReplicaId>,
+    /// Whether it names new voters, and so may be a growth.
+    pub(super) promotes: bool,
     /// The name and the value of the field that says whom it is about.
     pub(super) subject: (&'static str, String),
     /// What to do afterwards.
@@ -88,7 +97,8 @@ impl RosterOptions {
 
     /// Sends or proposes the roster unless it is in force, and updates the files.
     pub(super) async fn apply(&self, current: &Current, wanted: Wanted) -> Result<ExitCode> {
-        let (session, Wanted { roster, dropped, subject, mut next }) = (&current.session, wanted);
+        let (session, Wanted { roster, dropped, promotes, subject, mut next }) =
+            (&current.session, wanted);
         let mut submitted = None;
         if roster != current.roster {
             let admin = Admin::SetRoster { roster };
@@ -108,6 +118,9 @@ impl RosterOptions {
         }
         let updated = self.update_files(current, &dropped).await;
         updated.context("the roster is changed, but not the profile: run the command again")?;
+        if promotes {
+            await_stored(session).await?;
+        }
         if !dropped.is_empty() {
             let holders = Holders::among(session, session.client.profile().voters().ids()).await;
             next += if next.is_empty() { "" } else { "; " };
