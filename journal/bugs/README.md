@@ -141,6 +141,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
+| [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
 
 ## Command line

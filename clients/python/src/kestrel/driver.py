@@ -449,8 +449,10 @@ class Driver:
         if error := self._hopeless():
             for batch in list(outbox.batches.values()):
                 outbox.fail(batch, error)
-        timeline = self._continuity.timeline
-        while route.gateway and (message := outbox.next_message(now, route.gateway, timeline)):
+        timeline, is_thin = self._continuity.timeline, route.line.seems_thin()
+        while route.gateway and (
+            message := outbox.next_message(now, route.gateway, timeline, is_thin)
+        ):
             self._send(now, route.gateway, message)
         if route.gateway and not had_gateway:
             self._got_gateway.notify_all()
@@ -531,7 +533,9 @@ class Driver:
         self._links.pop(replica.id).close()
 
     def _send(self, now: float, replica: Replica, message: SubmitRequest) -> None:
-        replica.sent(now, len(message.batches))
+        line = self._route.line
+        allowance_s = line.allowance_s(message.ByteSize()) if line.seems_thin() else 0.0
+        replica.sent(now, len(message.batches), allowance_s)
         self._links[replica.id].unsent.put(message)
 
 

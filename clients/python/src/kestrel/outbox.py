@@ -129,11 +129,12 @@ class Outbox:
                 self._note_attempt(batch)
 
     def next_message(
-        self, now: float, gateway: Replica, timeline: int = 0
+        self, now: float, gateway: Replica, timeline: int = 0, is_thin: bool = False
     ) -> ledger_pb2.SubmitRequest | None:
         """All that the gateway's credit and send interval allow, and that fits in one message.
 
-        A new batch that names no timeline is bound to `timeline`.
+        A new batch that names no timeline is bound to `timeline`. If the line `is_thin`, the
+        message is short, since no batch is answered before all of its message has arrived.
         """
         if now < self._sent_at + min(gateway.send_interval_s, ORDINARY_INTERVAL_MAX_S):
             return None
@@ -173,6 +174,8 @@ class Outbox:
                 since=batch.since,
                 signature=signature,
             )
+            if is_thin and sum(len(it.requests) for it in message.batches) >= AMPLE_REQUESTS:
+                break
         return message if message.batches else None
 
     def sign_ahead(

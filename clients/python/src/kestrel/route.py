@@ -9,6 +9,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+from .line import Line
 from .v1.ledger_pb2 import SubmitResponse
 
 SAMPLES, SURVEY_PAUSE_S, PING_INTERVAL_S = 5, 0.1, 20.0
@@ -58,6 +59,8 @@ class Replica:
     quiet_since: float = -math.inf
     second_look_at: float | None = None
     batches_owed: int = 0
+    # The silence that the size of their messages explains: see line.py.
+    allowance_s: float = 0.0
     pinged_at: float | None = None
     measured_at: float = -math.inf
     round_trips: deque[float] = field(default_factory=lambda: deque(maxlen=SAMPLES))
@@ -86,10 +89,11 @@ class Replica:
     def owes(self) -> bool:
         return self.batches_owed > 0 or self.pinged_at is not None
 
-    def sent(self, now: float, batches: int) -> None:
+    def sent(self, now: float, batches: int, allowance_s: float = 0.0) -> None:
         """A message left for it. One without batches is a ping."""
         if not self.owes():
             self.quiet_since = now
+        self.allowance_s = max(self.allowance_s if self.batches_owed else 0.0, allowance_s)
         self.batches_owed += batches
         if not batches:
             self.pinged_at = now
@@ -133,6 +137,7 @@ class Route:
         self.replicas = [Replica(id) for id in range(replicas)]
         self.gateway: Replica | None = None
         self._detector, self._spread = Detector(now), spread
+        self.line = Line()
         self._reconnect_spread_s = 0.0
         # When it last had both a gateway and a spare.
         self._whole_at = now
@@ -165,7 +170,11 @@ class Route:
     def heard(self, now: float, replica: Replica, response: SubmitResponse) -> None:
         # A silence that the other replicas noticed too was no false alarm.
         if replica.owes() and replica.is_listed:
-            self._detector.on_silence_ended(now, now - replica.quiet_since - replica.round_trip())
+            silence_s = now - replica.quiet_since - replica.round_trip()
+            self._detector.on_silence_ended(now, silence_s)
+            self.line.on_silence_ended(now, silence_s, replica.allowance_s)
+        if response.replies:
+            self.line.on_reply(now)
         replica.quiet_since, replica.second_look_at, replica.is_listed = now, None, True
         replica.trouble = NOT_SERVING if response.not_serving else None
         replica.batches_owed -= len(response.replies)
@@ -202,12 +211,15 @@ class Route:
         since = replica.quiet_since + replica.round_trip()
         if not replica.is_listed and since + MISSED_KEEP_ALIVE_S <= now:
             return True
+        if replica.batches_owed and now < since + replica.allowance_s:
+            return False
         if replica.second_look_at is None and self._detector.deadline(since) <= now:
             replica.second_look_at = now + SECOND_LOOK_S
         if replica.second_look_at is None or now < replica.second_look_at:
             return False
         if replica.batches_owed:
             self._detector.on_departure(now)
+            self.line.on_departure()
         return True
 
     def _choose(self, now: float) -> None:

@@ -11,6 +11,7 @@
 //! send dial at once; the others each pick a moment of their own to replace what they lost.
 
 mod detector;
+mod line;
 mod replica;
 
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use kestrel_types::{REPLICAS_MAX, ReplicaId};
 pub(crate) use self::replica::Action;
 use self::{
     detector::Detector,
+    line::Line,
     replica::{Need, Replica},
 };
 use crate::error::Trouble;
@@ -103,6 +105,10 @@ impl Route {
         self.replicas[id.index()].as_mut().expect("only allowed replicas are dialled")
     }
 
+    pub(crate) fn line(&self) -> &Line {
+        &self.detector.line
+    }
+
     /// Where to send.
     pub(crate) fn current(&self) -> Option<ReplicaId> {
         self.current
@@ -141,6 +147,9 @@ impl Route {
         replica.credit = (response.credit as usize).max(1);
         if response.pong.is_some() {
             replica.ponged(now);
+        }
+        if !response.replies.is_empty() {
+            self.detector.line.on_reply(now);
         }
         self.replace_within = Duration::from_millis(response.reconnect_spread_ms.into());
         if !response.gateways.is_empty() {

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use kestrel_api::KEEP_ALIVE;
 
+use super::line::Line;
+
 /// A replica sends a keep-alive every 50 ms while it owes an answer. This allows for losing two, and grows
 /// likewise if the replica announces a longer pause.
 const TIMEOUT_MIN: Duration = Duration::from_millis(170);
@@ -26,11 +28,12 @@ pub(super) struct Detector {
     peak_at: Instant,
     /// When the budget of departures will be full again.
     rested_at: Instant,
+    pub(super) line: Line,
 }
 
 impl Detector {
     pub(super) fn new(now: Instant) -> Self {
-        Self { peak: Duration::ZERO, peak_at: now, rested_at: now }
+        Self { peak: Duration::ZERO, peak_at: now, rested_at: now, line: Line::default() }
     }
 
     /// A replica has spoken after being silent this long.
@@ -52,6 +55,7 @@ impl Detector {
     /// The client has given up on a replica for its silence.
     pub(super) fn on_departure(&mut self, now: Instant) {
         self.rested_at = self.rested_at.max(now) + DEPARTURE_INTERVAL;
+        self.line.on_departure();
     }
 
     fn peak(&self, at: Instant) -> Duration {

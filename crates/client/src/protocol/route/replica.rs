@@ -87,6 +87,8 @@ pub(crate) struct Replica {
     pinged_at: Option<Instant>,
     /// The batches that it owes an answer to.
     owed: usize,
+    /// The silence that the size of their messages [explains](super::line).
+    allowance: Duration,
     pub(super) heard_at: Instant,
     /// When it was last heard, or began to owe something.
     quiet_since: Instant,
@@ -121,6 +123,7 @@ impl Replica {
             measured_at: now,
             pinged_at: None,
             owed: 0,
+            allowance: Duration::ZERO,
             heard_at: now,
             quiet_since: now,
             latency: Duration::ZERO,
@@ -236,15 +239,25 @@ impl Replica {
         if !self.owes() {
             self.quiet_since = now;
         }
-        self.owed += 1;
+        (self.allowance, self.owed) = (self.allowance(), self.owed + 1);
+    }
+
+    /// The message that was last sent may take this long to arrive.
+    pub(crate) fn allow(&mut self, time: Duration) {
+        self.allowance = self.allowance.max(time);
+    }
+
+    fn allowance(&self) -> Duration {
+        if self.owed > 0 { self.allowance } else { Duration::ZERO }
     }
 
     /// Any message came, with the replica's word on whether it is `serving`.
     pub(super) fn heard(&mut self, now: Instant, serving: bool, detector: &mut Detector) {
         // A silence that the other replicas noticed too was no false alarm.
         if self.owes() && !self.is_reported_down {
-            detector
-                .on_silence_ended(now, (now - self.quiet_since).saturating_sub(self.round_trip()));
+            let silence = (now - self.quiet_since).saturating_sub(self.round_trip());
+            detector.on_silence_ended(now, silence);
+            detector.line.on_silence_ended(now, silence, self.allowance());
         }
         // The handshake is over, and batches may go before the first pong has come.
         (self.is_reported_down, self.hang_up_after) = (false, HANG_UP_MIN);
@@ -338,7 +351,8 @@ impl Replica {
             self.trouble = Some(Trouble::Silent);
             return None;
         }
-        let mut look_at = detector.deadline(self.quiet_since + self.round_trip(), self.keep_alive);
+        let since = self.quiet_since + self.round_trip();
+        let mut look_at = detector.deadline(since, self.keep_alive).max(since + self.allowance());
         if look_at <= now {
             look_at = *self.second_look_at.get_or_insert(now + SECOND_LOOK);
         }

@@ -1,0 +1,26 @@
+# A full batch never left over a thin line
+
+**Status:** fixed.
+
+## How it showed
+
+An independent test of the clients paid 1,024 names over a line of 128 kbit/s. Python's client filled the line for its whole deadline, and nothing was paid.
+`kestrel file send` did the same at 256 kbit/s: it sent 1.9 MB in a minute, and paid none of 3,000 rows.
+
+## Cause
+
+Silence was counted from when a message was queued, but a gateway owes no keep-alive until all of it has come. So the client sent the batch to one replica after another, over the same line.
+[Pages that came down](thin-line-never-carries-a-page.md) had the like.
+
+## Fix
+
+A client that has left three gateways in a row for silence, with no reply between, suspects its line. It then allows 2 s of silence for each 8,000 bytes of a message, up to 12 s, and doubles that with each of four further departures.
+It also closes a message at 256 requests. The first reply ends the suspicion, unless a large message has been slow within the last minute.
+
+## Test
+
+[`thin_line_never_carries_a_batch.py`](../../../check/cases/thin_line_never_carries_a_batch.py) for Python, and [`thin_line_never_carries_a_file.py`](../../../check/cases/thin_line_never_carries_a_file.py) for Rust. Each pays all in about 20 s.
+
+## Cost
+
+The first batch is still begun four times. After three silent gateways, a client with a large batch leaves a fourth later. The Rust client still leaves at once if another replica reports it down, and so does Python's.
