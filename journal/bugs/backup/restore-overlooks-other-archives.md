@@ -16,7 +16,7 @@ Without `--ends-at`, the restore of an archive or a disk also reads the end of e
 
 ## Test
 
-`check/cases/restore_of_a_short_copy_overlooks_the_whole_archive.py`.
+`check/cases/restore_of_a_short_copy_overlooks_the_whole_archive.py`. An independent test of the operator's tools found the same with a disk: `restore_of_a_disk_gives_up_what_the_archive_holds.py`.
 
 ## Cost
 
