@@ -177,6 +177,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A hung `member keys add` deleted a key that was in force](command-line/hung-addition-deletes-a-key.md) | fixed |
 | [An issue that paid was said to move no money](command-line/issue-is-said-to-move-no-money.md) | fixed |
 | [A full key was handed out as a read key](command-line/key-of-another-role.md) | fixed |
+| [A roster command erased the new addresses of voters](command-line/moved-voters-lose-their-addresses.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
 | [An unfinished payment past retention barred equal ones for good](command-line/record-past-retention.md) | fixed |

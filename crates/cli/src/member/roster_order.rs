@@ -163,6 +163,7 @@ pub(super) async fn fetch(session: &Session) -> Result<(Profile, Roster)> {
 }
 
 /// Gives the profile those of the roster's observers that serve members. Released voters do not.
+/// It keeps the address that the operator has given there for a voter that has moved.
 pub(super) fn list_in(profile: &mut Profile, roster: &Roster) {
     let keys = profile.keys();
     let observer = |id| {
@@ -172,7 +173,16 @@ pub(super) fn list_in(profile: &mut Profile, roster: &Roster) {
             ReplicaProfile { address: roster.replicas[id].client_address.clone(), public_key },
         ))
     };
-    profile.observers = roster.observers().iter().filter_map(observer).collect();
+    let moved = |id| {
+        let own =
+            profile.observers.get(id).filter(|it| roster.voting_key(id) == Some(&it.public_key))?;
+        (own.address != roster.replicas[id].client_address).then(|| (id, own.clone()))
+    };
+    let listed = roster.replicas.ids().iter().filter_map(|id| match roster.voters().contains(id) {
+        true => moved(id),
+        false => observer(id),
+    });
+    profile.observers = listed.collect();
 }
 
 /// One replica of a roster, for programs.
