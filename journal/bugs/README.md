@@ -432,6 +432,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Y6: A gap that every peer had let expire stayed open](retention/Y6-gap-that-every-peer-let-expire.md) | fixed |
 | [Another cluster's archiver made a cluster healthy](retention/another-clusters-archiver.md) | fixed |
 | [An archive that lost the record of its start forgot its history](retention/archive-forgets-its-start.md) | fixed |
+| [The floor rose over an archive that had lost its name](retention/archive-loses-its-name.md) | fixed |
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |

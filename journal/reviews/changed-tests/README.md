@@ -33,6 +33,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed with the keyed sums](keyed-sums.md). The tests of the two trees went with the trees, and those of balance proofs now ask a block for each proof.
 - [The outside check names the timeline when it reads the log](log-pages-name-their-timeline.md).
 - [Tests changed when the logbooks moved to payment ids](logbooks-on-ids.md).
+- [The archive's name is removed five times](lost-name-is-removed-five-times.md).
 - [The simulator's operator corrects the clocks, and its check of recency is exact](mistimed-blocks-and-recency.md). The simulator demanded progress in one stall that the guarantees allow, and now follows the runbook for it. Its check that a replica is as current as it claims is stricter.
 - [The outside check no longer accepts `invalid` for a mistimed transfer](mistimed-is-not-invalid.md). The outside check now holds every `INVALID_ARGUMENT` to its promise, and expects the rest of a batch to be mistimed under rules 3.
 - [One claim in `claims_never_change` has another name](name-of-an-id-claim.md).

@@ -128,8 +128,11 @@ impl Archive {
         self.copies.put(&format!("{HANDOVERS}/{:06}", handover.header.epoch.0), handover)
     }
 
-    /// Writes the records of its timeline and of these keys' handovers again, if every copy has lost them.
+    /// Writes the records of its cluster, its timeline and these keys' handovers again, if every copy has lost them.
     pub(crate) fn rewrite_lost_records(&self, keys: &ClusterKeys) -> Result<()> {
+        if self.list(CLUSTER)?.objects.is_empty() {
+            self.copies.put(&format!("{CLUSTER}/{}", self.cluster.0), &self.cluster)?;
+        }
         if self.timelines()?.iter().all(|it| it.first_term < self.timeline.first_term) {
             self.write_timeline(&self.timeline)?;
             tracing::warn!("wrote the lost record of the timeline again");
