@@ -453,6 +453,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A floor that a recovery gave up let an id be paid twice](retention/given-up-floor.md) | fixed |
 | [A loss that lay across the floor was never fetched again](retention/loss-across-the-floor.md) | fixed |
 | [K48: One lost block stopped every plain transfer](retention/lost-block-stops-plain-transfers.md) | fixed |
+| [The record of a recovery hid archived payments that it had kept](retention/new-timeline-hides-kept-blocks.md) | fixed |
 | [An id with an unused number is paid again past retention](retention/numbered-id-paid-again.md) | partly fixed |
 | [K22: An offer past retention could be made again as it ended](retention/offer-made-again-as-it-ends.md) | fixed |
 | [One wrong answer set a sound pack aside](retention/one-wrong-read-sets-a-pack-aside.md) | fixed |

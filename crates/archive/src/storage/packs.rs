@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, iter, ops::RangeInclusive};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_store::history::StoredBlock;
-use kestrel_types::{BlockId, Finality, Height, Term, Timestamp};
+use kestrel_types::{BlockId, Finality, Height, Term, Timeline, Timestamp};
 
 use super::{Archive, copies::numbers};
 
@@ -104,6 +104,24 @@ impl Archive {
             (directory(first / DIRECTORY_BLOCKS), last.height, last.time);
         let stem = format!("{directory}/{first:013}-{height:013}-{term}-{time}-{after}");
         self.copies.put(&stem, &blocks).map(drop)
+    }
+
+    /// Gives a pack of their own to the blocks that the `next` timeline keeps of a pack that it cuts, and so does not
+    /// count. If that cannot be read, they are left to be fetched from the cluster.
+    pub(super) fn copy_kept_blocks(&self, next: &Timeline) -> Result<()> {
+        for point in &next.branch_points {
+            if let Some(pack) = self.finder().holding(point.height)?
+                && !next.admits(pack.last)
+                && let Ok(blocks) = self.read_pack(&pack)
+                && let Some(last) = blocks.iter().rposition(|it| {
+                    let certified = it.certificate.as_ref().map(|it| it.claim.block);
+                    it.header.height <= point.height && certified.is_some_and(|id| next.admits(id))
+                })
+            {
+                self.write_pack(&blocks[..=last], pack.after)?;
+            }
+        }
+        Ok(())
     }
 
     /// The blocks of a pack. They have the heights that its name gives, and are not yet proven.

@@ -110,6 +110,7 @@ impl Archive {
             !self.timelines()?.contains(&timeline),
             "the replica that answered is in a timeline that a recovery has ended: stop it"
         );
+        self.copy_kept_blocks(&timeline)?;
         self.write_timeline(&timeline)?;
         self.timeline = timeline;
         Ok(())
