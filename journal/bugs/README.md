@@ -435,6 +435,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The floor rose over an archive that had lost its name](retention/archive-loses-its-name.md) | fixed |
 | [An archive that lost its timeline restored the old ledger](retention/archive-loses-its-timeline.md) | fixed |
 | [`--timeline` read another timeline than was named](retention/archive-reads-another-timeline.md) | fixed |
+| [The archiver never read its new signing key](retention/archiver-keeps-its-old-key.md) | fixed |
 | [The archiver slept through a quick recovery](retention/archiver-sleeps-through-a-recovery.md) | fixed |
 | [A bad sector stops the archiver for good](retention/bad-sector-stops-the-archiver.md) | fixed |
 | [K13: An id without `since` was paid again past retention](retention/bare-id-paid-again.md) | fixed |

@@ -116,7 +116,8 @@ impl Floor {
         self.secure_snapshots(session, &base, freed, last.last.height)?;
         let header = secure_packs(session, &packs)?;
         require_no_alarm(session)?;
-        submit(session, &header)?;
+        // A key that may still read causes no other failure, although it has been replaced.
+        submit(session, &header).inspect_err(|_| drop(session.source.reconnect()))?;
         tracing::info!(height = %header.height.next(), "raised the floor");
         (self.raised_to, self.counted_from) = (header.height.next(), header.height);
         self.counted_bytes = self.counted_bytes.saturating_sub(sizes(freed, &packs).sum());
