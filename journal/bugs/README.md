@@ -70,6 +70,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The archiver never uploaded over a thin line](backup/archiver-on-a-thin-line.md) | fixed |
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | fixed |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
+| [An increment needed more than the earlier manifest](backup/increment-needs-handovers.md) | fixed |
 | [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |

@@ -46,10 +46,14 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     ensure_empty(&args.out)?;
-    let keys = || anyhow::Ok(args.connection.cluster.load()?.keys());
-    let earlier = args.after.as_ref().map(|dir| Backup::open(&[dir], keys()?)).transpose()?;
-    let earlier = earlier.map(|backup| backup.manifest.end.header);
     let session = args.connection.open(MemberId::OPERATOR, json)?;
+    let mut earlier = None;
+    if let Some(dir) = &args.after {
+        // Its manifest may be of an epoch that the profile does not know.
+        let (newest, _) = session.wait("the newest header", session.client.header(None)).await?;
+        let keys = session.client.keys_through(newest.epoch).await?;
+        earlier = Some(Backup::open(&[dir], (*keys).clone())?.manifest.end.header);
+    }
     let (client, disk) = (&session.client, RealDisk::new(&args.out)?);
     let newest = session.wait("a snapshot", copy_newest_snapshot(client, &disk)).await?;
     let (_, end) = client.header(None).await?;
