@@ -68,6 +68,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
 | [The archiver never uploaded over a thin line](backup/archiver-on-a-thin-line.md) | fixed |
+| [A backup left out a block that an observer held](backup/backup-overlooks-observers.md) | fixed |
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | fixed |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [An increment needed more than the earlier manifest](backup/increment-needs-handovers.md) | fixed |

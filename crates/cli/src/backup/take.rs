@@ -12,7 +12,7 @@ use kestrel_store::{
     history::StoredBlock,
     snapshot::{self, Draft, Summary},
 };
-use kestrel_types::{Height, MemberId, ReplicaSet, RulesSet, RulesVersion, Verifier, codec};
+use kestrel_types::{Height, MemberId, ReplicaSet, RulesSet, RulesVersion, codec};
 use serde_json::json;
 
 use super::name_missing;
@@ -65,7 +65,7 @@ pub(crate) async fn run(args: Args, json: bool) -> Result<ExitCode> {
     // Every backup reaches back to its own snapshot, so that it can be restored alone.
     let held = if args.recent { newest } else { earlier.map_or(Height(0), |end| end.height) };
     let from = held.min(newest).next();
-    let replicas = args.accept_missing.then_some(keys.voters());
+    let replicas = args.accept_missing.then(|| client.profile().all_replicas().ids());
     let Copied { first, holes, is_whole } =
         copy_blocks(client, &disk, from, end.header.height, replicas).await?;
     ensure!(
