@@ -2,11 +2,14 @@
 //!
 //! A cluster runs the same way each time, so a snapshot of a machine is taken from a second cluster.
 
-use std::time::Duration;
+use std::{cell::RefCell, time::Duration};
 
 use kestrel_types::*;
 
-use super::replicas::{Machine, SECOND, STEP, disk};
+use super::{
+    elapsed::empty_batch,
+    replicas::{Machine, SECOND, STEP, disk},
+};
 use crate::*;
 
 pub(super) const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6];
@@ -15,14 +18,19 @@ pub(super) struct Cluster {
     pub(super) machines: Vec<Machine>,
     /// What each machine's clocks say.
     clocks: [Duration; 7],
+    /// How long each message takes.
+    delay: Duration,
 }
 
 impl Cluster {
     pub(super) fn serving() -> Self {
         let start =
             |id| Machine::one_of(7, id, Incarnation(u64::from(id) + 1), disk(DiskState::Current));
-        let mut cluster =
-            Self { machines: (0..7).map(start).collect(), clocks: Default::default() };
+        let mut cluster = Self {
+            machines: (0..7).map(start).collect(),
+            clocks: Default::default(),
+            delay: Duration::ZERO,
+        };
         cluster.run(ALL, 3 * SECOND);
         assert!(cluster.serve(ALL));
         cluster
@@ -48,7 +56,7 @@ impl Cluster {
         duration: Duration,
         passes: impl Fn(&Envelope) -> bool,
     ) {
-        for _ in 0..duration.div_duration_f64(STEP) as u32 {
+        for _ in 0..duration.div_duration_f64(STEP + self.delay) as u32 {
             self.pass(ALL, STEP);
             let mut sent = Vec::new();
             for &id in group {
@@ -56,6 +64,7 @@ impl Cluster {
                 sent.extend(self.machines[id].step(clock));
             }
             sent.retain(|it| group.contains(&it.route.to.replica.index()) && passes(it));
+            self.pass(ALL, self.delay);
             sent.into_iter()
                 .for_each(|it| self.tell(it.route.to.replica.index(), Event::Message(it)));
         }
@@ -68,7 +77,10 @@ impl Cluster {
 
     /// Takes a machine back to where [`Self::serving`] left it.
     fn restore(&mut self, id: usize) {
-        let mut past = Self::serving();
+        self.restore_from(Self::serving(), id);
+    }
+
+    fn restore_from(&mut self, mut past: Self, id: usize) {
         (self.machines[id], self.clocks[id]) = (past.machines.swap_remove(id), past.clocks[id]);
     }
 
@@ -226,19 +238,36 @@ fn a_restored_machine_that_no_peer_can_tell_makes_no_majority() {
     assert!(!cluster.serve(&ids[3..]), "a final block is lost");
 }
 
-/// Three reboot in turn while the fourth replica is away, and then the other three crash.
-fn left_with_rebooted_peers(is_restored: bool) -> bool {
+/// Three reboot in turn while the fourth replica is away. Their clocks go on, or start again from `uptime`.
+fn with_rebooted_peers(uptime: Option<Duration>) -> (Cluster, Vec<usize>) {
     let mut cluster = Cluster::serving();
     let ids = cluster.by_role();
     for id in &ids[4..] {
         cluster.reboot(*id);
+        cluster.clocks[*id] = uptime.unwrap_or(cluster.clocks[*id]);
         cluster.run(&[&ids[..3], &ids[4..]].concat(), 3 * SECOND);
     }
+    (cluster, ids)
+}
+
+fn finalize_without_the_last_three(cluster: &mut Cluster, ids: &[usize]) {
+    cluster.read(ids[0]);
+    cluster.run(&ids[..4], 3 * SECOND);
+    assert!(cluster.status(ids[0]).final_header.height > cluster.status(ids[4]).ordered);
+}
+
+/// After those reboots the other three crash. Returns whether the rest serve.
+fn left_with_rebooted_peers(is_restored: bool, uptime: Option<Duration>) -> bool {
+    let (mut cluster, ids) = with_rebooted_peers(uptime);
     if is_restored {
-        cluster.read(ids[0]);
-        cluster.run(&ids[..4], 3 * SECOND);
-        assert!(cluster.status(ids[0]).final_header.height > cluster.status(ids[4]).ordered);
+        finalize_without_the_last_three(&mut cluster, &ids);
         cluster.restore(ids[3]);
+        let before = cluster.status(ids[4]).ordered;
+        cluster.read(ids[4]);
+        cluster.run(&ids[3..], 10 * SECOND);
+        assert!(matches!(cluster.evidence(ids[3]), Some(Restored::LostTime(_))));
+        assert!(ids[4..].iter().all(|id| cluster.status(*id).ordered <= before));
+        return cluster.serve(&ids[4..]);
     }
     cluster.run(&ids[3..], 10 * SECOND);
     cluster.serve(&ids[3..])
@@ -246,13 +275,55 @@ fn left_with_rebooted_peers(is_restored: bool) -> bool {
 
 #[test]
 fn a_sound_replica_makes_a_majority_with_peers_that_have_all_rebooted() {
-    assert!(left_with_rebooted_peers(false));
+    assert!(left_with_rebooted_peers(false, None));
+    assert!(left_with_rebooted_peers(false, Some(Duration::ZERO)));
+}
+
+#[test]
+fn a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted() {
+    assert!(!left_with_rebooted_peers(true, None));
+    assert!(!left_with_rebooted_peers(true, Some(Duration::ZERO)));
 }
 
 #[test]
 #[should_panic(expected = "a final block is lost")]
-fn a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted() {
-    assert!(!left_with_rebooted_peers(true), "a final block is lost");
+fn a_restored_machine_makes_no_majority_with_peers_that_rebooted_before_its_snapshot() {
+    let (mut cluster, ids) = with_rebooted_peers(Some(Duration::ZERO));
+    finalize_without_the_last_three(&mut cluster, &ids);
+    cluster.restore_from(with_rebooted_peers(Some(Duration::ZERO)).0, ids[3]);
+    cluster.run(&ids[3..], 10 * SECOND);
+    assert!(!cluster.serve(&ids[3..]), "a final block is lost");
+}
+
+#[test]
+fn a_heartbeat_that_waited_out_its_senders_reboot_accuses_nobody() {
+    let (mut cluster, waiting) = (Cluster::serving(), RefCell::new(Vec::new()));
+    let ids = cluster.by_role();
+    cluster.run_with(ALL, SECOND / 10, |it| {
+        let waits = it.route.to.replica.index() == ids[3];
+        waiting.borrow_mut().extend(waits.then(|| it.clone()));
+        !waits
+    });
+    for id in &ids[4..] {
+        cluster.reboot(*id);
+        cluster.run(&[&ids[..3], &ids[4..]].concat(), 3 * SECOND);
+    }
+    waiting.take().into_iter().for_each(|it| cluster.tell(ids[3], Event::Message(it)));
+    cluster.run(&ids[3..], 10 * SECOND);
+    assert!(cluster.serve(&ids[3..]));
+}
+
+#[test]
+fn peers_that_move_to_hosts_with_long_uptimes_restart_nobody() {
+    for moved in 1..=3 {
+        let mut cluster = Cluster::serving();
+        (0..moved).for_each(|id| cluster.reboot(id));
+        cluster.pass(&ALL[..moved], 3600 * SECOND);
+        cluster.run(&[0, 6], 10 * SECOND);
+        cluster.run(ALL, 10 * SECOND);
+        assert!(cluster.serve(ALL), "{moved} have moved");
+        assert!((0..7).all(|id| cluster.evidence(id).is_none()));
+    }
 }
 
 #[test]
@@ -308,6 +379,48 @@ fn a_long_pause_restarts_that_machine_alone_and_proves_nothing_of_its_disk() {
     assert!(cluster.serve(&ALL[1..]));
 }
 
+/// The leader of a bare majority takes a batch just as its machine wakes. Returns whether it orders the batch.
+/// Each message takes `delay`. A busy gateway has a block in flight when the pause begins.
+fn orders_a_batch_after(pause: Duration, delay: Duration, is_busy: bool) -> bool {
+    let mut cluster = Cluster::serving();
+    let up = &cluster.by_role()[..4];
+    cluster.delay = delay;
+    cluster.run(up, 5 * SECOND);
+    let log_end = |cluster: &Cluster| cluster.machines[up[0]].replica.log_end();
+    for _ in 0..if is_busy { 30 } else { 0 } {
+        cluster.tell(up[0], empty_batch());
+        cluster.run(up, SECOND / 25);
+    }
+    if is_busy {
+        cluster.tell(up[0], empty_batch());
+        cluster.run_with(up, SECOND / 20, is_heartbeat);
+        assert!(log_end(&cluster).height.0 > cluster.machines[up[0]].history.len() as u64);
+    }
+    cluster.pass(&up[1..], pause);
+    let end = log_end(&cluster);
+    cluster.tell(up[0], empty_batch());
+    cluster.run(&up[..1], SECOND / 20);
+    cluster.run(up, SECOND / 20 + 10 * delay);
+    log_end(&cluster) != end
+}
+
+/// The delay of a message between distant sites.
+const FAR: Duration = Duration::from_millis(10);
+
+#[test]
+fn a_leader_that_was_paused_dates_no_batch_of_its_own_gateway() {
+    for (delay, is_busy) in [(Duration::ZERO, false), (Duration::ZERO, true), (FAR, false)] {
+        assert!(orders_a_batch_after(Duration::ZERO, delay, is_busy), "{delay:?}, {is_busy}");
+        assert!(!orders_a_batch_after(20 * SECOND, delay, is_busy), "{delay:?}, {is_busy}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "K29: the batch is backdated")]
+fn a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway() {
+    assert!(!orders_a_batch_after(20 * SECOND, FAR, true), "K29: the batch is backdated");
+}
+
 #[test]
 fn a_minority_of_clocks_that_jump_ahead_restarts_nobody() {
     for jumping in 1..=3 {
@@ -341,7 +454,7 @@ fn blackout(leader: u8, own: &[Block]) -> Cluster {
     let log =
         |id| if id == leader { own.to_vec() } else { cut_by(leader, 0, 1 + u64::from(id == 3)) };
     let machines = (0..7).map(|id| rebooted(id, 1, log(id))).collect();
-    Cluster { machines, clocks: Default::default() }
+    Cluster { machines, clocks: Default::default(), delay: Duration::ZERO }
 }
 
 fn assert_final(cluster: &Cluster, group: &[usize], blocks: &[Block]) {
@@ -427,8 +540,11 @@ fn a_recovery_round_takes_back_withdrawn_blocks_unless_one_has_a_rival() {
             machine.sync_time = SECOND / 2 * u32::from(id == leader);
             machine
         };
-        let mut cluster =
-            Cluster { machines: (0..7).map(start).collect(), clocks: Default::default() };
+        let mut cluster = Cluster {
+            machines: (0..7).map(start).collect(),
+            clocks: Default::default(),
+            delay: Duration::ZERO,
+        };
         cluster.run(ALL, 10 * SECOND);
         assert!(cluster.serve(ALL));
         for Machine { history, .. } in &cluster.machines {
