@@ -89,8 +89,12 @@ impl Reader {
         let snapshots = archive.snapshots()?;
         let empty = "the archive holds no snapshot with its blocks yet: let `kestrel archive` run";
         let (first, newest) = archive.first()?.zip(snapshots.last()).context(empty)?;
+        // This is read first, so that packs which an archiver adds meanwhile are no sign of a loss.
+        let whole_through = archive.once_whole_through(newest.height)?;
         let mut last = archive.reach(newest.height)?;
-        while let Some(next) = archive.end_of_loss(last.next())? {
+        while last < whole_through
+            && let Some(next) = archive.end_of_loss(last.next())?
+        {
             // The archiver may have added packs meanwhile.
             let further = archive.reach(last)?;
             ensure!(

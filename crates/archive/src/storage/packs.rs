@@ -206,6 +206,14 @@ impl Archive {
         Ok(directories)
     }
 
+    /// How far the archive has been whole, by the packs from this height on.
+    pub(crate) fn once_whole_through(&self, mut height: Height) -> Result<Height> {
+        for directory in self.directories_from(height)? {
+            height = self.packs_in(&directory)?.iter().map(|it| it.after).fold(height, Ord::max);
+        }
+        Ok(height)
+    }
+
     /// If the archive once held the block at `missing`, the next height that it still holds.
     pub(crate) fn end_of_loss(&self, missing: Height) -> Result<Option<Height>> {
         let mut next = None;
