@@ -73,6 +73,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A restore forgot the dropped replicas' keys](backup/restore-forgets-dropped-replicas.md) | fixed |
 | [A restore gave up payments that another archive held](backup/restore-overlooks-other-archives.md) | fixed |
 | [`restore` overlooked what only the old disks' logs held](backup/restore-overlooks-the-logs.md) | fixed |
+| [The restore of a disk dropped all history below a gap](backup/restored-disk-loses-history-below-a-gap.md) | fixed |
 
 ## Clients
 

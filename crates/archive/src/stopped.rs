@@ -2,7 +2,11 @@
 
 use anyhow::{Context, Result};
 use kestrel_format1::AnyLedger;
-use kestrel_store::{HistoryReader, RealDisk, backup::Manifest, snapshot};
+use kestrel_store::{
+    HistoryReader, RealDisk,
+    backup::{Hole, Manifest},
+    snapshot,
+};
 use kestrel_types::{ClusterKeys, Finality, Height};
 
 use crate::{
@@ -21,8 +25,9 @@ pub struct StoppedDisk {
 }
 
 impl StoppedDisk {
-    /// Its newest snapshot, and its history from the last gap to the last certificate.
-    pub fn into_backup(self, keys: ClusterKeys) -> Result<Backup> {
+    /// Its newest snapshot, and its history up to the last certificate. If it `may_shorten` that, it leaves out all
+    /// below the last gap.
+    pub fn into_backup(self, keys: ClusterKeys, may_shorten: bool) -> Result<Backup> {
         let (history, (home, name)) = (&self.history, &self.genesis);
         let last = history.certified_below(history.newest().next())?;
         let last = last.context("its history holds no certified block")?;
@@ -32,16 +37,29 @@ impl StoppedDisk {
                 .context("it has no snapshot, and no genesis")?
                 .height(),
         };
-        let above_gaps = history.gaps().into_iter().map(|it| it.end().next());
-        let first = above_gaps.fold(history.oldest().min(start.next()).max(Height(1)), Ord::max);
+        let mut first = history.oldest().min(start.next()).max(Height(1));
+        let mut holes = Vec::<Hole>::new();
+        for missing in history.gaps() {
+            if may_shorten || *missing.start() <= first || *missing.end() > start {
+                first = first.max(missing.end().next());
+                holes.clear();
+            } else {
+                let held_from = holes.last().map_or(first, |it| it.missing.end().next());
+                let proven = history.certified_below(*missing.start())?.unwrap_or_default();
+                holes.push(Hole { unproven_from: held_from.max(proven.next()), missing });
+            }
+        }
         let manifest = Manifest { snapshots: vec![start], first, end: history.finality(last)? };
-        Backup::of_contents(self, manifest, keys)
+        Ok(Backup::of_contents(self, manifest, keys)?.with_holes(holes))
     }
 }
 
 impl Contents for StoppedDisk {
     fn blocks(&self, manifest: &Manifest) -> Result<Blocks<'_>> {
-        let blocks = self.history.stored(manifest.first.0..=manifest.end.header.height.0);
+        let (heights, gaps) =
+            (manifest.first.0..=manifest.end.header.height.0, self.history.gaps());
+        let is_held = move |height: &u64| !gaps.iter().any(|it| it.contains(&Height(*height)));
+        let blocks = self.history.stored(heights.filter(is_held));
         Ok(Box::new(blocks.map(|block| Ok(block?))))
     }
 

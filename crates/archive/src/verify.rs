@@ -224,6 +224,12 @@ impl Backup {
         Ok(Self::of(Part::with(contents, manifest, keys.cluster, &keys)?, keys))
     }
 
+    /// The same, of contents that lack these blocks.
+    pub(crate) fn with_holes(mut self, holes: Vec<Hole>) -> Self {
+        self.parts[0].holes = holes;
+        self
+    }
+
     fn of(part: Part, verifier: impl Verifier + 'static) -> Self {
         Self { manifest: part.manifest.clone(), parts: vec![part], verifier: Box::new(verifier) }
     }

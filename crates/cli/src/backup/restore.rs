@@ -267,7 +267,9 @@ fn open_disk(args: &Args, config: &Config, mut keys: ClusterKeys) -> Result<Sour
         genesis: config.genesis_file()?,
         history: with_history(config, |history, _| history.reader())?,
     };
-    let backup = disk.into_backup(keys).with_context(|| format!("cannot restore {dir}"))?;
+    let backup = disk
+        .into_backup(keys, args.shorten_history)
+        .with_context(|| format!("cannot restore {dir}"))?;
     let (end, height) = (&backup.manifest.end.header, backup.manifest.end.header.height);
     let shown = confirm_end(args, end).and_then(|()| match args.ends_at {
         None => old_disks::require_no_more_on(config, end),
