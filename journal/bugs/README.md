@@ -24,6 +24,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
+| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | open |
@@ -278,7 +279,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
 | [A whole file was refused as cut short](files/id-that-ends-like-its-amount.md) | fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
-| [A new id with an old one's outline was refused](files/ids-with-one-outline.md) | fixed |
+| [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
 | [Ctrl-C said nothing of what was sent](files/interrupted.md) | fixed |
 | [A late file with added rows was paid again](files/late-file-with-more-rows.md) | fixed |
 | [A paid offer was reported as RJCT](files/late-rejection.md) | fixed |

@@ -44,7 +44,7 @@ pub(crate) struct Inner {
     pub(crate) observers: Option<Client>,
     pub(crate) started: Instant,
     /// The timeline of the last page of the log that was read.
-    pub(crate) log_timeline: std::sync::Mutex<Option<u64>>,
+    pub(crate) log_timeline: parking_lot::Mutex<Option<u64>>,
 }
 
 /// What a client has met so far.

@@ -85,7 +85,7 @@ impl Client {
     pub async fn log(&self, from: Height, through: Option<Height>) -> Result<LogPage, Error> {
         let to_height = through.map(|height| height.0);
         let request = pb::ReadLogRequest { from_height: from.0, to_height, timeline: None };
-        let last = *self.0.log_timeline.lock().expect("no holder panics");
+        let last = *self.0.log_timeline.lock();
         let timeline = match (self.log_page(request).await, last) {
             (Err(Error::Recovered), Some(last)) => last,
             (Err(Error::Recovered), None) => {
@@ -111,8 +111,13 @@ impl Client {
     }
 
     async fn log_page(&self, request: pb::ReadLogRequest) -> Result<LogPage, Error> {
-        let page = self.call(request, |to, it| async { operator(to).read_log(it).await }).await?;
-        *self.0.log_timeline.lock().expect("no holder panics") = page.timeline;
+        let page = self.call(request, |to, it| async { operator(to).read_log(it).await }).await;
+        if page == Err(Error::Recovered) {
+            // The caller is told that this timeline has ended, and may then begin again anywhere.
+            self.0.log_timeline.lock().take_if(|it| Some(*it) == request.timeline);
+        }
+        let page = page?;
+        *self.0.log_timeline.lock() = page.timeline;
         let block = |block: pb::LogBlock| {
             let entries = block.entries.into_iter().map(TryInto::try_into);
             let (height, time) = (Height(block.height), Timestamp(block.time_us));

@@ -12,7 +12,9 @@ The claim of a row's id was named by its date and remittance text too.
 
 ## Fix
 
-It is named by the MsgId, the parties, the reference and the amount.
+It is named without the date, and like rows are counted off.
+
+A first fix also left the text out, and counted nothing. An independent test of it had the second of two instalments paid again, since both shared one claim (`second_instalment_with_a_new_uetr_is_paid_again.py`).
 
 ## Test
 

@@ -1,6 +1,6 @@
-# A new id with an old one's outline was refused
+# A new id with an old one's outline is refused
 
-**Status:** fixed for rows whose plain references differ. Others cannot be told from a file that was saved in another language.
+**Status:** open. A fix was tried and undone.
 
 ## How it showed
 
@@ -12,12 +12,16 @@ The claim that guards against a spreadsheet's respelling takes both for one mont
 
 ## Fix
 
-Two rows are two payments if their references differ, and no spreadsheet or encoding can have changed either.
+None stands.
+
+## What was tried or ruled out
+
+Rows whose plain references differ were taken for two payments. A second test showed that this paid a row twice if its reference was corrected in the spreadsheet that respelt its id. That is worse than a refusal, so it was undone.
 
 ## Test
 
-`check/cases/next_id_with_the_same_outline_is_refused.py`.
+`check/cases/next_id_with_the_same_outline_is_refused.py` is expected to fail. `resaved_id_beside_a_corrected_reference_is_paid_again.py` guards the next attempt.
 
 ## Cost
 
-A row whose id is respelt and whose reference is also changed by hand is paid again.
+None.

@@ -14,6 +14,8 @@ A page that named no timeline was read in the present one.
 
 It counts as a page of the first timeline, as a feed's cursor does. It is `recovered` unless all the blocks below it are known to have been kept. The clients name the timeline of their last page, or the present one if they have read none.
 
+An independent test found two faults in a first fix. An empty page above the newest block was not checked, which is the very page that a follower asks for (`follower_of_the_log_joins_two_ledgers.py`). And a client never forgot a timeline that had ended (`reader_of_the_log_is_barred_after_a_second_recovery.py`).
+
 ## Test
 
 `check/cases/log_without_a_timeline_joins_two_ledgers.py`.

@@ -588,6 +588,8 @@ class Client(Reports):
             return self._read("Operator/ReadLog", request, ledger_pb2.ReadLogResponse)
         except errors.Recovered:
             if request.HasField("timeline"):
+                # The caller is told that it has ended, and may then begin again anywhere.
+                self._log_timeline = None
                 raise
         empty = ledger_pb2.ReadLogRequest(from_height=request.from_height, to_height=0)
         last = self._log_timeline

@@ -5,7 +5,7 @@ use kestrel_sheet::Row;
 /// What the last cells of the rows so far have in common.
 #[derive(Default)]
 pub(super) struct LastCells {
-    /// How they all begin, with a zero for each digit.
+    /// How they all begin, with a zero for each digit. A UUID's letters count as digits.
     form: Option<Vec<char>>,
 }
 
@@ -14,7 +14,8 @@ impl LastCells {
     pub(super) fn falls_short(&mut self, row: &Row<'_>) -> bool {
         let column = ["id", "from", "to", "currency"].into_iter().find(|it| row.ends_in(it));
         let cell = column.and_then(|it| row.text(it)).unwrap_or_default();
-        let own = Vec::from_iter(cell.chars().map(|it| if it.is_ascii_digit() { '0' } else { it }));
+        let own =
+            Vec::from_iter(cell.chars().map(|it| if it.is_ascii_hexdigit() { '0' } else { it }));
         let form = self.form.get_or_insert_with(|| own.clone());
         let is_short = column.is_some() && own.len() < form.len() && form.starts_with(&own);
         form.truncate(form.iter().zip(&own).take_while(|(one, other)| one == other).count());

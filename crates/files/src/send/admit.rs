@@ -105,8 +105,9 @@ impl Run<'_> {
         let pays = items.first().is_some_and(|it| matches!(it.action, Action::Pay { .. }));
         let Some(name) = self.file.message_id.as_ref().filter(|_| pays) else { return Ok(false) };
         let claims = self.claims(name).await?;
-        Ok(claims.iter().any(|(it, _)| !it.has_stable_ids && it.has_payer_of(items))
-            && self.find(items[0].id).await?.is_none())
+        let is_claimed = claims.iter().any(|(it, _)| !it.has_stable_ids && it.has_payer_of(items));
+        Ok(is_claimed
+            && self.find_many(self.ids_of(0..items.len()), &[], true).await?.len() < items.len())
     }
 
     /// Compares the file with the `last` version that its name has claimed, and with what has been paid besides.

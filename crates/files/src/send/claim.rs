@@ -141,19 +141,21 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
     claim(id, format!("transaction {written}"))
 }
 
-/// The claim that a row with this content has this id, if a conversion or a spreadsheet could give it another.
-pub(super) fn of_id(file: &PaymentFile, item: &Item) -> Option<Operation> {
+/// The claim that the `nth` row with this content has this id, if a conversion or a spreadsheet could give it another.
+pub(super) fn of_id(file: &PaymentFile, item: &Item, nth: usize) -> Option<Operation> {
     let Item { id, action, origin, .. } = item;
     let name = if let IdSource::Column(text) = &origin.source {
         let parties = digest(origin.written.split('\0').take(2));
         format!("spelling\0{}\0{parties}\0{}", spreadsheet::outline(text)?, amount(item))
     } else if file.format != "csv" && action.money().is_some() {
         // A new export may move a payment's date, which follows its parties and its reference.
-        let row = digest(origin.written.split('\0').take(3));
+        let parts = origin.written.split('\0');
+        let row = digest(parts.clone().take(3).chain(parts.skip(4)));
         format!("ids\0{}\0{}\0{row}", file.message_id.as_ref()?, amount(item))
     } else {
         return None;
     };
+    let name = if nth == 0 { name } else { format!("{name}\0{nth}") };
     Some(claim(PaymentId::from_name(&name), format!("ids {} {id}", id_kind(item))))
 }
 
@@ -262,9 +264,9 @@ mod tests {
             wages.renaming("1", "2"),
             of_transaction(&by_name),
             of_transaction(&offer[0]),
-            of_id(&message, &offer[0]).unwrap(),
+            of_id(&message, &offer[0], 0).unwrap(),
             of_sharing("1"),
-            of_id(&message, &accented).unwrap(),
+            of_id(&message, &accented, 0).unwrap(),
         ];
         let (client, seq, _) = of_late_run("wages");
         let all = format!("{}{client} {seq}\n", claims.map(text).concat());

@@ -1,12 +1,12 @@
 //! Compares a sample of a file's rows with the ids that earlier runs [claimed](claim::of_id) for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use kestrel_client::Error;
 use kestrel_types::{Operation, Outcome};
 
 use super::{Run, claim};
-use crate::{Action, ids::SAMPLED_ROWS_MAX, spreadsheet};
+use crate::{Action, ids::SAMPLED_ROWS_MAX};
 
 impl Run<'_> {
     /// The claims that are still to be made, by their rows' positions. It is `None` if a row has changed its id.
@@ -14,9 +14,12 @@ impl Run<'_> {
         &self,
     ) -> Result<Option<BTreeMap<usize, Operation>>, Error> {
         // The claims with the least ids are the same however the rows are sorted.
-        let mut least = BTreeMap::new();
+        let (mut least, mut like) = (BTreeMap::new(), HashMap::new());
         for (at, item) in self.file.items.iter().enumerate() {
-            if let Some(claim) = claim::of_id(self.file, item)
+            if let Some(first) = claim::of_id(self.file, item, 0)
+                && let nth =
+                    *like.entry(first.payment_id()).and_modify(|nth| *nth += 1).or_insert(0)
+                && let Some(claim) = claim::of_id(self.file, item, nth)
                 && let Some(id) = claim.payment_id()
             {
                 least.entry(id.0).or_insert((at, id, claim));
@@ -44,23 +47,16 @@ impl Run<'_> {
         let Some((kind, id)) = claim::parse_id(claimed) else { return Ok(true) };
         // The file's name binds made ids. An offer under a new id is a new offer, which its payee may reject.
         let is_offer = matches!(item.action, Action::Pay { lifetime_ms: Some(_), .. });
-        let name = |row| claim::of_id(self.file, row).and_then(|it| it.payment_id());
+        let name = |row| claim::of_id(self.file, row, 0).and_then(|it| it.payment_id());
         if kind == claim::id_kind(item) && (is_offer || item.origin.source.is_made())
             || self.file.items.iter().any(|it| it.id == id && name(it) == name(item))
             || self.find(item.id).await?.is_some_and(|it| self.is_unchanged(at, &it.operation))
         {
             return Ok(false);
         }
-        let Some(paid) = self.find(id).await? else { return Ok(true) };
-        let references =
-            plain_reference(&paid.operation).zip(plain_reference(&self.operations[at]));
-        Ok(!matches!(paid.decision.outcome, Outcome::Refused(_))
-            && references.is_none_or(|(was, is)| was == is))
+        Ok(self
+            .find(id)
+            .await?
+            .is_none_or(|it| !matches!(it.decision.outcome, Outcome::Refused(_))))
     }
-}
-
-/// The reference of a payment, if no spreadsheet or encoding changes it or can have made it.
-fn plain_reference(payment: &Operation) -> Option<&str> {
-    let reference = payment.transfers().first()?.reference.as_deref();
-    reference.filter(|it| spreadsheet::survives(it) && spreadsheet::outline(it).is_none())
 }

@@ -237,7 +237,7 @@ impl Service {
         let to = request.to_height.map_or(newest, Height);
         let read = move |history: &History| log_page(history, request.from_height.max(1), to);
         let page = self.look_up(key, to, read).await?;
-        if request.timeline.is_none() && request.from_height <= to.0 {
+        if request.timeline.is_none() && request.to_height != Some(0) {
             self.check_first_timeline(key, request.from_height).await?;
         }
         self.ensure_timeline(timeline)?;
