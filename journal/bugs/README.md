@@ -41,7 +41,12 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A short archive was restored without a word](retention/short-archive-is-restored.md) | partly fixed |
 | [S6: Three exposures that the documents admitted](security/S6-admitted-exposures.md) | partly fixed |
 | [An approver's key that nobody holds can stop every order](security/approver-whom-nobody-holds.md) | open |
+| [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
+| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
+| [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
+| [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
+| [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
@@ -522,16 +527,22 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A key that may only read wrote history without limit](security/bearer-key-writes-history.md) | fixed |
 | [A few members cut the others to 1,024 offers or returns](security/crowded-tables.md) | fixed |
 | [The operator's full key could bar a funding](security/full-key-bars-a-funding.md) | fixed |
+| [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
 | [A gateway that lagged denied the retry of a settled payment](security/lagging-gateway-denies-a-payment.md) | fixed |
 | [A member wrote 140 times its limit on history](security/long-commands-pass-the-limit-on-history.md) | fixed |
 | [One member's feeds took gigabytes](security/long-commands-pass-the-memory-budget.md) | fixed |
 | [A member passed its limit on ranges](security/member-passes-its-limit-on-ranges.md) | fixed |
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
+| [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
+| [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
+| [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A revoked key closed a healthy cluster](security/revoked-key-closes-the-cluster.md) | fixed |
+| [A revoked key read at a machine that had been suspended](security/revoked-key-outlives-a-suspension.md) | fixed |
 | [The status page named the members that send no `since`](security/status-names-members.md) | fixed |
+| [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
 | [A suspended member's open offers still paid](security/suspended-members-offers-pay.md) | fixed |
 
 ## Server

@@ -14,6 +14,8 @@ A registration proves nothing, and the ledger counts every approver that is in f
 
 None was made. A signature in each registration would refuse those that 0.2.0 prints, and the `RegisterKey` that its programs send. To count only approvers that have signed some order needs a new field in each key's row, and would refuse the first `policy require-signatures`, which no approver signs.
 
+The order could be its own proof, if it had to bear as many signatures of approvers who stay as the threshold after it. That refuses orders which 0.2.0 documents. With two of three, two approvers could no longer raise the threshold to three, as in `settled_request_is_reported_as_forbidden.py --order`. Nor could an approver's signature count towards its own revocation, as in `a_recovery_takes_the_present_approvers_order_and_no_replicas_key`. The state does not say which approvers are from the genesis, so those cannot be exempted. The first policy would still be unproven.
+
 ## Test
 
 `check/cases/approver_whom_nobody_holds_stops_every_order.py`, which is expected to fail.

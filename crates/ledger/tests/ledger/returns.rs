@@ -133,3 +133,13 @@ fn returns_add_up_to_their_payment_for_exactly_its_period() {
         assert_eq!(pair.give_back(now, amount, evidence), effect, "at {}", pair.height);
     }
 }
+
+#[test]
+#[should_panic(expected = "K62: a return exceeds its payment")]
+fn a_gateways_false_evidence_lets_no_return_exceed_its_payment() {
+    let mut pair = Pair::new(V3);
+    let pay = Operation::Transfer(Transfer::new(AccountId(2), AccountId(1), Amount(10)));
+    assert_eq!(pair.run(1, 2, pay.with_id(PAYMENT), None), SETTLED);
+    let lie = Evidence::Found(Original { amount: Amount(500), date: Timestamp(1) });
+    assert_ne!(pair.give_back(2, 500, Some(lie)), SETTLED, "K62: a return exceeds its payment");
+}

@@ -95,6 +95,23 @@ fn a_snapshot_without_a_certified_seal_is_taken_only_in_a_recovery() {
 }
 
 #[test]
+#[should_panic(expected = "K68: a recovery takes a forged snapshot")]
+fn a_recovery_takes_no_forged_snapshot() {
+    let genesis = || genesis_of(300);
+    let (blocks, mut truth) = (blocks(genesis(), &[]), genesis());
+    truth.replay(&blocks[..30]).unwrap().unwrap();
+    let (header, forged) = (*truth.final_header(), kestrel_model::forge(&mut truth));
+    let finality = Finality { header, descendants: Vec::new(), certificate: certify(&header) };
+    let hosts = [0, 1].map(Host::new);
+    hosts[1].try_boot_on(genesis).unwrap().settle_blocks(&blocks[..30]).unwrap();
+    save_snapshot(&hosts[1].disk, &snapshot::name(header.height), &forged, Some(finality)).unwrap();
+    let mut network = Network::of(Vec::new());
+    network.rigs = hosts.iter().map(|host| host.try_boot_on(genesis).unwrap()).collect();
+    network.order.may_be_unsealed = true;
+    assert_eq!(fetch(&mut network), None, "K68: a recovery takes a forged snapshot");
+}
+
+#[test]
 fn a_fetch_has_a_quiet_cluster_begin_a_seal_and_complete_it() {
     let blocks = blocks(genesis(), &[5, 34]);
     let mut network = Network::of(vec![Host::new(0), source(&blocks[..33])]);

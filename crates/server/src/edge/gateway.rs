@@ -284,6 +284,11 @@ impl Gateway {
         self.instant(self.dispatcher.status.borrow().current_at?)
     }
 
+    /// The machine has not been suspended since this moment, as far as its clocks show.
+    pub(crate) fn awake_since(&self) -> Instant {
+        self.dispatcher.suspensions.awake_since()
+    }
+
     /// A moment of the replica's monotonic clock, unless it is too far off ever to come.
     pub(crate) fn instant(&self, monotonic: Duration) -> Option<Instant> {
         self.dispatcher.process_clock.instant(monotonic)

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 
 use super::{
     block_cost::{BlockCost, SMALL_BYTES_MAX, block_bytes},
+    suspension::SuspensionWatch,
     tokens::RecentTokens,
 };
 use crate::{
@@ -60,6 +61,7 @@ impl ProcessClock {
 /// All that the threads of one replica share.
 pub(crate) struct Dispatcher {
     pub(crate) process_clock: ProcessClock,
+    pub(crate) suspensions: SuspensionWatch,
     pub(crate) replica: Arc<Inbox>,
     pub(crate) log: Mailbox<LogWork>,
     pub(crate) execution: Mailbox<ExecutionWork>,
@@ -100,6 +102,7 @@ impl Dispatcher {
     ) -> Self {
         Self {
             process_clock,
+            suspensions: SuspensionWatch::new(),
             replica,
             log: Mailbox::default(),
             execution: Mailbox::default(),
@@ -229,6 +232,8 @@ impl Dispatcher {
 
     /// Watchers, of whom there is one for each stream, wake only for what they must act on.
     pub(crate) fn publish(&self, mut status: Status) {
+        // Otherwise a step of the clock would count from the next read, however much later that came.
+        self.suspensions.awake_since();
         self.is_in_touch.store(status.serving, Ordering::Relaxed);
         // A client that takes it for a voter must go elsewhere, whether it follows handovers or not.
         status.serving &= !self.peers.identity.is_released();

@@ -8,5 +8,6 @@ mod executor;
 pub(crate) mod forgery;
 pub(crate) mod metrics;
 mod rounds;
+pub(crate) mod suspension;
 pub(crate) mod threads;
 pub(crate) mod tokens;

@@ -14,7 +14,10 @@ use kestrel_types::{Finality, Height, MemberId, MemberKey, ReadToken};
 use tokio::time::sleep;
 
 use super::{Service, continuity::forked, turned_away};
-use crate::net::{budget::MEMBER_CORES, listener::Revocation};
+use crate::{
+    net::{budget::MEMBER_CORES, listener::Revocation},
+    runtime::suspension::UNNOTICED_MAX,
+};
 
 /// The oldest state that a key may be checked against, and so the longest that a revoked key can
 /// still read at a replica that is cut off. It outlasts any failover many times.
@@ -34,11 +37,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const OBSERVER_LAG_MAX: Duration = Duration::from_millis(200);
 
 const UNREACHED: Invalid = Invalid("no replica has reached that height");
-
-/// Whether a check against a state that was current at this moment still counts.
-pub(super) fn is_recent(current_at: Instant) -> bool {
-    current_at.elapsed() < KEY_CHECK_AGE_MAX
-}
 
 /// The key that a call presents. It has not been checked.
 pub(crate) fn bearer(headers: &HeaderMap) -> Result<MemberKey, Problem> {
@@ -112,6 +110,12 @@ impl View<'_> {
 }
 
 impl Service {
+    /// Whether a check against a state that was current at this moment still counts.
+    pub(super) fn is_recent(&self, current_at: Instant) -> bool {
+        current_at.elapsed() + UNNOTICED_MAX < KEY_CHECK_AGE_MAX
+            && current_at >= self.gateway.awake_since()
+    }
+
     /// Checks `key` against the newest final state here, however old that is.
     pub(super) async fn authenticate_locally(&self, key: &MemberKey) -> Result<Caller, Problem> {
         self.screen_locally(key).await?;
@@ -201,7 +205,7 @@ impl Service {
         if let Some(token) = token {
             self.let_observer_reach(token.height()).await;
         }
-        let may_answer_alone = self.gateway.current_at().is_some_and(is_recent);
+        let may_answer_alone = self.gateway.current_at().is_some_and(|at| self.is_recent(at));
         match token {
             Some(token) if may_answer_alone && self.is_near(token.height()) => {
                 self.reach(token.height()).await?
@@ -259,7 +263,7 @@ impl Service {
 
     /// Checks `key` against a recent state, and returns when that state was current.
     pub(super) async fn confirm(&self, key: &MemberKey) -> Result<Instant, Problem> {
-        let recent = self.gateway.current_at().filter(|at| is_recent(*at));
+        let recent = self.gateway.current_at().filter(|at| self.is_recent(*at));
         let current_at = recent.unwrap_or_else(Instant::now);
         self.view(key, recent.map(|_| 0), move |_| Ok(current_at)).await
     }

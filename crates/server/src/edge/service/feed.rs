@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     History, Service,
-    access::{View, bad_key, is_recent},
+    access::{View, bad_key},
     cursor::place_of,
     live_feeds::Subscription,
     retryable,
@@ -130,7 +130,7 @@ impl Feed {
             let detail = "this replica's history has fallen behind the ledger: resume on another";
             return Err(retryable(ProblemCode::Stalled, detail));
         }
-        if !is_empty(&page) && !self.confirmed_at.is_some_and(is_recent) {
+        if !is_empty(&page) && !self.confirmed_at.is_some_and(|at| self.service.is_recent(at)) {
             self.confirmed_at = Some(self.service.confirm(&self.key).await?);
         }
         Ok(pb::FeedPage { next: Some(self.service.cursor_at(self.next, self.timeline)), ..page })
