@@ -455,8 +455,14 @@ impl LedgerClock {
                 return;
             }
             // Nothing tells such clocks from a long blackout, or from a pause of the machines that ran.
-            if earliest > self.steps.date_max(counted.max(known.unwrap_or_default()), now) {
-                (self.date_min, self.is_first_hand) = (None, false);
+            let date_max = self.steps.date_max(counted.max(known.unwrap_or_default()), now);
+            if earliest > date_max {
+                // Steps that add up are overruled as one jump would be.
+                let is_overruled = known.is_some_and(|known| earliest <= known + DATE_JUMP_MAX)
+                    && self.overrules(date_max.saturating_sub(DATE_JUMP_MAX), earliest, now);
+                if !is_overruled {
+                    (self.date_min, self.is_first_hand) = (None, false);
+                }
                 return;
             }
         }

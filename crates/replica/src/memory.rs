@@ -223,6 +223,10 @@ impl MemoryCheck {
                 self.uptimes.acquit();
             }
         }
+        if self.uptimes.accused_at().is_some() {
+            let Message::Heartbeat(heartbeat) = &mut envelope.message else { return Ok(None) };
+            (heartbeat.vote, heartbeat.certificate) = (None, None);
+        }
         let peer = &mut self.peers[from];
         if let Message::Heartbeat(heartbeat) = &mut envelope.message {
             if peer.heard.is_none_or(|(sent, _)| sent < heartbeat.sent) {
@@ -310,7 +314,7 @@ impl MemoryCheck {
 
     /// Whether a peer has accused it of having lost time.
     pub(crate) fn is_in_doubt(&self) -> bool {
-        self.doubt.is_some()
+        self.doubt.is_some() || self.uptimes.accused_at().is_some()
     }
 
     /// Compares what a replica remembers of this process with its own memory.

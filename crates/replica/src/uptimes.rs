@@ -4,7 +4,7 @@
 //! So that reading and the peer's new uptime add up to a lower bound on this clock, however late either message was.
 //!
 //! A peer that has moved to another host shows that host's uptime, which proves nothing. So an accused replica at
-//! first only ignores its accusers, and goes on as soon as any peer that has known its clock for longer agrees with it.
+//! first only takes part in nothing, and goes on as soon as any peer that has known its clock for longer agrees with it.
 
 use std::time::Duration;
 
