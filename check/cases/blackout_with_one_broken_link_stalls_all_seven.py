@@ -3,7 +3,6 @@
 Only those two hold the leader's last block, which was never acknowledged. docs/guarantees.md allows a stall only if the
 leader alone holds it. What happens: the leader answers no roll call, and nobody serves. Release 0.2.0 serves, which
 RULES=2 and --previous show. With --control the link is as broken, but no payment is in flight.
-With --alone only the leader has the block.
 """
 
 import os
@@ -33,11 +32,11 @@ site.bootstrap()
 assert site.pay(0, 1, 1)["verdict"] == "settled"
 leader = site.leader()
 follower, *others = (i for i in range(7) if i != leader)
-holders = [leader] if "--alone" in sys.argv else [leader, follower]
+holders = [leader, follower]
 time.sleep(1)
 site.stop(*(i for i in range(7) if i not in holders))
 if not IS_CONTROL:
-    site.post_in_background(leader, transfer(101, 205, 7, client=1, seq=2, reference="in-flight"))
+    site.post_in_background(follower, transfer(101, 205, 7, client=1, seq=2, reference="in-flight"))
     until("the last block", lambda: all(site.has_logged(i, "in-flight") for i in holders), seconds=20)
 site.stop(*holders)
 site.reboot(*range(7))

@@ -71,9 +71,9 @@ def test_a_return_is_over_bound_only_for_a_reason(log, times_sent, is_true, monk
     assert any(rule.startswith("R a return waits") for rule in broken) != is_true
 
 
-@pytest.mark.parametrize("orderings", [1, 3, 4])
-def test_its_sender_may_be_told_so_only_after_the_last_ordering(orderings, monkeypatch):
-    assert bool(replay([[HELD_BACK]] * orderings, monkeypatch)[0].over_bound) == (orderings == 4)
+@pytest.mark.parametrize("orderings", [0, 1, 4])
+def test_its_sender_may_be_told_so_only_if_the_log_says_so(orderings, monkeypatch):
+    assert bool(replay([[HELD_BACK]] * orderings + [[PAID]], monkeypatch)[0].over_bound) == (orderings > 0)
 
 
 def replay(log, monkeypatch, times_sent=1):

@@ -11,7 +11,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
+| [An earlier timeline fails its audit, and the loss of its first snapshot goes unnoticed](backup/earlier-timelines-first-snapshot.md) | open |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
+| [The minimal client misses later voters that have moved](clients/minimal-client-and-moved-voters.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
@@ -26,6 +28,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
 | [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
+| [A row whose offer is open under another UETR is reported as rejected](files/offer-whose-uetr-moved.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | open |
@@ -53,6 +56,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A6: A number next to a used one is stopped behind one that is over bound](server/A6-neighbour-behind-over-bound.md) | stated limit |
 | [An acceptance that was refused paid after all](server/refused-acceptance-pays.md) | partly fixed |
 | [Requests that could settle, or had, were called invalid](server/sound-request-is-called-invalid.md) | partly fixed |
+| [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [T5: two tests of attacks fail on a starved machine](tests/T5-newcomers-on-starved-cores.md) | open |
 | [T14: the test of churn saw a long outage, and a slow backup, on starved cores](tests/T14-outage-on-starved-cores.md) | open |
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
@@ -72,16 +76,20 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
 | [The archiver never uploaded over a thin line](backup/archiver-on-a-thin-line.md) | fixed |
 | [A backup left out a block that an observer held](backup/backup-overlooks-observers.md) | fixed |
+| [A disk with a handover that a recovery gave up was not restored](backup/disk-with-a-given-up-handover.md) | fixed |
+| [An earlier timeline fails its audit, and the loss of its first snapshot goes unnoticed](backup/earlier-timelines-first-snapshot.md) | open |
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | fixed |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [An increment needed more than the earlier manifest](backup/increment-needs-handovers.md) | fixed |
 | [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
+| [A restore overlooked another archive's newer timeline, or one with a bad pack](backup/restore-compares-only-heights.md) | fixed |
 | [A restore forgot the dropped replicas' keys](backup/restore-forgets-dropped-replicas.md) | fixed |
 | [A restore gave up payments that another archive held](backup/restore-overlooks-other-archives.md) | fixed |
 | [`restore` overlooked what only the old disks' logs held](backup/restore-overlooks-the-logs.md) | fixed |
 | [The restore of a disk dropped all history below a gap](backup/restored-disk-loses-history-below-a-gap.md) | fixed |
+| [A scrub failed on a sound archive that is read-only](backup/scrub-of-a-read-only-archive.md) | fixed |
 
 ## Clients
 
@@ -134,6 +142,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [K23: A logbook took its copy's command, or a retirement, for its own answer](clients/logbook-wrote-names-before-its-check.md) | fixed |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
+| [The minimal client misses later voters that have moved](clients/minimal-client-and-moved-voters.md) | open |
 | [The minimal client never found new voters](clients/minimal-client-misses-new-voters.md) | fixed |
 | [A mistimed Python call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
@@ -189,6 +198,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A roster command erased the new addresses of voters](command-line/moved-voters-lose-their-addresses.md) | fixed |
 | [`order submit` dropped a live voter, and left absent ones out unasked](command-line/order-skips-the-roster-checks.md) | fixed |
 | [An observer that followed a promoted voter could not start](command-line/promoted-source-has-no-key.md) | fixed |
+| [The proof of a growth had gaps](command-line/proof-of-a-growth.md) | fixed |
 | [An unfinished payment past retention barred equal ones for good](command-line/record-past-retention.md) | fixed |
 | [A released voter's certificate could not be renewed](command-line/released-voter-has-no-certificate.md) | fixed |
 | [A released voter could not be promoted again](command-line/released-voter-is-not-promoted.md) | fixed |
@@ -197,6 +207,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A repeated `observer add` shut the running observer out](command-line/repeated-add-changes-the-key.md) | fixed |
 | [The repeat of a command that dropped an observer fails](command-line/repeated-drop-of-an-observer.md) | fixed |
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
+| [A repeated removal deleted the next observer's key](command-line/repeated-removal-deletes-a-key.md) | fixed |
 | [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
 | [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
 | [An order that ends a second overdraft was refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | fixed |
@@ -237,6 +248,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A clock that once stepped let a jump stall five replicas](consensus/clock-step-lets-a-jump-stall-five.md) | fixed |
 | [A clock that once stepped let a paused leader backdate payments for minutes](consensus/clock-step-lets-a-paused-leader-backdate.md) | fixed |
 | [Clocks that were ahead and were corrected stalled the ledger](consensus/corrected-clocks-stall-the-ledger.md) | fixed |
+| [Clocks that crept past a day's lead were granted another day](consensus/creeping-clocks.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
 | [A flood on thin links filled the log with repeats](consensus/flood-on-thin-links-repeats-itself.md) | fixed |
@@ -302,6 +314,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A message id past retention barred every later file](files/name-past-retention.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
+| [A row whose offer is open under another UETR is reported as rejected](files/offer-whose-uetr-moved.md) | open |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
 | [A run of 0.2.0 under a shared MsgId could not be finished](files/old-run-under-a-shared-message-id.md) | fixed |
 | [A run of 0.2.0 with like rows and a listed number could not be finished](files/old-run-with-a-listed-number.md) | fixed |
@@ -622,7 +635,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [V1: A replica forgot its newest final blocks for a passing read error](storage/V1-read-error-hides-the-newest-blocks.md) | fixed |
 | [A damaged index stopped every start, or was never made again](storage/damage-in-an-index-went-unrepaired.md) | fixed |
 | [A search by reference said that a settled funding did not exist](storage/funding-is-not-found-by-reference.md) | fixed |
-| [A lost block of the operator's stopped every search by reference](storage/lost-block-stops-every-search.md) | fixed |
+| [A lost block of the operator's stops every search by reference](storage/lost-block-stops-every-search.md) | open |
 | [A restart after many expiries needed twice the memory](storage/restart-after-many-expiries.md) | fixed |
 | [A search by id listed one return twice](storage/return-is-found-twice.md) | fixed |
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_types::{Height, Operation, PaymentId, Seq, TimelineId, Timestamp};
 
-use crate::{Client, Decision, Delay, Error, Freshness, Obstacle, Troubles, protocol::Origin};
+use crate::{Client, Decision, Error, Freshness, protocol::Origin};
 
 /// A time from a clock that is a little fast waits for the ledger's date, for at most this long.
 const WAIT_MAX: Duration = Duration::from_secs(30);
@@ -69,9 +69,10 @@ impl Client {
             Since::Height(height) => return attempt(height).await,
             Since::Time(time) => time,
         };
+        self.wait_for_date(time, self.0.shared.options.deadline).await?;
         let mut tried = None;
         loop {
-            let height = match self.height_before(time).await {
+            let height = match self.height_below_floor(time).await {
                 // This rules nothing out, but an id that is retained still gets its outcome.
                 Err(Error::TooOld) => Height(0),
                 height => height?,
@@ -90,7 +91,11 @@ impl Client {
     /// history. It is [`Error::TooOld`] if that history begins too late, and [`Error::Invalid`] if `time` is in
     /// the ledger's future.
     pub async fn height_before(&self, time: Timestamp) -> Result<Height, Error> {
-        self.wait_for_date(time).await?;
+        self.wait_for_date(time, WAIT_MAX).await?;
+        self.height_below_floor(time).await
+    }
+
+    async fn height_below_floor(&self, time: Timestamp) -> Result<Height, Error> {
         let mut floor = self.floor().await?;
         while floor > Height(1) {
             match self.header(Some(floor)).await {
@@ -110,7 +115,7 @@ impl Client {
     }
 
     /// A time rules out older history only if no attempt that names it is recorded with an earlier date.
-    async fn wait_for_date(&self, time: Timestamp) -> Result<(), Error> {
+    async fn wait_for_date(&self, time: Timestamp, patience: Duration) -> Result<(), Error> {
         let mut waited = Duration::ZERO;
         while self.header(None).await?.0.time < time {
             // This has an idle ledger make a block.
@@ -118,15 +123,10 @@ impl Client {
             let Some(lead) = time.0.checked_sub(self.header(None).await?.0.time.0) else { break };
             let pause = Duration::from_micros(lead).max(PAUSE_MIN);
             waited += pause;
-            if waited > WAIT_MAX {
+            if waited > patience.min(WAIT_MAX) {
                 let detail =
                     "`since` is in the ledger's future: give a time from before the first attempt";
                 return Err(Error::Invalid(detail.into()));
-            } else if waited > self.0.shared.options.deadline {
-                let (waited, obstacle) = (waited - pause, Obstacle::Mistimed);
-                return Err(Error::Unknown(
-                    Delay { waited, obstacle, troubles: Troubles::default() }.into(),
-                ));
             }
             tokio::time::sleep(pause).await;
         }

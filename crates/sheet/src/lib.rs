@@ -128,6 +128,7 @@ pub fn read<E: From<SheetError>>(
                 && is_like_a_row(cell)
                 && values.count() >= columns.required.len().min(2)
     };
+    let (mut long_row, mut first_width, mut are_alike, mut rows) = (None, None, true, 0u64);
     while reader.read_byte_record(&mut record).map_err(SheetError::from)? {
         let line = reader.position().line() - 1;
         if record.iter().any(takes_in_a_row) {
@@ -144,13 +145,20 @@ pub fn read<E: From<SheetError>>(
             }
             is_empty = false;
         }
-        if may_split && may_be_shifted(&record, names.len(), last_required.unwrap_or(0)) {
-            return Err(SheetError::LongRow(line).into());
-        } else if !is_empty {
-            visit(Row { record: &record, names: &names, title: &title, delimiter, line })?;
+        if is_empty {
+            continue;
+        } else if may_split && may_be_shifted(&record, names.len(), last_required.unwrap_or(0)) {
+            long_row.get_or_insert(line);
         }
+        are_alike &= *first_width.get_or_insert(record.len()) == record.len();
+        rows += 1;
+        if let Some(line) = long_row.filter(|_| delimiter == b',' || !are_alike) {
+            return Err(SheetError::LongRow(line).into());
+        }
+        visit(Row { record: &record, names: &names, title: &title, delimiter, line })?;
     }
-    Ok(())
+    // Every amount may have a comma, but several rows that are equally long merely end in any other delimiter.
+    long_row.filter(|_| rows == 1).map_or(Ok(()), |line| Err(SheetError::LongRow(line).into()))
 }
 
 /// Whether a row has more than `width` cells because one holds the delimiter, which moved a value past the last column that

@@ -12,7 +12,9 @@ The S3 library gave each request up after 30 s, although the archive's own limit
 
 ## Fix
 
-The library has the archive's limit.
+A call to a bucket has 30 s, and a second more for each 128 KiB, up to 120 s.
+
+A first fix gave every call 120 s. An independent test of it showed that a hanging bucket then held up the sound copies (`hung_bucket_stops_the_sound_copy_of_the_archive.py`).
 
 ## Test
 
@@ -20,4 +22,4 @@ The library has the archive's limit.
 
 ## Cost
 
-A bucket that hangs is noticed after 120 s, and not 30.
+With full packs, a bucket that hangs holds up the other copies for 120 s, and not 30.

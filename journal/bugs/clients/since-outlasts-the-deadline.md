@@ -12,7 +12,7 @@ Both clients waited up to 30 s for the ledger's date, whatever their deadline.
 
 ## Fix
 
-A wait that is longer than the deadline ends the call as unknown at once.
+A wait that is longer than the deadline makes the call invalid at once, as one of over 30 s does. A file still waits 30 s for its date, which a first fix had cut short (`message_from_a_fast_clock_is_no_longer_awaited.py`).
 
 ## Test
 

@@ -20,4 +20,4 @@ It is examined too if a reference or a name stands before a required column.
 
 ## Cost
 
-Such a file is refused if its rows end in a delimiter, and an amount without decimals stands before a number.
+Several rows that are all equally long pass, even if each is split. A first fix refused them, and so refused sound files (`sound_file_with_a_last_semicolon_is_refused.py`).

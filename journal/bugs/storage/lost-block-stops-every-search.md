@@ -1,6 +1,6 @@
-# A lost block of the operator's stopped every search by reference
+# A lost block of the operator's stops every search by reference
 
-**Status:** fixed for searches that find a payment.
+**Status:** open. A fix was tried and undone.
 
 ## How it showed
 
@@ -8,16 +8,20 @@ An independent test of the fixes let an old block with an issue decay on the onl
 
 ## Cause
 
-A search [first reads the operator's old blocks](funding-is-not-found-by-reference.md), and failed if one was missing.
+A search [first reads the operator's old blocks](funding-is-not-found-by-reference.md), and fails if one is missing.
 
 ## Fix
 
-It passes over a gap that the indexes rule out. As with an id, only a search that finds nothing fails for it, and only if the gap may mention its reader.
+None stands.
+
+## What was tried or ruled out
+
+A search passed over the gap if it found any payment. A second test showed that it then left out a funding that the peers still held. A wrong answer is worse than none, so that was undone. A page would need a way to say that it is incomplete.
 
 ## Test
 
-`check/cases/lost_block_of_the_operators_stops_every_search.py`.
+`check/cases/lost_block_of_the_operators_stops_every_search.py` is expected to fail. `search_omits_a_funding_that_the_peers_hold.py` guards the next attempt.
 
 ## Cost
 
-A funding in the lost block is left out if another payment has the same reference, as 0.2.0 left out every funding. An empty answer still needs that block.
+None.

@@ -12,6 +12,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [The overload of all links, in packets](all-links-in-packets.md). A scenario had lost its stricter network. That is back, as one test that passes and one that is expected to fail.
 - [A bad release whose last block has a snapshot](bad-release-at-a-snapshot.md).
 - [Tests changed for the relaxed interval and for coalesced votes](batching.md).
+- [The case of a blackout with a broken link pays through the follower](blackout-pays-through-the-follower.md).
 - [Two cases follow the advice of an error](cases-that-follow-an-error.md).
 - [A test of recovery waits for its own block](change-that-only-the-last-disk-holds.md).
 - [Tests that changed with the claims of files](claims-of-files.md). Four tests relied on a reused name or on advice that was unsafe. Each still reaches its trigger.

@@ -11,7 +11,7 @@
 | K96: an operator who ends a stall | The operator who set the clocks apart is deleted. Seed 19476 stalls again, and is listed. | Both operators still correct the clocks when the date is in doubt, since the guarantees say that payments then wait. |
 | K97: a pause counted as a lost disk | A paused machine counts as intact, so it must keep all that it has signed, beside three disks that go back. One script pauses four machines and wipes the other three. | A pause makes a wall clock wrong, so only a fifth of the seeds may pause a majority. The model checker has no rival blocks. |
 | K98: restored processes | Recency is exact while a restored process runs. That process must keep its window, and may sign a rival block only if it is trusted and has synced it. A message of an older epoch is checked like any other. A replica that recovers in a closed epoch must hold what it signed up to there. | A restored leader may execute its own rival blocks until it recovers, though nobody else may. A restored machine, or one on a former host, may trust itself in a closed epoch. |
-| K99: any `over_bound` | In the simulator, each answer that decides nothing needs that very effect for that request in the final log. In the outside check, a return may wait once for each call and term after its payment has settled, and four times before, besides the copies that a new leader gets. Its sender may be told so only after four orderings. | Neither ties an attempt to the call that was answered. The outside check cannot see how far a gateway's history lagged at its first search. |
+| K99: any `over_bound` | In the simulator, each answer that decides nothing needs that very effect for that request in the final log. In the outside check, a return may wait once for each call and term after its payment has settled, and four times before, besides the copies that a new leader gets. Its sender may be told so only if the log has such a wait. | Neither ties an attempt to the call that was answered. The outside check cannot see how far a gateway's history lagged at its first search. |
 | K100: ids after a restore | The storm looks up a sample of the ids, and sends those payments again without their numbers. Each must be told its first outcome and place. | In a storm only the logbook and the command line send ids. |
 | K101: late holds | In every seed, a new leader must count all the time since the last block reached it, less drift and its machine's pauses. | A leader whose clock gains. Ages that it has only heard from peers, which `recovery/tests/elapsed.rs` checks. The storm still excuses what a change of leader leaves uncounted. This page does not cover backdating. |
 | K102: other excuses | An entry of another timeline must have been sent before the cluster was healthy after that recovery. A replica may stop on a fetched snapshot only if a snapshot's file was damaged during that transfer. A block below the floor may lack its proof only while the archive lags. The racing archivers are stopped, and their copies examined, as soon as the replicas say `too old`. | The log does not show which timeline a batch named. The scenarios with `Costs::LEDGER` still assume the faster machine. |
@@ -35,3 +35,4 @@ The narrower excuses of K98, and those of K102 in the simulator, have no planted
   Its process dies just after the restore, and forgotten heartbeats are no evidence against the next one.
 - **One excuse had to grow.** In `restored-memory` seeds 13 and 1006179, a later process found the restored leader's rival block on its disk, or on an old copy of it. It executed that block while it was still untrusted,
   and in the second seed then restarted to drop it. [That is how rivals are now removed](../../bugs/recovery/restored-leader-keeps-rivals.md), but the oracle knew them only in the restored process. It now follows the disk, until the replica is trusted again.
+- **One new demand was wrong.** The outside check at first let a return be told `over_bound` only after four orderings, and two runs under faults broke that. A gateway that cannot order a batch again gives the answers of its first ordering, since part of it may have settled. That demand was taken out.

@@ -41,12 +41,10 @@ def _wait_for_date(client: "Client", since_us: int) -> None:
         if (lead_us := since_us - _date_us(client)) <= 0:
             return
         waited_s += (pause_s := max(lead_us / 1e6, PAUSE_S_MIN))
-        if waited_s > WAIT_S_MAX:
+        if waited_s > min(WAIT_S_MAX, client._deadline_s):
             raise errors.Invalid(
                 "`since` is in the ledger's future: give a time from before the first attempt"
             )
-        if waited_s > client._deadline_s:
-            raise errors.Unknown("`since` is further ahead of the ledger's date than the deadline")
         time.sleep(pause_s)
 
 

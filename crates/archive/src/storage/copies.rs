@@ -73,11 +73,15 @@ pub(super) fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
     numbers.filter(|_| hash.len() == 32)?.try_into().ok()
 }
 
+/// Makes a call that carries so many `bytes`.
 async fn call<T>(
     location: &Location,
+    bytes: usize,
     call: impl Future<Output = object_store::Result<T>>,
 ) -> Result<T> {
-    let result = async { anyhow::Ok(tokio::time::timeout(CALL_TIMEOUT, call).await??) };
+    let result = async {
+        anyhow::Ok(tokio::time::timeout(location.patience(bytes).min(CALL_TIMEOUT), call).await??)
+    };
     // The library's errors already quote their causes.
     result.await.map_err(|error| Unusable(location.to_string(), error.to_string()).into())
 }
@@ -94,10 +98,12 @@ async fn read_once(location: &Location, name: &str) -> Result<Option<Bytes>> {
     let get = async {
         match location.store.get(&name.into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => found?.bytes().await.map(Some),
+            found => found.map(Some),
         }
     };
-    Ok(call(location, get).await?.filter(|bytes| name.ends_with(&hash(bytes))))
+    let Some(found) = call(location, 0, get).await? else { return Ok(None) };
+    let bytes = call(location, found.meta.size as usize, found.bytes()).await?;
+    Ok(Some(bytes).filter(|bytes| name.ends_with(&hash(bytes))))
 }
 
 impl Copies {
@@ -151,7 +157,8 @@ impl Copies {
 
     async fn write(&self, location: &Location, name: &str, bytes: &Bytes) -> Result<()> {
         let write = async {
-            call(location, location.store.put(&name.into(), bytes.clone().into())).await?;
+            call(location, bytes.len(), location.store.put(&name.into(), bytes.clone().into()))
+                .await?;
             let copy = read(location, name).await?;
             copy.map(drop).with_context(|| format!("{location} did not keep {name} as written"))
         };
@@ -219,7 +226,7 @@ impl Copies {
     pub(crate) fn list(&self, directory: &str, may_skip: bool) -> Result<Listing> {
         let (path, mut listing) = (Path::from(directory), Listing::default());
         let list =
-            self.locations.iter().map(|it| call(it, it.store.list_with_delimiter(Some(&path))));
+            self.locations.iter().map(|it| call(it, 0, it.store.list_with_delimiter(Some(&path))));
         let mut answers = RUNTIME.block_on(join_all(list));
         if may_skip && answers.iter().any(Result::is_ok) {
             answers.retain(Result::is_ok);
@@ -279,7 +286,7 @@ impl Copies {
     pub(crate) fn set_aside(&self, name: &str) -> Result<()> {
         let (from, to) = (Path::from(name), Path::from(format!("damaged/{name}")));
         self.locations.iter().try_for_each(|location| {
-            RUNTIME.block_on(call(location, async {
+            RUNTIME.block_on(call(location, 0, async {
                 match location.store.rename(&from, &to).await {
                     Err(object_store::Error::NotFound { .. }) => Ok(()),
                     result => result,

@@ -24,7 +24,11 @@ impl Archive {
         for height in self.vanished_snapshots()? {
             self.raise(&Loss::Snapshot(height).alarm())?;
         }
-        self.record_first_snapshot()
+        // An archive that is kept read-only is no less sound.
+        if let Err(error) = self.record_first_snapshot() {
+            tracing::warn!("cannot record the first snapshot: {error:#}");
+        }
+        Ok(())
     }
 
     /// Fails if a first snapshot has vanished, and no alarm has told of that.

@@ -83,6 +83,16 @@ impl Location {
         directories.try_for_each(|it| fs::File::open(root.join(it))?.sync_all())
     }
 
+    /// How long a call that carries so many bytes may take. Idle packs must not wait long for a bucket that hangs,
+    /// since they hold up the other copies.
+    pub(super) fn patience(&self, bytes: usize) -> Duration {
+        const BYTES_PER_SECOND_MIN: u64 = 128 << 10;
+        match self.medium {
+            Medium::Replicated => Duration::from_secs(30 + bytes as u64 / BYTES_PER_SECOND_MIN),
+            _ => Duration::MAX,
+        }
+    }
+
     fn bucket(path: &str, builder: AmazonS3Builder) -> Result<Self> {
         let (name, (bucket, prefix)) =
             (format!("s3://{path}"), path.split_once('/').unwrap_or((path, "")));

@@ -261,7 +261,10 @@ fn open_disk(args: &Args, config: &Config, mut keys: ClusterKeys) -> Result<Sour
     let dir = config.data_dir.display();
     ensure!(config.data_dir.is_dir(), "there is no directory {dir}");
     refuse_old_files(config)?;
+    // A disk that a recovery has given up can still be read, with the handovers that it holds.
+    let timeline = keys.timeline.take();
     config.read_keys()?.handovers().iter().for_each(|it| _ = keys.extend(it.clone()));
+    keys.timeline = timeline;
     let disk = StoppedDisk {
         data: RealDisk::new(&config.data_dir)?,
         genesis: config.genesis_file()?,

@@ -15,7 +15,11 @@ use kestrel_types::{
 use serde_json::json;
 
 use self::plan::Plan;
-pub(super) use self::{growth::await_stored, holders::Holders, plan::Leeway};
+pub(super) use self::{
+    growth::{await_stored, is_growth},
+    holders::Holders,
+    plan::Leeway,
+};
 use super::{
     newcomer::{Newcomer, unused_key},
     roster_order::{Current, RosterOptions, Wanted, entry_json, fetch},

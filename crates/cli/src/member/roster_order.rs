@@ -48,6 +48,10 @@ impl Current {
             || lists::read(&self.layout.dropped_ids()).is_ok_and(|it| it.contains(&id.to_string()))
     }
 
+    fn is_listed(&self, id: ReplicaId) -> bool {
+        self.roster.replicas.get(id).is_some() || self.profile.all_replicas().get(id).is_some()
+    }
+
     /// Notes the ids of these replicas, and their keys if this is where replicas are admitted.
     fn remember(&self, dropped: &[ReplicaId]) -> Result<()> {
         lists::add(&self.layout.dropped_ids(), dropped.iter().map(ReplicaId::to_string))?;
@@ -117,9 +121,10 @@ impl RosterOptions {
             submitted = Some(ended);
         }
         let updated = self.update_files(current, &dropped).await;
-        updated.context("the roster is changed, but not the profile: run the command again")?;
+        let roster =
+            updated.context("the roster is changed, but not the profile: run the command again")?;
         if promotes {
-            await_stored(session).await?;
+            await_stored(session, &roster).await?;
         }
         if !dropped.is_empty() {
             let holders = Holders::among(session, session.client.profile().voters().ids()).await;
@@ -136,11 +141,15 @@ impl RosterOptions {
         }
     }
 
-    async fn update_files(&self, current: &Current, dropped: &[ReplicaId]) -> Result<()> {
+    async fn update_files(&self, current: &Current, dropped: &[ReplicaId]) -> Result<Roster> {
         let (mut profile, roster) = fetch(&current.session).await?;
+        let was_dropped = lists::read(&current.layout.dropped_ids())?;
         current.remember(dropped)?;
-        // The next replica to get one of these ids must not get its key.
-        for id in dropped {
+        // The next replica to get one of these ids must not get its key. After an earlier run, it may be its own.
+        for id in dropped
+            .iter()
+            .filter(|id| current.is_listed(**id) || !was_dropped.contains(&id.to_string()))
+        {
             match fs::remove_file(current.layout.replica(*id).join(KEY_FILE)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
                 _ => {}
@@ -152,7 +161,7 @@ impl RosterOptions {
             handover::save(&home.join(HANDOVERS_FILE), &profile.handovers)?;
         }
         list_in(&mut profile, &roster);
-        certificate::replace(&self.connection.cluster.path(), &profile.to_toml())
+        certificate::replace(&self.connection.cluster.path(), &profile.to_toml()).map(|()| roster)
     }
 }
 

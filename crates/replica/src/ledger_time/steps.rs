@@ -23,7 +23,7 @@ impl Steps {
 
     /// The replica goes by this date.
     pub(super) fn follow(&mut self, date: Duration, now: Duration) {
-        if self.limit(now).is_none_or(|limit| date > limit) {
+        if self.limit(now).is_none_or(|limit| date > limit + EXCESS_MAX) {
             self.origin = Some((date, now));
         }
     }

@@ -8,7 +8,7 @@ use kestrel_server::name_replicas;
 use kestrel_types::{ClusterKeys, Epoch, Growth, Height, ReplicaId, ReplicaSet, Roster};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{ANSWER_MAX, POLL_INTERVAL, Session, fetch};
+use super::{ANSWER_MAX, POLL_INTERVAL, Session};
 
 /// How long the earlier voters have to store a growth that has settled.
 const STORING_MAX: Duration = Duration::from_secs(30);
@@ -48,20 +48,24 @@ pub(super) async fn hanging_disks(
     let sound = ready.iter().filter(|id| !hanging.contains(id)).collect();
     let refusal = keys.check_awake(next, sound).err();
     Ok(refusal.map(|why| {
-        format!("no new block has been seen on the disk of {}, and {why}", name_replicas(&hanging))
+        format!("no new block is known to be synced by {}, whose disk hangs or which this machine cannot dial, and {why}", name_replicas(&hanging))
     }))
 }
 
-/// If the last change of the voters was a growth, waits until no minority of old disks can undo it.
-pub(in crate::member) async fn await_stored(session: &Session) -> Result<()> {
-    let (profile, roster) = fetch(session).await?;
-    let keys = profile.keys();
+/// Whether this roster's epoch has more voters than the one before it.
+pub(in crate::member) fn is_growth(keys: &ClusterKeys, roster: &Roster) -> bool {
     let before = roster.epoch.0.checked_sub(1).and_then(|it| keys.roster_of(Epoch(it)));
-    if before.is_none_or(|it| it.voters().len() >= roster.voters().len()) {
+    before.is_some_and(|it| it.voters().len() < roster.voters().len())
+}
+
+/// If the last change of the voters was a growth, waits until no minority of old disks can undo it.
+pub(in crate::member) async fn await_stored(session: &Session, roster: &Roster) -> Result<()> {
+    let keys = session.client.profile().keys();
+    if !is_growth(&keys, roster) {
         return Ok(());
     }
     let (deadline, mut heights) = (Instant::now() + STORING_MAX, Vec::new());
-    let unstored = |heights: &[_]| keys.growths(&roster).find_map(|it| awaited(it, heights));
+    let unstored = |heights: &[_]| keys.growths(roster).find_map(|it| awaited(it, heights));
     while let Some(others) = unstored(&heights) {
         ensure!(
             Instant::now() < deadline,

@@ -34,15 +34,6 @@ pub(in crate::history) struct OldFundings {
     rows: BTreeSet<(Posting, Height)>,
 }
 
-/// What a search has learned of those fundings.
-#[derive(Default)]
-pub(super) struct Unindexed {
-    /// The blocks that may have one with its reference.
-    pub(super) heights: BTreeSet<Height>,
-    /// A block that is not held, and may have one that its reader would be shown.
-    pub(super) missing: Option<Height>,
-}
-
 impl OldFundings {
     fn first_unread(&self, from: Height) -> Height {
         self.read.range(..=from).next_back().map_or(from, |(_, end)| from.max(*end))
@@ -63,41 +54,27 @@ impl<D: Disk> Visit<'_, D> {
     /// The blocks between two heights with a funding that has one of these postings, though its index may not say so.
     pub(super) fn old_fundings(
         &mut self,
-        reader: MemberId,
         postings: &RangeInclusive<Posting>,
         from: Height,
         through: Height,
-    ) -> Result<Unindexed, Unavailable> {
+    ) -> Result<BTreeSet<Height>, Unavailable> {
         let (known, mut bytes) = (&self.shared.old_fundings, 0);
-        let (mut next, mut missing) = (from, None);
         loop {
             let held = known.lock();
-            next = held.first_unread(next);
+            let next = held.first_unread(from);
             if next > through {
                 let rows = held.rows.range((*postings.start(), Height(0))..=(*postings.end(), END));
-                let heights = rows.map(|it| it.1).filter(|it| (from..=through).contains(it));
-                return Ok(Unindexed { heights: heights.collect(), missing });
+                return Ok(rows
+                    .map(|it| it.1)
+                    .filter(|it| (from..=through).contains(it))
+                    .collect());
             } else if bytes >= READ_BYTES_MAX {
                 return Err(Unavailable::Missing(next));
             }
             drop(held);
-            match self.read_fundings(next, through, &mut bytes) {
-                Ok(end) => known.lock().mark_read(next, end),
-                // The gap stays unread, so a search comes back to it once it is filled.
-                Err(Unavailable::Missing(height)) if self.is_in_gap(next) => {
-                    let end = self.shared.catalog.read().held_above(next);
-                    if self.skip_up(Key::Member(reader), next, end.previous()) < end {
-                        missing = Some(height);
-                    }
-                    next = end;
-                }
-                Err(error) => return Err(error),
-            }
+            let end = self.read_fundings(next, through, &mut bytes)?;
+            known.lock().mark_read(next, end);
         }
-    }
-
-    fn is_in_gap(&self, height: Height) -> bool {
-        self.shared.catalog.read().segment(height).is_err()
     }
 
     /// Takes in the fundings of at most one segment, and gives the height to go on from.

@@ -308,12 +308,10 @@ impl<D: Disk> HistoryReader<D> {
         });
         let unindexed = match name {
             PaymentName::Id(_) => Default::default(),
-            PaymentName::Reference(_) => visit.old_fundings(reader, &postings, next, newest)?,
+            PaymentName::Reference(_) => visit.old_fundings(&postings, next, newest)?,
         };
-        let mut missing = unindexed.missing;
         while let indexed = visit.next_block_with(&postings, next, newest)?
-            && let Some(&height) =
-                indexed.iter().chain(unindexed.heights.range(next..).next()).min()
+            && let Some(&height) = indexed.iter().chain(unindexed.range(next..).next()).min()
         {
             if scanned >= self.shared.options.page_scan_requests_max {
                 return Ok(page.cut(Place { height, index: 0 }));
@@ -349,11 +347,9 @@ impl<D: Disk> HistoryReader<D> {
                     return Ok(page.cut(place));
                 }
                 page.add_for(member, &decoded, index);
-                missing = None;
             }
             (next, scanned) = (height.next(), scanned + decoded.cost());
         }
-        // As with an id, only a search that finds none fails for a gap that the indexes rule out.
-        missing.map_or(Ok(page.complete(newest)), |height| Err(Unavailable::Missing(height)))
+        Ok(page.complete(newest))
     }
 }

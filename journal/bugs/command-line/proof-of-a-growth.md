@@ -1,0 +1,27 @@
+# The proof of a growth had gaps
+
+**Status:** fixed, except among voters of 0.2.0.
+
+## How it showed
+
+An independent test of the fixes to the voters and the archive had `order submit` succeed without it, saw a sound disk blamed for a closed port, and had a stored growth called unsafe among voters of 0.2.0.
+
+## Cause
+
+Only `roster change` waited. A failed call counted as a hanging disk. A voter of 0.2.0 tells only its own height.
+
+## Fix
+
+An order waits too, and the refusal names both causes. A change that is no growth asks nothing more, since that made it fail in CI when a voter crashed just afterwards.
+
+## What was tried or ruled out
+
+Asking the released voter itself did not help. Why was not traced.
+
+## Test
+
+`check/cases/order_for_a_growth_succeeds_without_the_proof.py` and `growth_blames_the_disk_of_a_voter_that_it_cannot_dial.py`. `stored_growth_fails_among_voters_of_the_previous_release.py` is expected to fail.
+
+## Cost
+
+A growth needs the operator's machine to reach enough of the old voters.
