@@ -45,6 +45,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A stolen gateway can lie about what its history holds](security/gateways-evidence-is-believed.md) | open |
 | [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
+| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | open |
 | [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |
 | [A stolen observer can keep its followers on an old state](security/stolen-observer-holds-back-its-followers.md) | open |
@@ -547,6 +548,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
+| [K78: The operator's ranges have no limit](security/operators-ranges-have-no-limit.md) | open |
 | [A key that only reads shut the operator out](security/read-key-shuts-the-operator-out.md) | fixed |
 | [A recovery can take a forged snapshot](security/recovery-takes-a-forged-snapshot.md) | open |
 | [Replicas that lack `approvers.toml` can be recovered without an order](security/recovery-without-approvers.md) | open |

@@ -22,6 +22,7 @@ Damage that has exactly the shape of a torn write, such as a file that was cut s
 ## Test
 
 [`logbook_with_a_damaged_refusal_pays_the_name.py`](../../../check/cases/logbook_with_a_damaged_refusal_pays_the_name.py), also with `--last-line`, and `a_refusal_is_dropped_only_if_a_crash_has_torn_it` in both clients.
+[`logbook_that_is_cut_short_pays_a_refused_name.py`](../../../check/cases/logbook_that_is_cut_short_pays_a_refused_name.py) shows what is left, and is expected to fail.
 
 ## Cost
 

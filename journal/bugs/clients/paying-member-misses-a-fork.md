@@ -21,6 +21,7 @@ Checking at every replacement would add a read to every answer.
 ## Test
 
 [`paying_member_is_never_told_of_a_fork.py`](../../../check/cases/paying_member_is_never_told_of_a_fork.py) and, for Rust, `a_token_that_is_replaced_across_streams_is_presented_until_it_is_accepted`.
+[`lost_token_passes_below_the_floor.py`](../../../check/cases/lost_token_passes_below_the_floor.py) shows what is left, and is expected to fail.
 
 ## Cost
 

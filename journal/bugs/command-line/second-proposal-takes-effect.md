@@ -22,3 +22,4 @@ A client number that is made from the commands would let the ledger itself refus
 ## Test
 
 [`second_proposal_of_an_order_takes_effect_again`](../../../check/cases/second_proposal_of_an_order_takes_effect_again.py), [`order_for_a_setting_can_be_proposed_anew`](../../../check/cases/order_for_a_setting_can_be_proposed_anew.py).
+[`second_proposal_by_the_previous_release_takes_effect.py`](../../../check/cases/second_proposal_by_the_previous_release_takes_effect.py) shows the order that 0.2.0 proposed, and is expected to fail.

@@ -23,3 +23,4 @@ What a clock gains before it is found out can still count, at a leader or across
 - The simulator's family first had rolling upgrades and sudden faults as well. With most replicas restarting, blocks ran over 2 s ahead, and the fast replica made a sound one restart. A process forgets which clock gained, and that remains so.
 
 The tests are `one_followers_fast_clock_ends_a_hold_early.py`, and `one_monotonic_clock_that_gains_is_outvoted`, both on three whole replicas and in the simulator's family `fast-clock`.
+[`fast_clock_without_witnesses_ends_a_hold_early.py`](../../../check/cases/fast_clock_without_witnesses_ends_a_hold_early.py) shows a clock that no peer can find out, and is expected to fail.

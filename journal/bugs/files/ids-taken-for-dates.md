@@ -21,4 +21,4 @@ Demanding `--message-id` would stop files that 0.2.0 pays.
 ## Test
 
 [`ids_that_a_spreadsheet_takes_for_dates_are_paid_again`](../../../check/cases/ids_that_a_spreadsheet_takes_for_dates_are_paid_again.py) and [`accented_id_in_another_encoding_is_paid_again`](../../../check/cases/accented_id_in_another_encoding_is_paid_again.py).
-[`unnamed_file_with_rewritten_ids_is_paid_again`](../../../check/cases/unnamed_file_with_rewritten_ids_is_paid_again.py) shows what is left, and is expected to fail.
+[`unnamed_file_with_rewritten_ids_is_paid_again`](../../../check/cases/unnamed_file_with_rewritten_ids_is_paid_again.py) showed what was left, and holds since [a later fix](respelt-ids.md).

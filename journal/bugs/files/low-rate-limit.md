@@ -17,6 +17,7 @@ While it is held back, a run waits for twice the time that a full batch takes at
 ## Test
 
 `check/cases/file_never_finishes_under_a_low_rate_limit.py`.
+[`file_above_the_burst_of_history_never_finishes.py`](../../../check/cases/file_above_the_burst_of_history_never_finishes.py) shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -21,3 +21,4 @@ Demanding a payer once any history is past retention would refuse sound returns 
 ## Test
 
 [`return_past_retention_goes_to_another_bank`](../../../check/cases/return_past_retention_goes_to_another_bank.py).
+[`return_by_transaction_id_alone_goes_to_another_bank.py`](../../../check/cases/return_by_transaction_id_alone_goes_to_another_bank.py) shows what is left, and is expected to fail.

@@ -46,3 +46,4 @@ the snapshots and history of a timeline that was given up now starts in that tim
 
 The tests are `a_disk_keeps_its_timeline_from_the_first_block_after_a_recovery`, `a_snapshot_does_not_move_a_sound_log_to_its_timeline`,
 `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts` and `disk_that_loses_its_timeline_is_refused.py`, which now empties both files.
+[`disk_that_loses_its_timeline_before_a_snapshot_is_refused.py`](../../../check/cases/disk_that_loses_its_timeline_before_a_snapshot_is_refused.py) shows the three losses before that snapshot, and is expected to fail.

@@ -18,6 +18,7 @@ Keeping them in every case would leave seven full disks with no room for the sna
 ## Test
 
 `check/cases/start_on_a_full_disk_strands_a_needed_peer.py`.
+[`majority_lost_before_the_next_seal_strands_a_peer.py`](../../../check/cases/majority_lost_before_the_next_seal_strands_a_peer.py) shows the stranded peer, and is expected to fail.
 
 ## Cost
 

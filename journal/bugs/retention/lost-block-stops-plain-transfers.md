@@ -17,6 +17,7 @@ While the ledger's table has forgotten no id, it stands in for a missing block i
 ## Test
 
 `check/cases/one_lost_block_stops_every_plain_transfer.py`.
+[`lost_block_stalls_an_id_without_since.py`](../../../check/cases/lost_block_stalls_an_id_without_since.py) shows that an id without a number still stalls, and is expected to fail.
 
 ## Cost
 

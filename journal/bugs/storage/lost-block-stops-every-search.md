@@ -17,6 +17,7 @@ It passes over a gap that the indexes rule out. As with an id, only a search tha
 ## Test
 
 `check/cases/lost_block_of_the_operators_stops_every_search.py`.
+[`lost_block_of_the_operators_spoils_a_search.py`](../../../check/cases/lost_block_of_the_operators_spoils_a_search.py) shows both costs, and is expected to fail.
 
 ## Cost
 

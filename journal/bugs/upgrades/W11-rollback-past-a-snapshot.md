@@ -45,6 +45,7 @@ The same runs then found no such blocks in 44 checks after clean stops, and in 4
 `bad_release::what_a_majority_certified_on_a_bad_release_stands_and_that_release_goes_on`, in `crates/cli/tests/operating`. It no longer avoids a snapshot of the last block, and has a case that makes sure of one.
 Beside it is `a_later_release_notices_a_wrong_result_far_below_its_snapshot`. For verdicts, see `a_wrong_verdict_…` and `the_check_goes_on_above_a_gap_and_above_a_damaged_state` in `crates/node/tests/workers`.
 For the spared blocks, see `a_wrong_verdict_is_noticed_in_the_oldest_block_wherever_retention_stands` and the tests after it, such as `a_start_spares_what_it_takes_as_soon_as_it_has_room` and `a_crash_at_any_point_of_retention_hides_no_wrong_verdict`.
+[`wrong_results_go_unnoticed_without_an_archiver.py`](../../../check/cases/wrong_results_go_unnoticed_without_an_archiver.py) shows that nothing notices without an archiver, and is expected to fail.
 
 ## Cost
 

@@ -1,0 +1,44 @@
+"""Two disks of three go back to older copies, and the floor of the forked ledger passes a member's checked token.
+
+Promised (docs/timelines.md): a read fails with `forked` if the ledger "has another block at that height".
+What happens: the replica lacks the header, and checks only the height. With --control the floor stays.
+"""
+
+import shutil
+
+from known_kit import IS_CONTROL, Site, until, verdict
+
+OLD = 0, 1
+site = Site(replicas=3).open()
+site.stop(0, 1, 2)
+for i in OLD:
+    shutil.copytree(site.data(i), site.home / f"image-{i}")
+site.start(*OLD)
+assert site.ready(*OLD)
+height = int([site.pay(0, seq, 777) for seq in range(1, 21)][-1]["height"])
+saved = site.token
+site.stop(*OLD)
+site.empty(*OLD)
+for i in OLD:
+    shutil.copytree(site.home / f"image-{i}", site.data(i))
+site.reboot(*OLD)
+site.start(0, 1, 2)
+assert site.ready(0, 1, 2)
+
+last = int([site.pay(0, seq, 1) for seq in range(1, height + 10)][-1]["height"])
+if not IS_CONTROL:
+    site.raise_floor(last)
+    until(
+        "the floor's snapshot",
+        lambda: (
+            site.balance(0) and any(int(it.name.split("-")[-1]) >= last for it in site.data(0).glob("snapshot-*[0-9]"))
+        ),
+    )
+# A replica remembers recent tokens until it restarts, or has seen many more.
+site.stop(0)
+site.start(0)
+assert site.ready(0)
+until("the floor", lambda: IS_CONTROL or site.api(0, f"/v1/header?height={height}").get("code") == "too_old")
+print(answer := site.api(0, f"/v1/accounts/101?token={saved}"))
+assert not IS_CONTROL or answer.get("code") == "forked"
+verdict("account" in answer and "the checked token of a lost block passes")
