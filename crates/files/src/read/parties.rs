@@ -92,7 +92,12 @@ pub(super) fn account(directory: &Directory, parent: Element<'_>, role: Role) ->
 /// An account's number as the earliest versions give it, whose messages have their version as their element.
 fn early_number(id: Element<'_>) -> Result<Option<Element<'_>>> {
     let number = id.find(&["BBAN"])?.or(id.find(&["UPIC"])?).or(id.find(&["PrtryAcct", "Id"])?);
-    Ok(number.filter(|_| id.node.ancestors().any(|it| it.tag_name().name().contains(".001.0"))))
+    Ok(number.filter(|_| {
+        id.node.ancestors().any(|it| {
+            ["pain.001", "pacs.008"].iter().any(|name| it.tag_name().name().starts_with(name))
+                && it.children().any(|it| it.tag_name().name() == "GrpHdr")
+        })
+    }))
 }
 
 /// The member that made the payment which a status or a return is about. The agent that the message is addressed to

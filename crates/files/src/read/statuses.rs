@@ -50,7 +50,7 @@ fn verdict(status: Element<'_>) -> Result<Verdict> {
 fn check_subject(group: Element<'_>) -> Result<()> {
     let is_other = |name: &Element<'_>| {
         let name = name.text().to_lowercase();
-        ["pacs.", "camt."].iter().any(|it| name.starts_with(it)) && !name.starts_with("pacs.008")
+        ["pacs.", "camt."].iter().any(|it| name.contains(it)) && !name.contains("pacs.008")
     };
     group.find(&["OrgnlMsgNmId"])?.filter(is_other).map_or(Ok(()), |name| {
         Err(name
