@@ -3,4 +3,4 @@
 As found, `floor_rises_over_an_archive_that_lost_its_name.py` removed the object until it stayed away for two seconds. That never ends once [the archiver writes it again](../../bugs/retention/archive-loses-its-name.md).
 It now removes the object five times, two seconds apart. Its checks are unchanged.
 
-A second reading is still to come.
+A second reading found the same checks, and a slightly weaker trigger: it no longer confirms that the name stayed away.

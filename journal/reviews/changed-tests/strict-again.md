@@ -1,6 +1,7 @@
 # The checks that release 0.2.0 loosened are strict again
 
-**Status:** a second reading is still to come.
+**Status:** a second reading found all as strict or stricter, but for four points. The excuse for rival blocks has grown, as told below, and also covers any `Restored::Block` once a leader was restored.
+A `Duplicate` may explain an answer to an offer that is over bound or mistimed. Only the first 100 characters of a listed violation are compared. And three of some 240 fresh `restored-memory` seeds diverged: 7700006, 7700024 and 7700077. The first two were traced to restores that no peer can tell.
 
 **Summary:** An audit found eleven groups of checks that had been loosened or never run, K94 to K104. This page says what each now demands, and what it still excuses.
 
