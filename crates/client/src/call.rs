@@ -172,7 +172,7 @@ impl Client {
             loop {
                 if round.tried.is_empty()
                     && let Some(response) =
-                        self.ask_observers(&message, &method, &mut obstacle, grace).await?
+                        self.ask_observers(&message, &method, &mut obstacle).await?
                 {
                     return Ok(response);
                 }

@@ -1,7 +1,7 @@
 //! How long a read stays with a replica that seems silent.
 //!
 //! On a thin line, a pong waits behind the very page that is being read. Each replica that is asked then seems
-//! to fail, and the page would be dropped half way for ever. So a read that has lost its replica twice gives the
+//! to fail, and the page would be dropped half way for ever. So a read that has lost three voters gives the
 //! next a *grace*, in which silence does not count. That doubles with each further loss.
 
 use std::{
@@ -12,15 +12,15 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A replica and its spare may well fail together.
-const LOSSES_WITHOUT_GRACE: u32 = 2;
+/// This many voters may crash.
+const LOSSES_WITHOUT_GRACE: u32 = 3;
 const FIRST_GRACE: Duration = Duration::from_secs(12);
 const DOUBLINGS_MAX: u32 = 10;
 /// The failure detector adapts to shorter silences by itself.
 const SLOW_READ: Duration = Duration::from_secs(2);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
-/// The grace that a client's reads have lately needed, and when. Each page would otherwise be lost twice first.
+/// The grace that a client's reads have lately needed, and when. Each page would otherwise be lost three times first.
 #[derive(Default)]
 pub(crate) struct RecentGrace(Mutex<Option<(Duration, Instant)>>);
 
@@ -65,11 +65,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_grace_doubles_from_the_second_loss_and_is_kept_only_if_it_was_needed() {
+    fn the_grace_doubles_from_the_third_loss_and_is_kept_only_if_it_was_needed() {
         let recent = RecentGrace::default();
         let grace = recent.begin();
         grace.on_answered(Duration::from_secs(5));
-        for seconds in [0, 0, 12, 24, 48] {
+        for seconds in [0, 0, 0, 12, 24] {
             assert_eq!(grace.get().as_secs(), seconds);
             grace.on_lost();
         }

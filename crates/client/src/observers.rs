@@ -11,7 +11,7 @@ use crate::{
     Client, Error, Obstacle, Trouble,
     call::{Round, operator},
     driver::Routes,
-    grace::Grace,
+    grace::RecentGrace,
 };
 
 /// A new client's reads wait this long for its first connection to an observer.
@@ -39,7 +39,6 @@ impl Client {
         message: &M,
         method: &impl Fn(Channel, Request<M>) -> F,
         obstacle: &mut Obstacle,
-        grace: &Grace<'_>,
     ) -> Result<Option<R>, Error>
     where
         F: Future<Output = Result<Response<R>, Status>>,
@@ -53,7 +52,12 @@ impl Client {
         let patience = observers.0.started + FIRST_CONNECTION_MAX;
         drop(timeout_at(patience.into(), routes.wait_for(is_known)).await);
         while let Some(route) = observers.untried(&mut round) {
-            match observers.attempt(route, (message, method), &mut round, obstacle, grace).await {
+            // Any number of observers may hang, so none gets a grace, or earns one for the next.
+            let none = RecentGrace::default();
+            match observers
+                .attempt(route, (message, method), &mut round, obstacle, &none.begin())
+                .await
+            {
                 Ok(None) if round.needs_voter => break,
                 Ok(None) => {}
                 ended => return ended,

@@ -24,3 +24,5 @@ It also closes a message at 256 requests. The first reply ends the suspicion, un
 ## Cost
 
 The first batch is still begun four times. After three silent gateways, a client with a large batch leaves a fourth later. The Rust client still leaves at once if another replica reports it down, and so does Python's.
+
+At first the doubling outlasted a reply, and an independent test had failovers at 1 Mbit/s take 13 s, then 25 s (`each_failover_on_a_slow_line_takes_twice_as_long.py`). A reply now ends it, and a client that has timed its uploads allows three times the longest.

@@ -14,7 +14,7 @@ The limits of 8 s on an attempt and 3 s on a page of a feed were fixed too.
 
 ## Fix
 
-A read that has lost its replica twice gives the next a grace of 12 s, which doubles with each further loss. Within it, silence does not end the attempt, and neither do the two limits.
+A read that has lost three voters gives the next a grace of 12 s, which doubles with each further loss. Within it, silence does not end the attempt, and neither do the two limits.
 A broken connection, a replica that says it does not serve, and the caller's deadline still do. If a read with a grace takes over 2 s, the client's reads of the next minute begin with twice that time.
 
 Counting received bytes as a sign of life would waste less. It was not built, because gRPC does not show them to Python.
@@ -25,5 +25,7 @@ Counting received bytes as a sign of life would waste less. It was not built, be
 
 ## Cost
 
-The first large page is still asked for three times. If two replicas fall silent during one read and the third then does too, the read waits 12 s before it tries a fourth.
+The first large page is still asked for four times. For a minute after a slow page, any read waits twice that long for each replica that hangs: a balance took 15 s to pass two.
+
+A first fix gave the grace after two losses, and counted observers. An independent test of it had a read on a fast line end as unknown beside five sound voters (`read_waits_for_a_dead_voter_after_two_dead_observers.py`).
 A client on a thin line leaves a silent replica later, for reads only. A page must still fit within the caller's deadline.

@@ -263,7 +263,7 @@ class Driver:
         grace = Grace(time.monotonic(), self._recent_grace)
         while deadline.left_s():
             if self._observers and not asked:
-                response = self._observers._ask_each(method, request, reply, deadline, grace)
+                response = self._observers._ask_each(method, request, reply, deadline)
                 if response is not None:
                     return response
             with self._lock:
@@ -292,7 +292,7 @@ class Driver:
         raise self._unknown(obstacle)
 
     def _ask_each(
-        self, method: str, request: Message, reply: type[M], deadline: Deadline, grace: Grace
+        self, method: str, request: Message, reply: type[M], deadline: Deadline
     ) -> M | None:
         """Asks each observer that serves, the nearest first. None leaves the call to the voters."""
         route, asked = self._route, set[int]()
@@ -310,7 +310,9 @@ class Driver:
                     break
                 asked.add(replica.id)
                 timeline = self._continuity.timeline
-                attempt = self._links[replica.id].start(method, request, reply, grace.seconds())
+                attempt = self._links[replica.id].start(method, request, reply)
+            # Any number of observers may hang, so none gets a grace, or earns one for the next.
+            grace = Grace(time.monotonic(), RecentGrace())
             if not self._watch_over(replica, attempt, deadline, grace):
                 attempt.cancel()
             elif attempt.code() == grpc.StatusCode.OK:

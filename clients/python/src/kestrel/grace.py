@@ -1,16 +1,16 @@
 """How long a read stays with a replica that seems silent. No IO: time is passed in, in seconds.
 
 On a thin line, a pong waits behind the very page that is being read. Each replica that is asked
-then seems to fail, and the page would be dropped half way for ever. So a read that has lost its
-replica twice gives the next a grace, in which silence does not count. That doubles with each
+then seems to fail, and the page would be dropped half way for ever. So a read that has lost three
+voters gives the next a grace, in which silence does not count. That doubles with each
 further loss.
 """
 
 import math
 from dataclasses import dataclass
 
-# A replica and its spare may well fail together.
-LOSSES_WITHOUT_GRACE = 2
+# This many voters may crash.
+LOSSES_WITHOUT_GRACE = 3
 FIRST_GRACE_S, DOUBLINGS_MAX = 12.0, 10
 # The failure detector adapts to shorter silences by itself.
 SLOW_READ_S = 2.0
@@ -19,7 +19,7 @@ REMEMBERED_FOR_S = 60.0
 
 @dataclass
 class RecentGrace:
-    """What a client's reads have lately needed. Each page would otherwise be lost twice first."""
+    """What a client's reads have lately needed. Each page would otherwise be lost first."""
 
     grace_s: float = 0.0
     until: float = -math.inf

@@ -21,6 +21,8 @@ REMEMBERED_FOR_S = 60.0
 class Line:
     def __init__(self) -> None:
         self._departures, self._slow_at = 0, -math.inf
+        # The longest of the silences that have borne the suspicion out.
+        self._slowest_s = 0.0
 
     def seems_thin(self) -> bool:
         return self._departures >= DEPARTURES_MIN
@@ -31,15 +33,17 @@ class Line:
             return 0.0
         # Earlier copies may still take half of the line.
         first_s = min(2 * (size_bytes // BYTES_PER_SECOND), FIRST_ALLOWANCE_MAX_S)
-        return first_s << min(self._departures - DEPARTURES_MIN, DOUBLINGS_MAX)
+        timed_s = 3 * self._slowest_s if first_s and self._slowest_s else first_s
+        return timed_s * (1 << min(self._departures - DEPARTURES_MIN, DOUBLINGS_MAX))
 
     def on_departure(self) -> None:
         self._departures += 1
 
     def on_silence_ended(self, now: float, silence_s: float, allowance_s: float) -> None:
         if SLOW_UPLOAD_S <= silence_s < allowance_s:
-            self._slow_at = now
+            self._slow_at, self._slowest_s = now, max(self._slowest_s, silence_s)
 
     def on_reply(self, now: float) -> None:
         if self._slow_at + REMEMBERED_FOR_S <= now:
-            self._departures = 0
+            self._departures, self._slowest_s = 0, 0.0
+        self._departures = min(self._departures, DEPARTURES_MIN)

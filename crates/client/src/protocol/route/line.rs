@@ -20,6 +20,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 pub(crate) struct Line {
     departures: u32,
     slow_at: Option<Instant>,
+    /// The longest of the silences that have borne the suspicion out.
+    slowest: Option<Duration>,
 }
 
 impl Line {
@@ -32,6 +34,7 @@ impl Line {
         // Earlier copies may still take half of the line.
         let first =
             Duration::from_secs(2 * (bytes / BYTES_PER_SECOND) as u64).min(FIRST_ALLOWANCE_MAX);
+        let first = self.slowest.filter(|_| !first.is_zero()).map_or(first, |it| 3 * it);
         let doublings = self.departures.checked_sub(DEPARTURES_MIN);
         doublings.map_or(Duration::ZERO, |it| first * (1 << it.min(DOUBLINGS_MAX)))
     }
@@ -47,13 +50,15 @@ impl Line {
         allowance: Duration,
     ) {
         if (SLOW_UPLOAD..allowance).contains(&silence) {
-            self.slow_at = Some(now);
+            (self.slow_at, self.slowest) = (Some(now), self.slowest.max(Some(silence)));
         }
     }
 
     pub(super) fn on_reply(&mut self, now: Instant) {
         if self.slow_at.is_none_or(|at| at + REMEMBERED_FOR <= now) {
-            self.departures = 0;
+            *self = Self::default();
+        } else {
+            self.departures = self.departures.min(DEPARTURES_MIN);
         }
     }
 }
