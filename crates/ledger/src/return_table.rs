@@ -1,4 +1,4 @@
-//! How much of each payment has been returned. A payment that never was has no row.
+//! How much of each payment has been returned. A payment that never was has no row, unless a cut has voided it.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +21,14 @@ pub(crate) struct ReturnedPayment {
     pub(crate) from: AccountId,
     pub(crate) to: AccountId,
     pub(crate) id: PaymentId,
+}
+
+impl ReturnedPayment {
+    /// Names the row which says that a recovery's cut has undone a payment. No return's row has that name, since
+    /// a return's two accounts differ.
+    pub(crate) fn voided(date: Timestamp, (payer, id): (MemberId, PaymentId)) -> Self {
+        Self { date, payee: payer, from: AccountId(0), to: AccountId(0), id }
+    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Returns.
 
 use kestrel_types::{
-    AccountId, Effect, Evidence, MemberId, Operation, Original, PaymentId, PaymentStage,
+    AccountId, Batch, Effect, Evidence, MemberId, Operation, Original, PaymentId, PaymentStage,
     Refusal::*, Return,
 };
 
@@ -14,6 +14,10 @@ const PERIOD_US: u64 = 90 * 86_400 * 1_000_000;
 
 /// A payment's date, its payee, the accounts of its returns, and its id.
 pub(crate) type Name = (u64, MemberId, AccountId, AccountId, PaymentId);
+
+fn voided(date: u64, payer: MemberId, id: PaymentId) -> Name {
+    (date, payer, AccountId(0), AccountId(0), id)
+}
 
 impl Model {
     fn stage(&self, sent: &Return) -> PaymentStage {
@@ -39,6 +43,22 @@ impl Model {
         }
     }
 
+    fn is_in_copy(&self) -> bool {
+        self.header.id().required_timeline(self.header.cluster, self.header.rules).is_none()
+    }
+
+    /// For a request that has not settled. If it had before a cut, its returns in the copies must fail.
+    pub(crate) fn void_payment(&mut self, batch: &Batch, at: usize) {
+        if self.is_in_copy()
+            && !batch.annex.unsettled.contains_key(&(at as u16))
+            && let Some((payer, id)) =
+                batch.requests[at].operation.returnable_as(batch.client.member)
+        {
+            let name = voided(self.header.time.0, payer, id);
+            crate::find_or_push(&mut self.returns, |one| one.0 == name, (name, 0));
+        }
+    }
+
     /// No ledger here has so many returns that their bound applies.
     pub(crate) fn return_payment(
         &mut self,
@@ -52,7 +72,9 @@ impl Model {
             own_affairs?;
         }
         let Original { amount, date } = original.ok_or(UnknownPayment)?;
-        refuse_if([(date.0 > now, UnknownPayment)])?;
+        let void = voided(date.0, sent.payer, sent.of.payment_id);
+        let is_void = self.is_in_copy() && self.returns.iter().any(|one| one.0 == void);
+        refuse_if([(date.0 > now || is_void, UnknownPayment)])?;
         let name = (date.0, sender, transfer.from, transfer.to, sent.of.payment_id);
         let before: u128 = self.returns.iter().filter(|one| one.0 == name).map(|one| one.1).sum();
         refuse_if([

@@ -3,11 +3,14 @@
 //! They have the first term of the new timeline, which no leader has. Their batches were ordered in the old
 //! timeline, and still name that one, since members have signed its name.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use crate::{
-    Block, BlockId, BlockTime, ClusterId, Effect, Height, Identity, Incarnation, Outcome, Parcel,
-    ReplicaId, RulesVersion, Term, Ticket, TimelineId, codec,
+    Block, BlockId, BlockTime, ClusterId, Effect, Height, Identity, Incarnation, MemberId,
+    Operation, Outcome, Parcel, PaymentId, Refusal, ReplicaId, RulesVersion, Term, Ticket,
+    TimelineId, codec,
 };
 
 impl RulesVersion {
@@ -26,17 +29,28 @@ impl BlockId {
     }
 }
 
+impl Operation {
+    /// The payer and the id by which a return would name what this request of `sender` pays.
+    pub fn returnable_as(&self, sender: MemberId) -> Option<(MemberId, PaymentId)> {
+        let own = self.payment_id().filter(|_| !self.is_issue()).map(|id| (sender, id));
+        self.answer().map(|(payer, id, _)| (payer, id)).or(own)
+    }
+}
+
 impl Block {
     /// The bytes of a block with the same times, and with the batches that this one could record, except
     /// those that rely on a key which is `revoked` above a lower height.
     ///
     /// Members may have been told this block's `effects`, and have replaced what did not settle. So each batch
     /// says which of its requests those were, and they do not settle in the copy either.
+    ///
+    /// `left_out` gathers the payments that the cut has dropped so far. Their returns are refused.
     pub fn copy_without(
         &self,
         cluster: ClusterId,
         revoked: &[(Identity, Height)],
         effects: &[Effect],
+        left_out: &mut BTreeSet<(MemberId, PaymentId)>,
     ) -> Bytes {
         if self.bytes.is_empty() {
             return Bytes::new();
@@ -47,15 +61,29 @@ impl Block {
         let revoked = Vec::from_iter(revoked.map(|(key, _)| *key));
         let (mut bytes, mut effects) = (Vec::new(), effects.iter());
         for mut batch in body.batches {
+            let is_kept =
+                required.is_none_or(|it| it == batch.timeline) && !batch.relies_on(&revoked);
             for (effect, at) in effects.by_ref().take(batch.requests.len()).zip(0..=u16::MAX) {
+                let operation = &batch.requests[usize::from(at)].operation;
+                let returned = operation.as_return().map(|it| (it.payer, it.of.payment_id));
                 let refusal = match effect {
-                    Effect::Recorded(Outcome::Settled) => continue,
+                    Effect::Recorded(Outcome::Settled)
+                        if returned.is_some_and(|it| left_out.contains(&it)) =>
+                    {
+                        Some(Refusal::UnknownPayment)
+                    }
+                    Effect::Recorded(Outcome::Settled) => {
+                        if !is_kept {
+                            left_out.extend(operation.returnable_as(batch.client.member));
+                        }
+                        continue;
+                    }
                     Effect::Recorded(Outcome::Refused(refusal)) => Some(*refusal),
                     _ => None,
                 };
                 batch.annex.unsettled.insert(at, refusal);
             }
-            if required.is_none_or(|it| it == batch.timeline) && !batch.relies_on(&revoked) {
+            if is_kept {
                 codec::encode_into(&batch, &mut bytes);
             }
         }
@@ -69,7 +97,7 @@ impl Block {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Batch, ClientId, KeyId, MemberId, TIMELINE_TERMS, Timestamp};
+    use crate::{Batch, ClientId, KeyId, TIMELINE_TERMS, Timestamp};
 
     #[test]
     fn a_copy_drops_revoked_keys_and_batches_of_an_ended_timeline_and_can_be_copied_again() {
@@ -93,6 +121,7 @@ mod tests {
                 cluster,
                 &[(batches[0].sender(), Height(0)), (batches[1].sender(), Height(1))],
                 &[],
+                &mut BTreeSet::new(),
             );
             block.id.term = new;
             let body = block.open(RulesVersion::V3);

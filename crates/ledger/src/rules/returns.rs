@@ -4,8 +4,8 @@
 //! goes back, so no return can find the row gone and start to count afresh.
 
 use kestrel_types::{
-    Amount, Effect, Evidence, MemberId, Operation, Original, PaymentStage, Refusal, Return,
-    Transfer,
+    Amount, Effect, Evidence, MemberId, Operation, Original, PaymentId, PaymentStage, Refusal,
+    Return, Transfer,
 };
 
 use super::{Guess, Rules, Verdict, require, require_room};
@@ -49,16 +49,34 @@ impl Rules<'_> {
         stage.map_or(Effect::OverBound, Effect::HeldBack)
     }
 
+    /// Notes that a request which had settled does not in a cut's copy. A return in a later copy still carries
+    /// its gateway's evidence of that payment.
+    #[cold]
+    pub(crate) fn void_payment(&mut self, sender: MemberId, operation: &Operation) {
+        let Some(name) = operation.returnable_as(sender) else { return };
+        let payment = ReturnedPayment::voided(self.now, name);
+        if !self.state.returns.slots().by_date.contains_key(&payment) {
+            self.state.returns.push(ReturnRow { payment, returned: Amount(0) });
+        }
+    }
+
+    /// Only a copy's evidence can be out of date. Afterwards the payment may be made again, even at the same date.
+    fn is_voided(&self, original: &Original, name: (MemberId, PaymentId)) -> bool {
+        let voided = ReturnedPayment::voided(original.date, name);
+        self.timeline.is_none() && self.state.returns.slots().by_date.contains_key(&voided)
+    }
+
     /// The sender's own account is checked first, so that a refusal says nothing of others' payments.
     #[cold]
     pub(super) fn return_payment(
         &mut self,
         sender: MemberId,
-        Return { transfer, of, .. }: &Return,
+        Return { transfer, payer, of }: &Return,
         original: Option<Original>,
         guess: Guess,
     ) -> Verdict {
         self.parties(sender, transfer, guess)?;
+        let original = original.filter(|it| !self.is_voided(it, (*payer, of.payment_id)));
         let Original { amount: paid, date } =
             original.filter(|it| it.date <= self.now).ok_or(Refusal::UnknownPayment)?;
         require(date.is_returnable_at(self.now), Refusal::ReturnTooLate)?;

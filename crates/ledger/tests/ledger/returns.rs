@@ -3,12 +3,13 @@
 use kestrel_ledger::{Ledger, Options};
 use kestrel_model::{Model, Traffic, block};
 use kestrel_types::{
-    AccountId, Amount, Annex, Batch, ClientId, Currency, Effect, Evidence, Height, KeyId, MemberId,
-    Operation, Original, Outcome, PaymentId,
+    AccountId, Amount, Annex, Batch, ClientId, Currency, Effect, Evidence, Height, Identity, KeyId,
+    MemberId, Operation, Original, Outcome, PaymentId,
     PaymentStage::*,
     RETURN_PERIOD,
     Refusal::{self, *},
-    Request, Return, ReturnOf, RulesVersion, Seq, TimelineId, Timestamp, Transfer,
+    Request, Return, ReturnOf, RulesVersion, Seq, TIMELINE_TERMS, Term, TimelineId, Timestamp,
+    Transfer,
 };
 
 use crate::SMALL;
@@ -131,6 +132,52 @@ fn returns_add_up_to_their_payment_for_exactly_its_period() {
         let found = |date| Evidence::Found(Original { amount: Amount(10), date: Timestamp(date) });
         let evidence = date.map(|it| it.map_or(Evidence::Absent(Unknown), found));
         assert_eq!(pair.give_back(now, amount, evidence), effect, "at {}", pair.height);
+    }
+}
+
+/// Member 3 funds member 2, which pays member 1, which returns some of that.
+#[test]
+fn a_cut_keeps_a_return_only_with_its_payment() {
+    let pay = |from, to, amount| Transfer::new(AccountId(from), AccountId(to), Amount(amount));
+    let of = ReturnOf { payment_id: PAYMENT, reason: "AC04".parse().unwrap() };
+    let give_back = Operation::from(Return { transfer: pay(1, 2, 7), payer: MemberId(2), of });
+    let found = Evidence::Found(Original { amount: Amount(1500), date: Timestamp(5) });
+    let plain = vec![(2, Operation::Transfer(pay(2, 1, 1500)).with_id(PAYMENT))];
+    let offered = vec![
+        (2, Operation::Offer { transfer: pay(2, 1, 1500), lifetime_ms: 9000 }.with_id(PAYMENT)),
+        (1, Operation::Accept { payer: MemberId(2), id: PAYMENT }),
+    ];
+    let unknown = refused(UnknownPayment);
+    for payment in [plain, offered] {
+        let requests = [(3, Operation::Transfer(pay(3, 2, 500)).with_id(PAYMENT))]
+            .into_iter()
+            .chain(payment)
+            .chain([(1, give_back.clone().with_id(PAYMENT))]);
+        let batches = Vec::from_iter(requests.map(|(member, operation)| Batch {
+            client: ClientId { member: MemberId(member), number: 0 },
+            key: KeyId(0),
+            timeline: TimelineId::FIRST,
+            annex: Annex {
+                originals: operation.as_return().map(|_| (0, found)).into_iter().collect(),
+                ..Annex::default()
+            },
+            requests: vec![Request { seq: Seq(0), operation }],
+        }));
+        for (cut, effect) in [(9, SETTLED), (2, unknown), (3, unknown)] {
+            let Pair { mut ledger, mut model, .. } = Pair::new(V3);
+            let mut blocks = [block(Height(1), Timestamp(5), &batches)];
+            let original = ledger.execute(&blocks).remove(0);
+            assert_eq!(original.effects, vec![SETTLED; batches.len()]);
+            ledger.rollback(Height(0));
+            let revoked = [(Identity { member: MemberId(cut), key: KeyId(0) }, Height(0))];
+            let (cluster, left_out) = (original.header.cluster, &mut Default::default());
+            blocks[0].bytes =
+                blocks[0].copy_without(cluster, &revoked, &original.effects, left_out);
+            blocks[0].id.term = Term(TIMELINE_TERMS);
+            let copy = ledger.execute(&blocks).remove(0);
+            model.check(&copy);
+            assert_eq!(copy.effects.last(), Some(&effect), "without member {cut}");
+        }
     }
 }
 

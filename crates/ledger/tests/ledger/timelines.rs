@@ -66,7 +66,12 @@ fn a_cut_settles_nothing_that_had_not_settled_and_keeps_each_refusal() {
             let sender = original.body.batches.first().map(|it| (it.sender(), Height(0)));
             let revoked = Vec::from_iter(sender.filter(|_| nth % 2 == 0));
             ledger.rollback(parent.height);
-            let bytes = block.copy_without(parent.cluster, &revoked, &original.effects);
+            let bytes = block.copy_without(
+                parent.cluster,
+                &revoked,
+                &original.effects,
+                &mut Default::default(),
+            );
             let id = BlockId { term: Term(TIMELINE_TERMS), ..block.id };
             let copy = ledger.execute(&[Block { id, bytes }]).remove(0);
             model.check(&copy);

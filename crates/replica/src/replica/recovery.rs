@@ -185,9 +185,11 @@ impl Replica {
             && header.next_rules.can_cut_by_key()
         {
             let results = chain.results().expect("a cut by key waits for execution");
+            let mut left_out = Default::default();
             replacements.extend(chain.blocks_after(kept.height).map(|block| {
                 let result = results.get(block.id.height.above(header.height.next()) as usize);
-                block.copy_without(header.cluster, revoked, result.map_or(&[], |it| &it.effects))
+                let effects = result.map_or(&[][..], |it| &it.effects);
+                block.copy_without(header.cluster, revoked, effects, &mut left_out)
             }));
         }
         for (height, bytes) in (kept.height.next().0..).map(Height).zip(replacements) {
