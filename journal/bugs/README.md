@@ -381,14 +381,19 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [After a blackout, one broken link stalls all seven](recovery/blackout-and-a-broken-link.md) | open |
 | [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | fixed |
+| [A cut drops all that a key paid before it revoked itself](recovery/cut-drops-all-that-a-key-paid-before-it-revoked-itself.md) | fixed |
 | [`recover --cut` dropped other members' payments](recovery/cut-drops-other-members-payments.md) | fixed |
+| [A cut keeps the return of a payment that it drops](recovery/cut-keeps-the-return-of-a-payment-that-it-drops.md) | fixed |
 | [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
 | [`--cut` could keep a restored leader's rivals in place of acknowledged blocks](recovery/cut-prefers-rival-blocks.md) | fixed |
 | [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | fixed |
+| [A cut undoes the revocation of the key that it names](recovery/cut-undoes-the-revocation-of-the-key-that-it-names.md) | fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | fixed |
+| [`--json` hides a revoked key that is in force again](recovery/json-hides-a-revoked-key-that-is-in-force-again.md) | fixed |
+| [A key that is replaced again leaves the cluster closed](recovery/key-that-is-replaced-again-as-told-leaves-the-cluster-closed.md) | fixed |
 | [A list without its last line break swallowed the next revocation](recovery/list-without-a-last-line-break.md) | fixed |
 | [K34: A reader of the log that named no timeline joined two ledgers](recovery/log-without-a-timeline.md) | fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
@@ -396,6 +401,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
+| [A key's own revocation is never listed if its answer is lost](recovery/own-revocation-without-an-answer-is-never-listed.md) | fixed |
+| [The printed `open` leaves a removed observer in the roster](recovery/printed-open-leaves-a-removed-observer-in-the-roster.md) | fixed |
+| [A rebuilt voter closes an open cluster](recovery/rebuilt-later-voter-closes-an-open-cluster.md) | fixed |
+| [`recover` calls revoked keys in force beside release 0.2.0](recovery/recover-calls-revoked-keys-in-force-beside-the-previous-release.md) | fixed |
 | [`recover` named a false height for a disk that an earlier recovery had left out](recovery/recover-from-a-left-out-disk.md) | fixed |
 | [`recover` gave up a stopped released voter's payments unasked](recovery/recover-gives-up-a-stopped-released-voter.md) | fixed |
 | [`recover` gave up what an observer held](recovery/recover-gives-up-an-observers-blocks.md) | fixed |
@@ -407,6 +416,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A recovery voided its own order](recovery/recovery-voids-its-own-order.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
 | [A repeated `recover --cut` settles the payment of a key that it names](recovery/repeated-cut-settles-an-earlier-revoked-keys-payment.md) | fixed |
+| [A replica that is rebuilt before the opening needs the dismissed approvers](recovery/replica-rebuilt-before-the-opening-needs-the-dismissed-approvers.md) | fixed |
+| [A restore counts an approver that the old disks show as revoked](recovery/restore-counts-an-approver-that-the-old-disks-show-revoked.md) | fixed |
+| [A restore overlooks a daily key's own revocation in the logs](recovery/restore-overlooks-a-daily-keys-own-revocation-in-the-logs.md) | fixed |
 | [`restore` misses a revocation that only the old disks' logs hold](recovery/restore-overlooks-a-revocation-in-the-old-disks-logs.md) | fixed |
 | [A restored leader that restarted or rebooted kept its rival blocks](recovery/restored-leader-keeps-rivals.md) | fixed |
 | [A restored replica stayed down if the first peer that it heard had rebooted](recovery/restored-replica-stays-down.md) | fixed |

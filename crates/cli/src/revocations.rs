@@ -11,6 +11,7 @@ use kestrel_types::{
     Admin, BlockId, ClusterId, Credential, Digest, Height, Identity, MemberId, MemberKey,
     Operation, Role, Term,
 };
+use serde_json::Value;
 
 use crate::lists;
 
@@ -42,7 +43,12 @@ impl Revocations {
         let (lines, prefix) = (lists::read(&self.0)?, format!("{} ", self.1.0));
         let parse = |entry| {
             parse_entry(entry).with_context(|| {
-                format!("`{entry}` in {} is no FINGERPRINT MEMBER:KEY", self.0.display())
+                format!(
+                    "the line `{prefix}{entry}` in {} is not CLUSTER FINGERPRINT MEMBER:KEY. Correct it or delete it. \
+                     If you delete it, name its key to `kestrel recover` with --revoked, and see that the key is \
+                     revoked before `kestrel open`",
+                    self.0.display()
+                )
             })
         };
         lines.iter().filter_map(|it| it.strip_prefix(&prefix)).map(parse).collect()
@@ -103,26 +109,27 @@ pub(crate) fn name(keys: &[Identity]) -> String {
     Vec::from_iter(keys.iter().map(|it| format!("{}:{}", it.member, it.key))).join(", ")
 }
 
-/// Paragraphs about these keys, if there are any.
-pub(crate) fn describe_lost(keys: &[Identity]) -> String {
+/// Adds the revoked keys that are in force again, if there are any, to both forms of a command's output.
+pub(crate) fn report_lost(keys: &[Identity], summary: &mut Value, text: &mut String) {
+    if !keys.is_empty() {
+        summary["revived_keys"] = keys.iter().map(|key| name(&[*key])).collect();
+    }
     let (own, members): (Vec<_>, Vec<_>) =
         keys.iter().partition(|it| it.member == MemberId::OPERATOR);
-    let mut text = String::new();
     if !members.is_empty() {
-        text += &format!(
+        *text += &format!(
             "\n\nThese keys of members were revoked, and are in force again: {}. `kestrel open` first \
              revokes those that you have not.",
             name(&members)
         );
     }
     if !own.is_empty() {
-        text += &format!(
+        *text += &format!(
             "\n\nThese keys of the operator's were revoked, and are IN FORCE AGAIN: {}. Revoke them. `kestrel open` \
              cannot if that takes an order, or if it is the key that the command uses.",
             name(&own)
         );
     }
-    text
 }
 
 /// The key that this adds, if it settles.

@@ -49,6 +49,7 @@ fn report(id: u8) -> Report {
         timeline: Default::default(),
         is_closed: false,
         only_key: None,
+        is_closed_provisionally: false,
         awaits_bootstrap: false,
         lacks_boot_marker: id == 1,
         requires_member_certificates: false,

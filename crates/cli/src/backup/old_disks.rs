@@ -109,23 +109,27 @@ impl KeyChanges {
         self.revoked.extend(revoked_by(operation));
     }
 
-    /// Applies what the operator, or a member that has signed, asks for that member's keys.
+    /// Applies what the operator, or a member that has signed, asks for that member's keys, and an order's
+    /// revocation of an approver. A key of any role may revoke itself.
     fn apply_permitted(&mut self, batch: &Batch, stored: impl Fn(Identity) -> Option<KeyState>) {
         let sender = batch.sender();
         for Request { operation, .. } in &batch.requests {
             let subject = revoked_by(operation).or(added_by(operation).map(|(id, _)| id));
-            let Some(Identity { member, .. }) = subject else { continue };
+            let Some(subject @ Identity { member, .. }) = subject else { continue };
             let added = self.added.iter().find_map(|(id, it)| (*id == sender).then_some(*it));
             // The restore itself has revoked the operator's keys.
             let kept =
                 stored(sender).filter(|it| !it.revoked || sender.member == MemberId::OPERATOR);
             let credential = added.or(kept.map(|it| it.credential));
-            let is_full = credential.is_some_and(|it| it.role == Role::Full)
+            let is_ordered = batch.annex.approval.is_some()
+                && stored(subject).is_some_and(|it| it.credential.role == Role::Approver);
+            let needs_no_role = is_ordered || revoked_by(operation) == Some(sender);
+            let has_role = credential.is_some_and(|it| it.role == Role::Full || needs_no_role)
                 && !sender.is_archiver()
                 && !self.revoked.contains(&sender);
             let is_entitled = sender.member == MemberId::OPERATOR
                 || sender.member == member && batch.annex.signature.is_some();
-            if is_full && is_entitled && member != MemberId::OPERATOR {
+            if has_role && is_entitled && (member != MemberId::OPERATOR || is_ordered) {
                 self.apply(operation);
             }
         }

@@ -42,7 +42,7 @@ use crate::{
     member::session::Cluster,
     old_files::refuse_old_files,
     output::show,
-    revocations::{ASK_MEMBERS, ExactKey, Revocations, describe_lost},
+    revocations::{ASK_MEMBERS, ExactKey, Revocations, report_lost},
     warrant::WarrantOptions,
 };
 
@@ -111,7 +111,9 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     let (mut ledger, [operator, archiver]) =
         refound(&backup, may_lower_floor, may_raise_floor, &first, cluster, &keys)
             .and_then(|made| {
-                ensure_approved(&made.0, &revoked, warrant, (old.cluster, power)).map(|()| made)
+                let (ledger, new_keys) = &made;
+                add_later_revocations(&mut revoked, &args.cluster.layout(), &end, ledger, new_keys);
+                ensure_approved(ledger, &revoked, warrant, (old.cluster, power)).map(|()| made)
             })
             .inspect_err(|_| {
                 // Nothing unproven is left where it could be mistaken for a replica's disk.
@@ -126,11 +128,6 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         mark_closed(&layout.replica(id), Some(operator.identity.key))?;
         // A copy onto an old replica's directory must replace the old cluster's file.
         fs::write(layout.replica(id).join(HANDOVERS_FILE), "")?;
-    }
-    let stored = |id| stored_key(&ledger, id);
-    for id in old_disks::later_revocations(&args.cluster.layout(), &end, stored) {
-        let key = stored(id).map(|it| ExactKey { id, fingerprint: it.credential.fingerprint() });
-        revoked.extend(key.filter(|it| !revoked.contains(it)));
     }
     Revocations(layout.revocations(), cluster).add(&revoked)?;
     let revived = keys_in_force(&ledger, &revoked);
@@ -167,7 +164,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
              --member-certificates."
         );
     }
-    let summary = json!({
+    let mut summary = json!({
         "cluster": cluster.to_string(),
         "profile": layout.profile(),
         "replicas": Vec::from_iter(layout.configs()),
@@ -177,7 +174,7 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
         "restored_height": height,
         "member_certificates": member_certificates,
     });
-    let text = format!(
+    let mut text = format!(
         "Founded cluster {cluster:.12} on the ledger as it stood at height {height}, with its \
          history from height {first}. Whatever was settled after that is not in it.\n\n  \
          {dir}/replica-N/     copy each to its machine, and there run\n      \
@@ -192,7 +189,25 @@ pub(crate) fn run(args: &Args, json: bool) -> Result<ExitCode> {
     );
     let last = ledger.final_header().time;
     let advice = if last.0 == 0 || is_plausible_date(now(), last) { "" } else { CONFIRM_DATE };
-    show(json, &summary, text + advice + &describe_lost(&revived))
+    text += advice;
+    report_lost(&revived, &mut summary, &mut text);
+    show(json, &summary, text)
+}
+
+/// Adds what the old disks show. The restore's `new_keys` may have got the ids of keys that it has lost.
+fn add_later_revocations(
+    revoked: &mut Vec<ExactKey>,
+    old: &Layout,
+    end: &Header,
+    ledger: &Ledger,
+    new_keys: &[MemberKey],
+) {
+    let stored =
+        |id| stored_key(ledger, id).filter(|_| new_keys.iter().all(|it| it.identity != id));
+    for id in old_disks::later_revocations(old, end, stored) {
+        let key = stored(id).map(|it| ExactKey { id, fingerprint: it.credential.fingerprint() });
+        revoked.extend(key.filter(|it| !revoked.contains(it)));
+    }
 }
 
 fn stored_key(ledger: &Ledger, id: Identity) -> Option<KeyState> {

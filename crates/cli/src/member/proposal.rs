@@ -95,8 +95,10 @@ impl Proposal {
         let operation = Operation::Admin(admin.into());
         session.identify_revoked([&operation]).await;
         let submitted = numbering.submit(session, operation.clone()).await?;
-        if let Ok(decision) = submitted.result {
-            session.remember(&operation, decision).await;
+        match submitted.result {
+            Ok(decision) => session.remember(&operation, decision).await,
+            Err(Error::Unauthenticated { .. }) => session.remember_own(&operation),
+            Err(_) => {}
         }
         submitted.report(session, more)
     }

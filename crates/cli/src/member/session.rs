@@ -166,7 +166,7 @@ pub(crate) struct Session {
     pub(crate) client: Client,
     pub(super) json: bool,
     revocations: Revocations,
-    /// Its own key, which can ask nothing once it is revoked, and the others that it is about to revoke.
+    /// Its own key, which can ask nothing once it is revoked, and then the others that it is about to revoke.
     identified: RefCell<Vec<ExactKey>>,
     /// Ends when the user has asked the command to stop. Unset while a signal may just kill it.
     stop: OnceCell<Shared<BoxFuture<'static, ()>>>,
@@ -242,13 +242,22 @@ impl Session {
     /// Identifies the keys that these would revoke, since the cluster may fail just after it has answered.
     /// A revocation is urgent, so this neither fails nor waits for long.
     pub(super) async fn identify_revoked(&self, operations: impl IntoIterator<Item = &Operation>) {
+        let ids = Vec::from_iter(operations.into_iter().filter_map(revoked_by));
         let identify = async {
-            for id in operations.into_iter().filter_map(revoked_by) {
+            for &id in &ids {
                 let key = self.exact_key(id).await;
                 self.identified.borrow_mut().extend(key);
             }
         };
         _ = tokio::time::timeout(EXPLAIN_AFTER / 2, identify).await;
+        // A key that has revoked itself can read no header.
+        if ids.contains(&self.client.identity()) {
+            let list = async {
+                let (newest, _) = self.client.header(None).await?;
+                self.revocations.add_final_blocks(&self.client, newest.height).await
+            };
+            _ = tokio::time::timeout(EXPLAIN_AFTER, list).await;
+        }
     }
 
     async fn exact_key(&self, id: Identity) -> Result<ExactKey> {
@@ -281,14 +290,25 @@ impl Session {
             Some(key) => Ok(key),
             None => self.exact_key(id).await,
         };
-        if let Err(error) = key.and_then(|key| self.revocations.add(&[key])) {
-            return note(format_args!(
-                "keep a record of this revocation, in case of a restore: {error:#}"
-            ));
-        }
+        self.list(key);
         // Without these, a recovery only asks about more of the key's requests.
         let blocks = self.revocations.add_final_blocks(&self.client, decision.place.height);
         _ = tokio::time::timeout(EXPLAIN_AFTER, blocks).await;
+    }
+
+    /// Lists the command's own key, which is not accepted, if this was to revoke it. An earlier run may have done
+    /// that, and have got no answer.
+    pub(super) fn remember_own(&self, operation: &Operation) {
+        let own = self.identified.borrow()[0];
+        if revoked_by(operation) == Some(own.id) {
+            self.list(Ok(own));
+        }
+    }
+
+    fn list(&self, key: Result<ExactKey>) {
+        if let Err(error) = key.and_then(|key| self.revocations.add(&[key])) {
+            note(format_args!("keep a record of this revocation, in case of a restore: {error:#}"));
+        }
     }
 
     pub(crate) fn show(&self, json: &Value, text: impl Display) -> Result<ExitCode> {

@@ -11,7 +11,7 @@ use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb::SetClosedRequest;
 use kestrel_client::set_replica_closed;
-use kestrel_server::{lockout_order, mark_closed};
+use kestrel_server::{lockout_order, mark_ordered};
 use kestrel_types::{KeyId, MemberId, MemberKey, ReplicaId};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
@@ -19,12 +19,14 @@ use tokio::time::{Instant, timeout};
 use super::{
     CALL_TIMEOUT, Replicas,
     mandate::{operator_key, subject},
+    plan::Disk,
     report::NEW_PROFILE,
     stored_keys::KeyStanding,
 };
 use crate::{
     layout::Layout,
     output::{note, show},
+    revocations::report_lost,
     warrant::WarrantOptions,
 };
 
@@ -55,7 +57,7 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     let replicas = Replicas::of(&layout, &args.warrant, args.key.as_deref()).await?;
     let unrevoked =
         replicas.repeat_lost_revocations(&layout, args.key.as_deref(), deadline).await?;
-    let unremoved = replicas.repeat_lost_removals(&layout, args.key.as_deref()).await;
+    let removed = replicas.repeat_lost_removals(&layout, args.key.as_deref()).await;
     // An open replica takes the ledger's approvers, and may then refuse this order.
     let serving = replicas.ask_all().await.into_iter().flatten().filter(|it| it.is_serving);
     let known = serving.map(|it| it.timeline).max_by_key(|it| it.first_term);
@@ -74,7 +76,14 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
     if replicas.note_timeline(&layout, &timeline)? {
         text += NEW_PROFILE;
     }
-    text += &(unrevoked + &unremoved);
+    report_lost(&unrevoked, &mut summary, &mut text);
+    // An observer moves no money, so this failure keeps no member out.
+    if let Err(error) = removed {
+        summary["observers_error"] = format!("{error:#}").into();
+        text += &format!(
+            "\n\nAn observer that you have removed may be back, so see `kestrel observer list`: {error:#}."
+        );
+    }
     unreachable.report(&mut summary, &mut text);
     show(json, &summary, text)
 }
@@ -89,7 +98,8 @@ impl Replicas {
     /// Returns the key with which the operator can act on the closed cluster.
     ///
     /// A recovery may lose the very key that holds the order, and the replicas take no order for the one that it
-    /// had replaced. They are then closed to all but that older key, which the directory must have.
+    /// had replaced. They are then closed to all but that older key, which the directory must have. Once
+    /// the holder is in force again, they are closed to all but the holder.
     pub(super) async fn honour_a_key(
         &self,
         layout: &Layout,
@@ -104,6 +114,13 @@ impl Replicas {
         };
         let key = operator_key(layout, named)?;
         if !is_lost(&key).await? {
+            let honours_another = |it: &Disk| it.only_key.is_some_and(|id| id != key.identity.key);
+            if self.warrant.is_some()
+                && self.ask_all().await.iter().flatten().any(honours_another)
+                && !self.is_any_open().await
+            {
+                self.close(layout, named).await?;
+            }
             return Ok(key);
         }
         let (id, path) = (key.identity.key, layout.key(MemberId::OPERATOR));
@@ -119,8 +136,7 @@ impl Replicas {
                 path.display()
             ),
         };
-        let serves = join_all(self.keys.ids().iter().map(|id| self.serves_members(id))).await;
-        if !serves.contains(&true) {
+        if !self.is_any_open().await {
             self.close(layout, None).await?;
             note(format_args!(
                 "the ledger has lost the operator's key {id}, so the closed cluster honours {} instead. If you \
@@ -131,11 +147,18 @@ impl Replicas {
         Ok(older)
     }
 
+    async fn is_any_open(&self) -> bool {
+        join_all(self.keys.ids().iter().map(|id| self.serves_members(id))).await.contains(&true)
+    }
+
     async fn set_closed(&self, layout: &Layout, only_key: Option<KeyId>) -> Result<()> {
         // The copies here are what a replacement machine is given. They close first, and open only once a
         // replica has accepted the order.
-        let mark_copies =
-            || self.keys.ids().iter().try_for_each(|id| mark_closed(&layout.replica(id), only_key));
+        let mark_copies = || {
+            self.keys.ids().iter().try_for_each(|id| {
+                mark_ordered(&layout.replica(id), only_key, self.warrant.is_some())
+            })
+        };
         if only_key.is_some() {
             mark_copies()?;
         }

@@ -14,16 +14,11 @@ use crate::{dropped::DroppedKeys, layout::Layout, output::note};
 const LINKS_CLOSE_WITHIN: Duration = Duration::from_secs(2);
 
 impl Replicas {
-    /// Returns what to tell the operator. An observer moves no money, so a failure keeps no member out.
-    pub(super) async fn repeat_lost_removals(&self, layout: &Layout, key: Option<&Path>) -> String {
-        self.remove_dropped(layout, key).await.err().map_or(String::new(), |error| {
-            format!(
-                "\n\nAn observer that you have removed may be back, so see `kestrel observer list`: {error:#}."
-            )
-        })
-    }
-
-    async fn remove_dropped(&self, layout: &Layout, key: Option<&Path>) -> Result<()> {
+    pub(super) async fn repeat_lost_removals(
+        &self,
+        layout: &Layout,
+        key: Option<&Path>,
+    ) -> Result<()> {
         let dropped = DroppedKeys::load(layout)?;
         if dropped.is_empty() {
             return Ok(());

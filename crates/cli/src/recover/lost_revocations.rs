@@ -7,44 +7,46 @@ use std::{path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{Client, Error, Freshness, Options};
 use kestrel_types::{Admin, Identity, MemberId, MemberKey, Operation, Outcome, Seq};
+use serde_json::Value;
 use tokio::time::Instant;
 
 use super::{CALL_TIMEOUT, Replicas, stored_keys::KeyStanding};
 use crate::{
     layout::Layout,
     output::note,
-    revocations::{ExactKey, Revocations, describe_lost, name},
+    revocations::{ExactKey, Revocations, name, report_lost},
 };
 
 impl Replicas {
-    /// Returns what to tell the operator. The cluster serves by now, and `open` looks again, so a failure is only reported.
-    pub(super) async fn describe_lost_revocations(
+    /// The cluster serves by now, and `open` looks again, so a failure is only reported.
+    pub(super) async fn report_lost_revocations(
         &self,
         layout: &Layout,
         key: Option<&Path>,
-    ) -> String {
-        match self.revived_keys(layout, Instant::now() + CALL_TIMEOUT).await {
-            Ok(revived) => {
-                let needs_key = key.is_some() && !revived.is_empty();
-                describe_lost(&ids(&revived))
-                    + if needs_key { " Give it the same --key." } else { "" }
+        summary: &mut Value,
+        text: &mut String,
+    ) {
+        match self.revived_keys(layout, key, Instant::now() + CALL_TIMEOUT).await {
+            Ok(revived) => report_lost(&ids(&revived), summary, text),
+            Err(error) => {
+                summary["revocations_error"] = format!("{error:#}").into();
+                *text += &format!(
+                    "\n\nThe command could not check that each key in {} is still revoked: {error:#}. `kestrel open` will.",
+                    layout.revocations().display()
+                );
             }
-            Err(error) => format!(
-                "\n\nThe command could not check that each key in {} is still revoked: {error:#}. `kestrel open` will.",
-                layout.revocations().display()
-            ),
         }
     }
 
-    /// Returns what to tell the operator about those of its own keys that the command cannot revoke.
+    /// Returns those of the operator's keys that the command cannot revoke.
     pub(super) async fn repeat_lost_revocations(
         &self,
         layout: &Layout,
         key: Option<&Path>,
         deadline: Instant,
-    ) -> Result<String> {
+    ) -> Result<Vec<Identity>> {
         let path = layout.revocations();
-        let revived = self.revived_keys(layout, deadline).await.with_context(|| {
+        let revived = self.revived_keys(layout, key, deadline).await.with_context(|| {
             format!(
                 "cannot check that each key in {} is still revoked, so nothing was opened",
                 path.display()
@@ -53,15 +55,14 @@ impl Replicas {
         let takes_order =
             |it: &ExactKey| it.id.member == MemberId::OPERATOR && self.warrant.is_some();
         if revived.iter().all(takes_order) {
-            return Ok(describe_lost(&ids(&revived)));
+            return Ok(ids(&revived));
         }
         let revoke = async {
-            let wait = deadline.duration_since(Instant::now()).max(CALL_TIMEOUT);
-            let client = self.client(layout, self.honour_a_key(layout, key).await?, wait)?;
+            let client = self.honoured_client(layout, key, deadline).await?;
             let (own, others): (Vec<_>, Vec<_>) =
                 revived.iter().partition(|it| it.id == client.identity());
             let mut left = ids(&own);
-            for id @ Identity { member, key } in in_force(&client, &others).await? {
+            for id @ Identity { member, key } in ids(&in_force(&client, &others).await?) {
                 if member == MemberId::OPERATOR
                     && client.member(member, Freshness::Linearizable).await?.policy.approvals > 0
                 {
@@ -71,7 +72,7 @@ impl Replicas {
                 settle(&client, Admin::RevokeKey { member, key }).await?;
                 note(format_args!("revoked key {member}:{key} again"));
             }
-            anyhow::Ok(describe_lost(&left))
+            anyhow::Ok(left)
         };
         revoke.await.with_context(|| {
             format!(
@@ -84,14 +85,37 @@ impl Replicas {
     }
 
     /// The listed keys that may be in force.
-    async fn revived_keys(&self, layout: &Layout, deadline: Instant) -> Result<Vec<ExactKey>> {
+    async fn revived_keys(
+        &self,
+        layout: &Layout,
+        key: Option<&Path>,
+        deadline: Instant,
+    ) -> Result<Vec<ExactKey>> {
         let listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
         if listed.is_empty() {
             return Ok(listed);
         }
-        let standings = self.present_standings(&listed, deadline).await?.into_iter();
-        let may_pay = |it| matches!(it, KeyStanding::InForce | KeyStanding::Unknown);
-        Ok(standings.filter_map(|(key, it)| may_pay(it).then_some(key)).collect())
+        let standings = self.present_standings(&listed, deadline).await?;
+        if standings.iter().any(|(_, it)| *it == KeyStanding::Unknown) {
+            let ask = async {
+                in_force(&self.honoured_client(layout, key, deadline).await?, &listed).await
+            };
+            return ask.await.context(
+                "a replica of release 0.2.0 tells only the key that the closed cluster honours, which --key names",
+            );
+        }
+        let revived = standings.into_iter().filter(|(_, it)| *it == KeyStanding::InForce);
+        Ok(revived.map(|(key, _)| key).collect())
+    }
+
+    async fn honoured_client(
+        &self,
+        layout: &Layout,
+        key: Option<&Path>,
+        deadline: Instant,
+    ) -> Result<Client> {
+        let wait = deadline.duration_since(Instant::now()).max(CALL_TIMEOUT);
+        self.client(layout, self.honour_a_key(layout, key).await?, wait)
     }
 
     pub(super) fn client(
@@ -122,7 +146,7 @@ fn ids(keys: &[ExactKey]) -> Vec<Identity> {
 }
 
 /// A bearer key that a replica of release 0.2.0 cannot identify is taken for the listed one.
-async fn in_force(client: &Client, keys: &[ExactKey]) -> Result<Vec<Identity>> {
+async fn in_force(client: &Client, keys: &[ExactKey]) -> Result<Vec<ExactKey>> {
     let mut found = Vec::new();
     for &ExactKey { id, fingerprint } in keys {
         let member = match client.member(id.member, Freshness::Linearizable).await {
@@ -130,7 +154,8 @@ async fn in_force(client: &Client, keys: &[ExactKey]) -> Result<Vec<Identity>> {
             member => member?,
         };
         let is_same = member.fingerprint(id.key).is_none_or(|it| it == fingerprint);
-        found.extend((is_same && member.keys.contains(&id.key)).then_some(id));
+        let is_in_force = member.keys.contains(&id.key) || member.archiver_keys.contains(&id.key);
+        found.extend((is_same && is_in_force).then_some(ExactKey { id, fingerprint }));
     }
     Ok(found)
 }

@@ -33,8 +33,8 @@ use kestrel_api::pb;
 use kestrel_client::{Profile, ping_replica, recover_replica, refresh_profile};
 use kestrel_server::NEEDS_ORDER;
 use kestrel_types::{
-    BlockId, Header, Height, Identity, Incarnation, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
-    SigningKey, Term, Timeline, Verifier, quorum,
+    BlockId, Header, Height, Identity, Incarnation, KeyId, MemberId, RecoveryOrder, ReplicaId,
+    ReplicaMap, SigningKey, Term, Timeline, Verifier, quorum,
 };
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
@@ -49,7 +49,7 @@ use crate::{
     certificate::replace,
     layout::Layout,
     output::show,
-    revocations,
+    revocations::{self, Revocations},
     stragglers::{Progress, Unreachable, wait_for_stragglers},
     warrant::WarrantOptions,
 };
@@ -92,7 +92,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "LOCATION")]
     without_archive: Vec<String>,
     /// A key that you have revoked, as MEMBER:KEY or as its file. The command lists its uncertified
-    /// requests, which the recovery would execute. Repeat this for each key.
+    /// requests, which the recovery would execute, and `kestrel open` revokes it again. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
     revoked: Vec<Identity>,
     /// Leave out the uncertified requests of the keys that --revoked names, or `revocations` in --dir lists.
@@ -113,15 +113,7 @@ pub(crate) struct Args {
 }
 
 impl Args {
-    /// The options for `kestrel open`, which always needs the key with an order.
-    fn for_opening(&self) -> String {
-        match self.warrant.order {
-            Some(_) => self.credentials(),
-            None => format!("--dir {}", self.dir.display()),
-        }
-    }
-
-    /// The options that the next `recover` must repeat.
+    /// The options that the next `recover`, and `open`, must repeat.
     fn credentials(&self) -> String {
         let options = [
             ("dir", Some(&self.dir)),
@@ -197,6 +189,8 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             let effect = "the replicas were only closed to members";
             ensure_height(&disks, confirmed, effect)?;
             let order = replicas.order(&disks, (best, timeline), &uncertified, &args, effect)?;
+            // The cut may drop a key's own revocation.
+            Revocations(layout.revocations(), replicas.profile.cluster).add(&uncertified.named)?;
             let mut text = aftermath(height, is_fork, &args);
             if let Some(kept) = order.cut_through.and(order.timeline.branch_points.last()) {
                 summary["cut_after"] = kept.height.0.into();
@@ -240,7 +234,9 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             text +=
                 &format!("\n\nThe closed cluster may honour no key of the operator's: {error:#}.");
         }
-        text += &replicas.describe_lost_revocations(&layout, args.key.as_deref()).await;
+        replicas
+            .report_lost_revocations(&layout, args.key.as_deref(), &mut summary, &mut text)
+            .await;
         unreachable.report(&mut summary, &mut text);
     }
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
@@ -289,7 +285,7 @@ fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], args: &Args) -> Resul
          settle, `kestrel status` says why. If this run or an earlier one has closed the replicas, \
          make again each revocation, freeze, suspension and retirement that is lost, and then let \
          the members in, with `kestrel open {}`.{}",
-        args.for_opening(),
+        args.credentials(),
         if is_news { NEW_PROFILE } else { "" }
     ))
 }
@@ -576,6 +572,7 @@ fn read(replica: ReplicaId, response: pb::RecoverResponse) -> Result<Disk> {
         final_height: header.height,
         final_time: header.time,
         history_missing_blocks: response.history_missing_blocks,
+        only_key: response.only_key.map(KeyId),
     })
 }
 

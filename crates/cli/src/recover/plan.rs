@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_server::name_replicas;
 use kestrel_types::{
-    BlockId, ClusterId, Epoch, Height, Incarnation, ReplicaId, Term, Timeline, Timestamp, quorum,
+    BlockId, ClusterId, Epoch, Height, Incarnation, KeyId, ReplicaId, Term, Timeline, Timestamp,
+    quorum,
 };
 
 /// One replica's account of its disk.
@@ -35,6 +36,8 @@ pub(super) struct Disk {
     pub(super) final_height: Height,
     pub(super) final_time: Timestamp,
     pub(super) history_missing_blocks: u64,
+    /// The operator's key that it honours, if it says that it is closed.
+    pub(super) only_key: Option<KeyId>,
 }
 
 impl Disk {

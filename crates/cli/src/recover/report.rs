@@ -81,7 +81,7 @@ pub(super) fn proposal(
 }
 
 pub(super) fn aftermath(height: Height, is_fork: bool, args: &Args) -> String {
-    let options = args.for_opening();
+    let options = args.credentials();
     let kept = if is_fork { FORK.into() } else { format!("height {height}") };
     format!(
         "The cluster serves again, but only the operator. It has kept all up to {kept}. \

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use kestrel_api::pb;
-use kestrel_types::{Height, RecoveryOrder, ReplicaId};
+use kestrel_types::{Height, Identity, RecoveryOrder, ReplicaId};
 use tokio::time::{Instant, sleep};
 
 use super::{POLL_INTERVAL, Replicas};
@@ -45,26 +45,37 @@ impl Replicas {
         replica: ReplicaId,
         keys: &[ExactKey],
     ) -> Result<Vec<(ExactKey, KeyStanding)>> {
-        let mut standings = Vec::new();
-        for keys in keys.chunks(RecoveryOrder::KEYS_READ_MAX) {
-            let ids = Vec::from_iter(keys.iter().map(|it| (it.id, Height(0))));
+        let ids = Vec::from_iter(keys.iter().map(|it| it.id));
+        let mut stored = self.stored_keys(replica, &ids).await?.into_iter();
+        let standings = keys.iter().map(|key| {
+            let standing = match stored.next() {
+                None => KeyStanding::Unknown,
+                Some(it) if it.fingerprint.is_empty() => KeyStanding::Absent,
+                Some(it) if it.in_force && it.fingerprint == key.fingerprint.0 => {
+                    KeyStanding::InForce
+                }
+                Some(_) => KeyStanding::Void,
+            };
+            (*key, standing)
+        });
+        Ok(standings.collect())
+    }
+
+    /// One for each id, or none from a replica of release 0.2.0.
+    pub(super) async fn stored_keys(
+        &self,
+        replica: ReplicaId,
+        ids: &[Identity],
+    ) -> Result<Vec<pb::StoredKey>> {
+        let mut stored = Vec::new();
+        for ids in ids.chunks(RecoveryOrder::KEYS_READ_MAX) {
+            let ids = Vec::from_iter(ids.iter().map(|id| (*id, Height(0))));
             let question = pb::RecoverRequest {
                 read_keys: Some(ids[..].into()),
                 ..self.request(replica, &RecoveryOrder::default())
             };
-            let mut stored = self.send(replica, question).await?.keys.into_iter();
-            standings.extend(keys.iter().map(|key| {
-                let standing = match stored.next() {
-                    None => KeyStanding::Unknown,
-                    Some(it) if it.fingerprint.is_empty() => KeyStanding::Absent,
-                    Some(it) if it.in_force && it.fingerprint == key.fingerprint.0 => {
-                        KeyStanding::InForce
-                    }
-                    Some(_) => KeyStanding::Void,
-                };
-                (*key, standing)
-            }));
+            stored.extend(self.send(replica, question).await?.keys);
         }
-        Ok(standings)
+        Ok(stored)
     }
 }

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_types::{
-    Batch, Block, BlockId, Height, Identity, Incarnation, KeyId, MemberId, RecoveryOrder, Request,
-    RulesVersion, Term, quorum,
+    Batch, Block, BlockId, Digest, Height, Identity, Incarnation, KeyId, MemberId, RecoveryOrder,
+    Request, RulesVersion, Term, quorum,
 };
 use serde_json::{Value, json};
 
@@ -38,6 +38,8 @@ pub(super) struct Uncertified {
     batches: Vec<Ordered>,
     /// The keys that a cut leaves out, each in the blocks above its height.
     pub(super) revoked: Vec<(Identity, Height)>,
+    /// The keys that `--revoked` names, as far as the best disk identifies them.
+    pub(super) named: Vec<ExactKey>,
 }
 
 struct Ordered {
@@ -113,7 +115,29 @@ impl Replicas {
         if args.cut && batches.iter().any(|it| it.is_revoked) {
             self.ensure_no_rivals(disks, best, &tail).await?;
         }
-        Ok(Uncertified { batches, revoked })
+        let named = self.identify(&args.revoked, best, &tail).await?;
+        Ok(Uncertified { batches, revoked, named })
+    }
+
+    /// The keys that have these ids in a disk's final state, or else get them in the `tail` of its log.
+    async fn identify(
+        &self,
+        ids: &[Identity],
+        disk: &Disk,
+        tail: &[Block],
+    ) -> Result<Vec<ExactKey>> {
+        let stored = ids.iter().zip(self.stored_keys(disk.replica, ids).await?);
+        let mut keys = Vec::from_iter(stored.filter_map(|(&id, it)| {
+            Some(ExactKey { id, fingerprint: Digest(it.fingerprint[..].try_into().ok()?) })
+        }));
+        let absent = Vec::from_iter(ids.iter().filter(|id| keys.iter().all(|it| it.id != **id)));
+        if !absent.is_empty() {
+            let batches = tail.iter().flat_map(|it| it.open(RulesVersion::NEWEST).batches);
+            let added = batches.flat_map(|it| it.requests).filter_map(|it| added_by(&it.operation));
+            let added = added.filter(|(id, _)| absent.contains(&id));
+            keys.extend(added.map(|(id, it)| ExactKey { id, fingerprint: it.fingerprint() }));
+        }
+        Ok(keys)
     }
 
     /// The first of a disk's blocks above this height that are not final, and the life that gave them.

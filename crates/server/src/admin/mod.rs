@@ -228,6 +228,7 @@ impl Admin {
         let growths =
             growths.map(|it| GrowthReport::new(it, |id| dispatcher.peers.final_height(id)));
         let globals = *dispatcher.metrics.globals.lock();
+        let (only_key, is_closed_provisionally) = dispatcher.lockout.closing();
         Report {
             id: status.id,
             at: dispatcher.process_clock.clock().wall,
@@ -239,7 +240,8 @@ impl Admin {
             is_closed: dispatcher.lockout.is_closed(),
             policy: globals.map(|it| it.policy),
             forgers: dispatcher.metrics.forgeries.gateways(),
-            only_key: dispatcher.lockout.only_key(),
+            only_key,
+            is_closed_provisionally,
             lacks_boot_marker: !self.keeps_boot_marker,
             requires_member_certificates: self.requires_member_certificates,
             disputed: status.disputed,

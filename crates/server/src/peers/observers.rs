@@ -130,7 +130,8 @@ impl Peers {
         loop {
             let own = self.peers[self.id].report.lock().clone();
             if let Some((_, mut report)) = own {
-                report.only_key = *only_key.borrow_and_update();
+                only_key.mark_unchanged();
+                (report.only_key, report.is_closed_provisionally) = self.lockout.closing();
                 report.requires_member_certificates = self.tls.members.are_required();
                 send(outbox, REPORT, |frame| {
                     serde_json::to_writer(frame, &report).expect("a report is plain JSON");
@@ -143,13 +144,14 @@ impl Peers {
     /// Keeps an observer closed while any voter is, unless another serves its members in that timeline. The best
     /// log of a recovery may end in a change that promotes it, and it then serves on its own word.
     ///
-    /// One that was away learns of its promotion before it gets any report. So it still closes as a voter, and
-    /// then waits for an order to open.
+    /// One that was away learns of its promotion before it gets any report. So it still closes as a voter,
+    /// until it gets an order or sees another voter serve members.
     pub(super) fn follow_voters(&self) -> io::Result<()> {
         let (known, mut opening) = (self.identity.membership(), self.observers.opening.lock());
         let is_observer = !known.is_in_mesh(self.id);
         opening.has_observed |= is_observer;
-        if !opening.has_observed {
+        let (_, is_provisional) = self.lockout.closing();
+        if !opening.has_observed && !is_provisional {
             return Ok(());
         }
         let reports = |ids: ReplicaSet| {
@@ -166,7 +168,7 @@ impl Peers {
             let mut peers = voters.into_iter().chain(reports(known.released));
             peers.find_map(|it| closed_since(opening.seen_in, &it))
         };
-        if only_key.is_some() || is_observer && open_in.is_some() {
+        if only_key.is_some() || (is_observer || is_provisional) && open_in.is_some() {
             self.lockout.follow_as_observer(only_key)?;
         }
         Ok(())

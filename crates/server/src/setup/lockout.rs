@@ -24,6 +24,8 @@ const CLOSED_FILE: &str = "closed-to-members";
 const CLOSED_TEXT: &str = "Until `kestrel open`, this replica honours only the operator's key ";
 /// An empty file that is there while the replica is closed by an order that needed no approvers.
 const UNAPPROVED_FILE: &str = "closed-without-approvers";
+/// An empty file that is there while the replica is closed only because one peer is.
+const PROVISIONAL_FILE: &str = "closed-provisionally";
 
 /// Durably marks the replica whose directory this is, for its next start, as closed to all but this key
 /// of the operator's, or as open.
@@ -32,13 +34,26 @@ pub fn mark_closed(home: &Path, only_key: Option<KeyId>) -> io::Result<()> {
     if only_key.is_none() && home.read(UNAPPROVED_FILE)?.is_some() {
         home.remove(UNAPPROVED_FILE)?;
     }
-    match only_key {
-        Some(key) => home.replace(CLOSED_FILE, format!("{CLOSED_TEXT}{key}\n").as_bytes()),
-        None if home.read(CLOSED_FILE)?.is_some() => {
-            home.remove(CLOSED_FILE).and_then(|()| home.sync())
-        }
+    let remove = |name| match home.read(name)? {
+        Some(_) => home.remove(name).and_then(|()| home.sync()),
         None => Ok(()),
+    };
+    match only_key {
+        Some(key) => home.replace(CLOSED_FILE, format!("{CLOSED_TEXT}{key}\n").as_bytes())?,
+        None => remove(CLOSED_FILE)?,
     }
+    remove(PROVISIONAL_FILE)
+}
+
+/// As [`mark_closed`], and records it if an order that no approvers have allowed closes the replica.
+pub fn mark_ordered(home: &Path, only_key: Option<KeyId>, is_approved: bool) -> io::Result<()> {
+    mark_with(home, only_key, (only_key.is_some() && !is_approved).then_some(UNAPPROVED_FILE))
+}
+
+/// As [`mark_closed`], and adds the empty file that says `how` it was closed.
+fn mark_with(home: &Path, only_key: Option<KeyId>, how: Option<&str>) -> io::Result<()> {
+    mark_closed(home, only_key)?;
+    how.map_or(Ok(()), |name| RealDisk::new(Path::new(".").join(home))?.replace(name, &[]))
 }
 
 /// What is signed in order to close or open a replica.
@@ -55,6 +70,8 @@ pub(crate) struct MemberLockout {
     challenge: Mutex<u64>,
     /// Whether this process has had an order. It changes only while `challenge` is locked.
     has_obeyed: AtomicBool,
+    /// Whether its last closing was provisional. It is set before `only_key`, and outlasts an opening.
+    was_provisional: AtomicBool,
 }
 
 impl MemberLockout {
@@ -73,6 +90,7 @@ impl MemberLockout {
             only_key: watch::Sender::new(only_key),
             challenge: Mutex::new(rand::random()),
             has_obeyed: AtomicBool::new(false),
+            was_provisional: AtomicBool::new(home.join(PROVISIONAL_FILE).exists()),
         })
     }
 
@@ -93,6 +111,13 @@ impl MemberLockout {
     /// Whether its own key has closed it, in this process or an earlier one.
     pub(crate) fn is_closed_without_approvers(&self) -> bool {
         self.is_closed() && self.home.join(UNAPPROVED_FILE).exists()
+    }
+
+    /// The key that it honours, and whether it is closed only because one peer is. That peer may merely have
+    /// missed the opening, so such a closing closes no other voter, and ends without an order.
+    pub(crate) fn closing(&self) -> (Option<KeyId>, bool) {
+        let only_key = self.only_key();
+        (only_key, only_key.is_some() && self.was_provisional.load(Ordering::SeqCst))
     }
 
     pub(crate) fn only_key(&self) -> Option<KeyId> {
@@ -119,7 +144,7 @@ impl MemberLockout {
             return Ok(());
         }
         tracing::info!("closed to members, because most replicas are");
-        self.adopt(only_key)
+        self.adopt(only_key, false)
     }
 
     /// For a released voter, which gets no more orders. It opens if most voters serve their members.
@@ -130,7 +155,7 @@ impl MemberLockout {
             return Ok(());
         }
         tracing::info!("open to members, because most voters are");
-        self.adopt(None)
+        self.adopt(None, false)
     }
 
     /// For an observer, which gets no orders, but which a recovery may make a voter. It is closed to all but
@@ -142,15 +167,21 @@ impl MemberLockout {
         }
         let state = if only_key.is_some() { "closed" } else { "open" };
         tracing::info!("{state} to members, as the voters are");
-        self.adopt(only_key)
+        let (own, is_provisional) = self.closing();
+        self.adopt(only_key, only_key.is_some() && (own.is_none() || is_provisional))
     }
 
-    fn adopt(&self, only_key: Option<KeyId>) -> io::Result<()> {
+    fn adopt(&self, only_key: Option<KeyId>, is_provisional: bool) -> io::Result<()> {
+        if only_key.is_some() {
+            self.was_provisional.store(is_provisional, Ordering::SeqCst);
+        }
         self.only_key.send_replace(only_key);
-        mark_closed(&self.home, only_key).map_err(|error| {
-            let path = self.home.join(CLOSED_FILE);
-            io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()))
-        })
+        mark_with(&self.home, only_key, is_provisional.then_some(PROVISIONAL_FILE)).map_err(
+            |error| {
+                let path = self.home.join(CLOSED_FILE);
+                io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()))
+            },
+        )
     }
 
     /// Holds a key while it is closed.
@@ -191,19 +222,15 @@ impl MemberLockout {
                 Problem::new(ProblemCode::Unauthenticated, detail)
             })?;
         self.has_obeyed.store(true, Ordering::Relaxed);
-        let mark = || {
-            mark_closed(&self.home, only_key)?;
-            if only_key.is_some() && request.warrant.is_none() {
-                RealDisk::new(Path::new(".").join(&self.home))?.replace(UNAPPROVED_FILE, &[])?;
-            }
-            io::Result::Ok(())
-        };
-        mark().map_err(|error| {
+        mark_ordered(&self.home, only_key, request.warrant.is_some()).map_err(|error| {
             retryable(
                 ProblemCode::Internal,
                 format!("cannot change the file {CLOSED_FILE}: {error}"),
             )
         })?;
+        if only_key.is_some() {
+            self.was_provisional.store(false, Ordering::SeqCst);
+        }
         self.only_key.send_replace(only_key);
         tracing::info!("{} to members", if only_key.is_some() { "closed" } else { "opened" });
         *challenge = rand::random();
@@ -253,6 +280,17 @@ mod tests {
 
         lockout.follow(&[None, Some(KeyId(2)), Some(KeyId(2))]).unwrap();
         assert!(!lockout.is_closed(), "the others have yet to get their order");
+    }
+
+    #[test]
+    fn a_closing_on_one_peers_word_is_still_provisional_after_a_restart() {
+        let (home, key) = (tempfile::tempdir().unwrap(), Some(KeyId(2)));
+        let started = || MemberLockout::load(home.path()).unwrap();
+        started().follow_as_observer(key).unwrap();
+        assert_eq!(started().closing(), (key, true));
+        started().follow_as_observer(None).unwrap();
+        started().follow(&[key]).unwrap();
+        assert_eq!(started().closing(), (key, false));
     }
 
     #[test]

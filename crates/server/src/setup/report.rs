@@ -48,6 +48,9 @@ pub struct Report {
     /// The key of the operator's that it honours meanwhile.
     #[serde(default)]
     pub only_key: Option<KeyId>,
+    /// Whether it is closed only because one peer is.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_closed_provisionally: bool,
     /// Whether its `witness_dir` is no place for a boot marker.
     #[serde(default)]
     pub lacks_boot_marker: bool,

@@ -26,6 +26,7 @@ fn cluster(sketch: &str) -> Reports {
             policy: None,
             forgers: Vec::new(),
             only_key: None,
+            is_closed_provisionally: false,
             lacks_boot_marker: false,
             requires_member_certificates: false,
             certificate_ends: None,

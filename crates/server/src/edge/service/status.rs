@@ -102,6 +102,7 @@ impl Service {
             certified_term: status.certified_term.0,
             blocks,
             keys,
+            only_key: self.lockout().only_key().map(|key| key.0),
             history_missing_blocks: self.gateway.history().extent().missing_blocks,
         })
     }

@@ -1,0 +1,31 @@
+"""A member's daily key revokes itself, just before a power cut. A backup is restored, beside all the old disks.
+
+Promised (docs/backup.md): `restore` takes revocations "from the history and the log of each disk beside the old
+profile". What happens: in a log it counts only a full key's, although a daily key may revoke itself. It pays again.
+With --control the key is a full one.
+"""
+
+import os
+
+from desk import PATIENT
+from known_kit import IS_CONTROL, Site, verdict
+
+site = Site(replicas=3).open()
+site.ask(f"member keys add 1 --signing --role {'full' if IS_CONTROL else 'daily'} --out leaked.key")
+site.run("backup --out backup")
+assert all(site.balance(i) for i in range(3))
+synced = {it: it.stat().st_size for i in range(3) for it in site.data(i).glob("history-*.blocks")}
+site.ask("member keys revoke 1 2 --key leaked.key")
+(site.dir / "revocations").unlink(missing_ok=True)
+for _ in range(3):
+    assert all(site.api(i, "/v1/accounts/201", member=2)["account"] for i in range(3))
+site.stop(0, 1, 2)
+site.reboot(0, 1, 2)
+for file, size in synced.items():
+    os.truncate(file, size)
+
+site.run(f"restore backup --dir new --replicas 3 --base-port {site.port}")
+site.dir, site.keys = site.home / "new", site.home / "new/keys"
+site.found(is_restored=True)
+has_paid = site.attempt(f"transfer --from 101 --to 201 --amount 777 --key leaked.key {PATIENT}", 1)[0] == 0
+verdict(has_paid and "a key paid although the log of each old disk holds its revocation")
