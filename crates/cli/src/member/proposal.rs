@@ -94,11 +94,17 @@ impl Proposal {
         );
         let operation = Operation::Admin(admin.into());
         session.identify_revoked([&operation]).await;
-        let submitted = numbering.submit(session, operation.clone()).await?;
-        match submitted.result {
-            Ok(decision) => session.remember(&operation, decision).await,
-            Err(Error::Unauthenticated { .. }) => session.remember_own(&operation),
-            Err(_) => {}
+        let submitted = numbering.submit(session, operation.clone()).await;
+        let error = match &submitted {
+            Ok(it) => it.result.as_ref().err(),
+            Err(unsent) => unsent.downcast_ref(),
+        };
+        if let Some(Error::Unauthenticated(_)) = error {
+            session.remember_own(&operation);
+        }
+        let submitted = submitted?;
+        if let Ok(decision) = submitted.result {
+            session.remember(&operation, decision).await;
         }
         submitted.report(session, more)
     }
