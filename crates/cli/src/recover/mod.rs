@@ -33,8 +33,8 @@ use kestrel_api::pb;
 use kestrel_client::{Profile, ping_replica, recover_replica, refresh_profile};
 use kestrel_server::NEEDS_ORDER;
 use kestrel_types::{
-    BlockId, Header, Height, Identity, Incarnation, KeyId, MemberId, RecoveryOrder, ReplicaId,
-    ReplicaMap, SigningKey, Term, Timeline, Verifier, quorum,
+    BlockId, Header, Height, Incarnation, KeyId, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
+    SigningKey, Term, Timeline, Verifier, quorum,
 };
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
@@ -94,7 +94,7 @@ pub(crate) struct Args {
     /// A key that you have revoked, as MEMBER:KEY or as its file. The command lists its uncertified
     /// requests, which the recovery would execute, and `kestrel open` revokes it again. Repeat this for each key.
     #[arg(long, value_name = "KEY", value_parser = uncertified::parse_key)]
-    revoked: Vec<Identity>,
+    revoked: Vec<uncertified::NamedKey>,
     /// Leave out the uncertified requests of the keys that --revoked names, or `revocations` in --dir lists.
     /// Before rules 3, this gives up the first block that holds one, and all after it.
     #[arg(long, conflicts_with = "keep")]

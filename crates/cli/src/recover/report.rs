@@ -56,7 +56,7 @@ pub(super) fn proposal(
         )
     });
     let requests = uncertified.text(best, !args.revoked.is_empty());
-    let revoked = args.revoked.iter().map(|it| format!(" --revoked {}:{}", it.member, it.key));
+    let revoked = args.revoked.iter().map(|it| format!(" --revoked {}", it.text));
     let choice = match uncertified.cut_after() {
         None => "",
         Some(_) if args.keep => " --keep",

@@ -23,13 +23,24 @@ use crate::{
 /// The text lists this many requests of revoked keys. The JSON has them all.
 const REQUESTS_SHOWN_MAX: usize = 50;
 
+/// A key that `--revoked` names.
+#[derive(Clone)]
+pub(super) struct NamedKey {
+    /// As it was given.
+    pub(super) text: String,
+    id: Identity,
+    /// Known if it was given as a file. Another key may have got its id since.
+    exact: Option<ExactKey>,
+}
+
 /// Reads `MEMBER:KEY`, or else the key in the file of that name.
-pub(super) fn parse_key(text: &str) -> Result<Identity> {
-    if let Some(identity) = parse_ids(text) {
-        return Ok(identity);
+pub(super) fn parse_key(text: &str) -> Result<NamedKey> {
+    if let Some(id) = parse_ids(text) {
+        return Ok(NamedKey { text: text.into(), id, exact: None });
     }
     let key = read_key(Path::new(text));
-    Ok(key.context("give the ids of a member and its key, such as 7:2, or a key's file")?.identity)
+    let key = key.context("give the ids of a member and its key, such as 7:2, or a key's file")?;
+    Ok(NamedKey { text: text.into(), id: key.identity, exact: Some((&key).into()) })
 }
 
 #[derive(Default)]
@@ -97,13 +108,17 @@ impl Replicas {
             }
             tail.extend(blocks);
         }
-        let mut revoked = Vec::from_iter(args.revoked.iter().map(|key| (*key, Height(0))));
-        for (key, standing) in self.standings(best.replica, &list.read()?).await? {
+        let by_id =
+            Vec::from_iter(args.revoked.iter().filter(|it| it.exact.is_none()).map(|it| it.id));
+        let mut named = Vec::from_iter(args.revoked.iter().filter_map(|it| it.exact));
+        let mut revoked = Vec::from_iter(by_id.iter().map(|id| (*id, Height(0))));
+        let exact = [named.clone(), list.read()?].concat();
+        for (key, standing) in self.standings(best.replica, &exact).await? {
             let is_void = standing == KeyStanding::Void
                 || standing != KeyStanding::InForce && gives_id_to_another(&batches, key);
-            let entry = (key.id, known_final);
+            let entry = (key.id, if named.contains(&key) { Height(0) } else { known_final });
             if !is_void
-                && !args.revoked.contains(&key.id)
+                && revoked.iter().all(|(id, _)| *id != key.id)
                 && batches.iter().any(|it| it.falls_under(entry))
             {
                 revoked.push(entry);
@@ -115,7 +130,7 @@ impl Replicas {
         if args.cut && batches.iter().any(|it| it.is_revoked) {
             self.ensure_no_rivals(disks, best, &tail).await?;
         }
-        let named = self.identify(&args.revoked, best, &tail).await?;
+        named.extend(self.identify(&by_id, best, &tail).await?);
         Ok(Uncertified { batches, revoked, named })
     }
 

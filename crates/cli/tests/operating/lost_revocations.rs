@@ -201,7 +201,10 @@ async fn a_run_succeeds_if_an_earlier_recovery_ends_under_it() -> Result<()> {
     let second = second.join().expect("it does not panic")?;
     ensure!(is_done, "{said}");
     let said = text(&second);
-    ensure!(second.status.success() && said.contains("`kestrel open --dir .`"), "{said}");
+    ensure!(
+        second.status.success() && said.contains("`kestrel open --dir . --key pipe`"),
+        "{said}"
+    );
     assert_closed(&cluster).await
 }
 
