@@ -94,7 +94,15 @@ impl Proposal {
         );
         let operation = Operation::Admin(admin.into());
         session.identify_revoked([&operation]).await;
-        let submitted = numbering.submit(session, operation.clone()).await?;
+        let submitted = numbering.submit(session, operation.clone()).await;
+        let error = match &submitted {
+            Ok(it) => it.result.as_ref().err(),
+            Err(unsent) => unsent.downcast_ref(),
+        };
+        if let Some(Error::Unauthenticated(_)) = error {
+            session.remember_own(&operation);
+        }
+        let submitted = submitted?;
         if let Ok(decision) = submitted.result {
             session.remember(&operation, decision).await;
         }

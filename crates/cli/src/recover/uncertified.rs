@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_types::{
-    Batch, Block, BlockId, Height, Identity, Incarnation, KeyId, MemberId, RecoveryOrder, Request,
-    RulesVersion, Term, quorum,
+    Batch, Block, BlockId, Digest, Height, Identity, Incarnation, KeyId, MemberId, RecoveryOrder,
+    Request, RulesVersion, Term, quorum,
 };
 use serde_json::{Value, json};
 
@@ -23,13 +23,24 @@ use crate::{
 /// The text lists this many requests of revoked keys. The JSON has them all.
 const REQUESTS_SHOWN_MAX: usize = 50;
 
+/// A key that `--revoked` names.
+#[derive(Clone)]
+pub(super) struct NamedKey {
+    /// As it was given.
+    pub(super) text: String,
+    id: Identity,
+    /// Known if it was given as a file. Another key may have got its id since.
+    exact: Option<ExactKey>,
+}
+
 /// Reads `MEMBER:KEY`, or else the key in the file of that name.
-pub(super) fn parse_key(text: &str) -> Result<Identity> {
-    if let Some(identity) = parse_ids(text) {
-        return Ok(identity);
+pub(super) fn parse_key(text: &str) -> Result<NamedKey> {
+    if let Some(id) = parse_ids(text) {
+        return Ok(NamedKey { text: text.into(), id, exact: None });
     }
     let key = read_key(Path::new(text));
-    Ok(key.context("give the ids of a member and its key, such as 7:2, or a key's file")?.identity)
+    let key = key.context("give the ids of a member and its key, such as 7:2, or a key's file")?;
+    Ok(NamedKey { text: text.into(), id: key.identity, exact: Some((&key).into()) })
 }
 
 #[derive(Default)]
@@ -38,6 +49,8 @@ pub(super) struct Uncertified {
     batches: Vec<Ordered>,
     /// The keys that a cut leaves out, each in the blocks above its height.
     pub(super) revoked: Vec<(Identity, Height)>,
+    /// The keys that `--revoked` names, as far as the best disk identifies them.
+    pub(super) named: Vec<ExactKey>,
 }
 
 struct Ordered {
@@ -95,13 +108,17 @@ impl Replicas {
             }
             tail.extend(blocks);
         }
-        let mut revoked = Vec::from_iter(args.revoked.iter().map(|key| (*key, Height(0))));
-        for (key, standing) in self.standings(best.replica, &list.read()?).await? {
+        let by_id =
+            Vec::from_iter(args.revoked.iter().filter(|it| it.exact.is_none()).map(|it| it.id));
+        let mut named = Vec::from_iter(args.revoked.iter().filter_map(|it| it.exact));
+        let mut revoked = Vec::from_iter(by_id.iter().map(|id| (*id, Height(0))));
+        let exact = [named.clone(), list.read()?].concat();
+        for (key, standing) in self.standings(best.replica, &exact).await? {
             let is_void = standing == KeyStanding::Void
                 || standing != KeyStanding::InForce && gives_id_to_another(&batches, key);
-            let entry = (key.id, known_final);
+            let entry = (key.id, if named.contains(&key) { Height(0) } else { known_final });
             if !is_void
-                && !args.revoked.contains(&key.id)
+                && revoked.iter().all(|(id, _)| *id != key.id)
                 && batches.iter().any(|it| it.falls_under(entry))
             {
                 revoked.push(entry);
@@ -113,7 +130,29 @@ impl Replicas {
         if args.cut && batches.iter().any(|it| it.is_revoked) {
             self.ensure_no_rivals(disks, best, &tail).await?;
         }
-        Ok(Uncertified { batches, revoked })
+        named.extend(self.identify(&by_id, best, &tail).await?);
+        Ok(Uncertified { batches, revoked, named })
+    }
+
+    /// The keys that have these ids in a disk's final state, or else get them in the `tail` of its log.
+    async fn identify(
+        &self,
+        ids: &[Identity],
+        disk: &Disk,
+        tail: &[Block],
+    ) -> Result<Vec<ExactKey>> {
+        let stored = ids.iter().zip(self.stored_keys(disk.replica, ids).await?);
+        let mut keys = Vec::from_iter(stored.filter_map(|(&id, it)| {
+            Some(ExactKey { id, fingerprint: Digest(it.fingerprint[..].try_into().ok()?) })
+        }));
+        let absent = Vec::from_iter(ids.iter().filter(|id| keys.iter().all(|it| it.id != **id)));
+        if !absent.is_empty() {
+            let batches = tail.iter().flat_map(|it| it.open(RulesVersion::NEWEST).batches);
+            let added = batches.flat_map(|it| it.requests).filter_map(|it| added_by(&it.operation));
+            let added = added.filter(|(id, _)| absent.contains(&id));
+            keys.extend(added.map(|(id, it)| ExactKey { id, fingerprint: it.fingerprint() }));
+        }
+        Ok(keys)
     }
 
     /// The first of a disk's blocks above this height that are not final, and the life that gave them.
