@@ -11,6 +11,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
+| [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | open |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
@@ -130,6 +131,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A logbook with over 1,024 ranges never paid again](clients/logbook-with-many-gaps-stops.md) | fixed |
 | [A logbook with over 1,024 ranges paid a name that its copy had paid](clients/logbook-with-many-gaps.md) | fixed |
 | [K23: A logbook took its copy's command, or a retirement, for its own answer](clients/logbook-wrote-names-before-its-check.md) | fixed |
+| [An old name that a recovery had lost was told of another name's payment](clients/lost-old-name-is-told-of-another-payment.md) | fixed |
+| [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | open |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
 | [The minimal client never found new voters](clients/minimal-client-misses-new-voters.md) | fixed |
@@ -146,6 +149,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [After a recovery, Python's token was a `since` above the ledger](clients/python-token-outlives-its-timeline.md) | fixed |
 | [A refused name became too old](clients/refused-name-past-retention.md) | fixed |
 | [K25: A restored sender was told settled for a payment that was never made](clients/restored-sender.md) | fixed |
+| [A retired logbook called a name refused that its copy had paid](clients/retirement-hides-that-a-refused-name-was-paid.md) | fixed |
 | [One bad call of the Rust client failed the sound ones beside it](clients/rust-fails-sound-commands.md) | fixed |
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |

@@ -74,6 +74,11 @@ class Ledger:
 
     _deadline_s = 30.0
 
+    @property
+    def _continuity(self) -> "Ledger":
+        """A logbook reads only its `timeline`."""
+        return self
+
     def _send(
         self,
         client: int,

@@ -41,6 +41,16 @@ class Story:
         self.logs: list[list[Any]] = [[]]
         self.ends = Counter[str]()
 
+    def run(self) -> None:
+        try:
+            for _ in range(30):
+                self.step()
+        finally:
+            for logbook in self.open.values():
+                logbook.close()
+            for path in self.paths:
+                path.unlink(missing_ok=True)
+
     def interrupt(self) -> None:
         self.note(self.ledger.log)
         if self.random.random() < 0.2:
@@ -70,10 +80,13 @@ class Story:
             if logbook := self.open.pop(path, None):
                 logbook.close()
             if luck < 0.36 and source != path:
-                path.write_bytes(source.read_bytes() if source.exists() and luck < 0.35 else b"")
+                self.overwrite(path, source if source.exists() and luck < 0.35 else None)
         elif idle:
             self.pay(random.choice(idle), random.sample("abcdefgh", random.randint(1, 3)))
         self.note(ledger.log)
+
+    def overwrite(self, path: Path, source: Path | None) -> None:
+        path.write_bytes(source.read_bytes() if source else b"")
 
     def recover(self) -> None:
         """It keeps a part of any log, or a deposed leader's, which holds other attempts."""
@@ -127,12 +140,7 @@ def test_no_story_pays_a_name_twice_tells_a_false_answer_or_stops_a_sole_holder(
     ends = Counter[str]()
     for seed in range(1500):
         story = Story(tmp_path, seed, copies)
-        for _ in range(30):
-            story.step()
-        for logbook in story.open.values():
-            logbook.close()
-        for path in story.paths:
-            path.unlink(missing_ok=True)
+        story.run()
         ends += story.ends
     assert set(ends) == {"Decision", "Retired", "LogbookError", "TooOld", "Unknown"}
     assert ends.most_common(1)[0][0] in ("Decision", "LogbookError") and ends["Decision"] > 10_000
@@ -191,6 +199,19 @@ def test_a_refused_name_stays_refused_after_a_recovery_has_lost_that(tmp_path: P
     with Logbook(ledger, 7, tmp_path / "active") as active:
         assert [active.submit("a", PAY) for _ in range(2)] == [refusal] * 2 and not refusal.settled
     assert [(it.request.seq, it.request.transfer.amount) for it in ledger.log] == [(1, 0)]
+
+
+def test_a_retirement_does_not_hide_that_a_copy_has_paid_a_refused_name(tmp_path: Path) -> None:
+    ledger, active, standby = two_holders(tmp_path)
+    with active, standby:
+        ledger.refuses = True
+        active.submit_many((name, PAY) for name in "ab")
+        ledger.refuses = False
+        ledger.recover([])
+        assert standby.submit("b", PAY).settled
+        ledger.is_retired = True
+        with pytest.raises(LogbookError, match="may have been made"):
+            active.submit("b", PAY)
 
 
 def test_past_retention_a_retired_logbook_opens_with_two_reads_and_outlasts_that(

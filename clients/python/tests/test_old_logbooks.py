@@ -107,6 +107,42 @@ def test_a_retirement_does_not_hide_the_other_old_copys_pledge(tmp_path: Path) -
         book.submit("b", PAY)
 
 
+def test_a_lost_old_name_is_not_told_of_the_payment_that_took_its_number(tmp_path: Path) -> None:
+    ledger: Any = Ledger()
+    text, ledger.log = old_file("a")
+    (path := tmp_path / "logbook").write_text(text)
+    with Logbook(ledger, 7, path) as logbook:
+        ledger.recover([])
+        assert logbook.submit("a", PAY).settled
+        ledger.recover([])
+        with Logbook(ledger, 7, tmp_path / "other") as other:
+            other.submit("x", PAY)
+        ledger.is_retired = True
+        with pytest.raises(LogbookError, match="old copy"):
+            logbook.submit("a", PAY)
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/clients/lost-old-name-races-a-copy.md", raises=AssertionError, strict=True
+)
+def test_a_lost_old_name_is_paid_once_while_a_shorter_copy_pays_it_too(tmp_path: Path) -> None:
+    def race() -> None:
+        if ledger.sent and ledger.sent[-1][0].seq == 2:
+            ledger.meanwhile = lambda: None
+            copy.submit("b", PAY)
+
+    ledger: Any = Ledger()
+    text, ledger.log = old_file("ab")
+    (tmp_path / "own").write_text(text)
+    (tmp_path / "copy").write_text(old_file("")[0])
+    with Logbook(ledger, 7, tmp_path / "own") as own:
+        ledger.recover(ledger.log[:2])
+        with Logbook(ledger, 7, tmp_path / "copy") as copy:
+            ledger.meanwhile = race
+            own.submit_many([("b", PAY)])
+    assert sum(it.request.transfer.amount for it in ledger.log) == PAY.amount
+
+
 def test_an_old_payment_may_arrive_after_the_conversion(tmp_path: Path) -> None:
     ledger: Any = Ledger()
     (path := tmp_path / "logbook").write_text(old_file("a")[0])

@@ -335,6 +335,47 @@ async fn the_copy_of_a_logbook_that_won_after_one_restore_is_refused_after_anoth
     Ok(())
 }
 
+/// The old name has no id, and the other file's equal payment has taken its number.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_name_that_a_restore_lost_is_not_told_of_another_names_payment() -> Result<()> {
+    let old = Cluster::launch(spec()).await?;
+    let [converted, other] = ["a", "b"].map(|it| old.dir().join(it));
+    _ = old.client(BANK)?.submit(1, Seq(1), payment(1)).await?;
+    let backup = back_up(&old, &[]).await?;
+    let stamp = format!("5f0c {0:016x} {0:016x} {0:016x} ", 0);
+    let [check, link] = [&stamp, "5f0c+ old"].map(|it| blake3::hash(it.as_bytes()).to_hex());
+    let heading = format!("kestrel logbook v4 member 1 client 7 id {stamp}{check:.8}");
+    fs::write(&converted, format!("{heading}\n{link:.8}*+ old\n"))?;
+    _ = old.client(BANK)?.submit(7, Seq(1), payment(1)).await?;
+    assert_eq!(pay_by_name(&old, &converted, "old").await?, Outcome::Settled);
+
+    let new = restore(&old, backup).await?;
+    assert_eq!(pay_by_name(&new, &other, "invoice").await?, Outcome::Settled);
+    administer(&new, Admin::RetireClients { member: BANK, first: 7, last: 7 }).await?;
+    let again = pay_by_name(&new, &converted, "old").await;
+    assert!(again.as_ref().is_err_and(|it| it.to_string().contains("old copy")), "{again:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retirement_does_not_hide_that_a_copy_has_paid_a_refused_name() -> Result<()> {
+    let old = Cluster::launch(spec()).await?;
+    let [active, other] = ["a", "b"].map(|it| old.dir().join(it));
+    _ = old.client(BANK)?.submit(1, Seq(1), payment(1)).await?;
+    let backup = back_up(&old, &[]).await?;
+    _ = old.client(BANK)?.submit(1, Seq(2), payment(FUNDS as u64 - 1)).await?;
+    for name in ["first", "invoice"] {
+        assert_ne!(pay_by_name(&old, &active, name).await?, Outcome::Settled);
+    }
+
+    let new = restore(&old, backup).await?;
+    assert_eq!(pay_by_name(&new, &other, "invoice").await?, Outcome::Settled);
+    administer(&new, Admin::RetireClients { member: BANK, first: 7, last: 7 }).await?;
+    let again = pay_by_name(&new, &active, "invoice").await;
+    assert!(again.as_ref().is_err_and(|it| it.to_string().contains("old copy")), "{again:?}");
+    Ok(())
+}
+
 /// The idle copy sees its payment only while it is shown no checksums. The later backup has the standby's.
 #[tokio::test(flavor = "multi_thread")]
 async fn what_a_retired_logbook_was_told_does_not_count_after_another_restore() -> Result<()> {

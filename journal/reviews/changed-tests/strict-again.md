@@ -15,8 +15,8 @@
 | K100: ids after a restore | The storm looks up a sample of the ids, and sends those payments again without their numbers. Each must be told its first outcome and place. | In a storm only the logbook and the command line send ids. |
 | K101: late holds | In every seed, a new leader must count all the time since the last block reached it, less drift and its machine's pauses. | A leader whose clock gains. Ages that it has only heard from peers, which `recovery/tests/elapsed.rs` checks. The storm still excuses what a change of leader leaves uncounted. This page does not cover backdating. |
 | K102: other excuses | An entry of another timeline must have been sent before the cluster was healthy after that recovery. A replica may stop on a fetched snapshot only if a snapshot's file was damaged during that transfer. A block below the floor may lack its proof only while the archive lags. The racing archivers are stopped, and their copies examined, as soon as the replicas say `too old`. | The log does not show which timeline a batch named. The scenarios with `Costs::LEDGER` still assume the faster machine. |
-| K103: tests that became empty | A script cuts the power as a replica accepts its clients after 40 s of pause, in place of `long-pause` seed 35000398. A unit test holds the handover that a second recovery voided. A script also restarts a paused machine (K109). | The logbook's stories still draw no refusal and no old file, and run only in Python. |
-| K104: never run under faults | Nothing new. | All of it, but for the monotonic clocks that the `fast-clock` seeds and the cases already cover. |
+| K103: tests that became empty | A script cuts the power as a replica accepts its clients after 40 s of pause, in place of `long-pause` seed 35000398. A unit test holds the handover that a second recovery voided. A script also restarts a paused machine (K109). Beside the logbook's 4,500 stories, whose draws are unchanged, 3,000 draw refusals, and half of those begin with files of 0.1.0. | The stories run only in Python. Their old files have no marks or pledges, and differ only in length. The sole holder of one may be stopped once the ledger has forgotten something, if a payment with no id came late or its number was retired. A story ends at [one open bug](../../bugs/clients/lost-old-name-races-a-copy.md). |
+| K104: never run under faults | Nothing new. `check/run` refuses `--storm --signed`, and the simulator makes no approvals, so both need new code. | All of it, but for the monotonic clocks that the `fast-clock` seeds and the cases already cover. |
 
 ## That the new checks can fail
 
@@ -28,8 +28,12 @@
 
 The narrower excuses of K98, and those of K102 in the simulator, have no planted bug. A storm with recoveries had no entry of another timeline, so that rule has met only the doctored record.
 
+`Desk.forget_history` was probed under rules 2, in the nine cases that reached it. An id that was paid just before its wait was sent again once the floor had risen, with a later `since`. It was paid again in all nine, so the table had forgotten it.
+Under rules 3 only a full table forgets, so each of its cases also runs under rules 2.
+
 ## What they found
 
+- The logbook's new stories found two wrong answers, for [a lost old name](../../bugs/clients/lost-old-name-is-told-of-another-payment.md) and for [a refused name](../../bugs/clients/retirement-hides-that-a-refused-name-was-paid.md). Both are fixed.
 - `restored-memory` seed 34 diverged beside a peer that had rebooted. [That is fixed](../../bugs/recovery/restores-that-no-peer-can-tell.md#what-is-fixed).
 - `restored-memory` seeds 293, 431 and 1005107, and `epochs` seed 932, met restores that no peer can tell. Later changes moved 431 and 932, and the other two are listed. Seed 293 fails the older checks too.
   Its process dies just after the restore, and forgotten heartbeats are no evidence against the next one.

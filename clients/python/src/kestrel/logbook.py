@@ -323,15 +323,16 @@ class Logbook:
             self._number, [*sent.values()], timeline, height, since, BATCH_REQUESTS_MAX
         )
         ends.update(it for it in zip(sent, answers, strict=True) if it[0] not in fillers)
+        for nth, end in ends.items():
+            if isinstance(end, Decision) and _is_lost_old_payment(requests[nth], checked):
+                ends[nth] = self._look_up(requests[nth], is_current=False)
         return [
             ends.get(nth) or self._look_up(it, is_current=True) for nth, it in enumerate(requests)
         ]
 
     def _needs_filler(self, seq: int, checked: GetClientResponse) -> bool:
         """The operator has no limit on gaps, and its key may be unable to send a transfer."""
-        at = bisect.bisect_right(checked.used, seq, key=lambda it: it.first)
-        is_used = at > 0 and seq <= checked.used[at - 1].last
-        return not (is_used or checked.retired or self._client.member == OPERATOR)
+        return not (_is_used(seq, checked) or checked.retired or self._client.member == OPERATOR)
 
     def _look_up(self, request: Request, is_current: bool) -> End:
         with self._lock:
@@ -341,6 +342,9 @@ class Logbook:
         try:
             found = self._client.status(self._number, request.seq, "linearizable")
         except Retired:
+            # A retirement hides the checksums, which would show a copy's payment after a recovery.
+            if is_current and refusal and self._client._continuity.timeline != 0:
+                return LogbookError(UNKNOWN_NAME)
             found = None
         except TooOld as error:
             # Only a recovery or a restore can have let a copy pay a name that was refused.
@@ -372,6 +376,20 @@ class Logbook:
             if lines:
                 self._file.write_names(max(lines))
                 self._file.append([*lines.values()])
+
+
+def _is_used(seq: int, checked: GetClientResponse) -> bool:
+    at = bisect.bisect_right(checked.used, seq, key=lambda it: it.first)
+    return at > 0 and seq <= checked.used[at - 1].last
+
+
+def _is_lost_old_payment(request: Request, checked: GetClientResponse) -> bool:
+    """Whether release 0.1.0 paid it, and a recovery may have lost that.
+
+    It has no id, so the ledger would take a copy's equal payment under its number for this one.
+    """
+    is_old = not request.payment_id and _kind_of(request) == WITH_ID
+    return is_old and checked.timeline != 0 and not _is_used(request.seq, checked)
 
 
 def _flaw_of(operation: Operation) -> str | None:

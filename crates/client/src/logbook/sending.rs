@@ -33,6 +33,19 @@ struct Payment {
     queue: Queue,
 }
 
+fn is_used(seq: Seq, checked: &GetClientResponse) -> bool {
+    checked.used.iter().any(|it| (it.first..=it.last).contains(&seq.0))
+}
+
+/// Whether release 0.1.0 paid it, and a recovery may have lost that. It has no id, so the ledger
+/// would take a copy's equal payment under its number for this one.
+fn is_lost_old_payment(payment: &Payment, checked: &GetClientResponse) -> bool {
+    payment.operation.takes_id()
+        && payment.operation.payment_id().is_none()
+        && checked.timeline() != TimelineId::FIRST.0
+        && !is_used(payment.seq, checked)
+}
+
 /// A handle to the task that sends a logbook's payments in order.
 #[derive(Clone)]
 pub(super) struct Queue(mpsc::UnboundedSender<Payment>);
@@ -238,6 +251,7 @@ impl Book {
                     checked.timeline(),
                 )
             });
+        let needs_proof = checked.is_some_and(|it| is_lost_old_payment(&payment, it));
         tokio::spawn(async move {
             if let Some(filled) = filled {
                 // The lookup shows what became of the number.
@@ -260,6 +274,7 @@ impl Book {
                     }
                     // It may be with a copy's payment under that number, and is then no word on this one.
                     Err(Error::Conflict) => book.look_up(&payment, false).await,
+                    Ok(_) if needs_proof => book.look_up(&payment, false).await,
                     answer => answer,
                 },
             };
@@ -275,7 +290,7 @@ impl Book {
         self.file.lock().refusals.contains_key(&seq)
             && self.client.identity().member != MemberId::OPERATOR
             && !checked.retired()
-            && !checked.used.iter().any(|it| (it.first..=it.last).contains(&seq.0))
+            && !is_used(seq, checked)
     }
 
     async fn look_up(&self, payment: &Payment, is_current: bool) -> Result<Decision, Error> {
@@ -294,6 +309,10 @@ impl Book {
             {
                 let is_same = operation.without_id() == found.operation.without_id();
                 is_same.then_some(found.decision).ok_or(Error::Conflict)
+            }
+            // A retirement hides the checksums, which would show a copy's payment after a recovery.
+            Err(Error::Retired) if refusal.is_some() && self.client.timeline().0 != 0 => {
+                Err(LogbookError::UnknownName.into())
             }
             Ok(None) | Err(Error::Retired) => refusal.ok_or_else(|| LogbookError::Behind.into()),
             // Only a recovery or a restore can have let a copy pay a name that was refused.
