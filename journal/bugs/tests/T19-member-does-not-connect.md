@@ -19,6 +19,9 @@ Starvation is likely, and is not proved. Reading the client's route, driver and 
 
 A connection has 10 s to show its key, and hundreds of handshakes share a thread. So a starved replica throws away handshakes that it has paid for, much as in [T5](T5-newcomers-on-starved-cores.md).
 
+We later tried to begin new handshakes one at a time, even while the budget has no debt, so that their 10 s would start later. On one core with 15 busy loops, 900 members connected in 64 s with that and in 55 s without.
+Neither run logged `no_key_in_time`, so they showed no gain, and the change was not kept.
+
 ## Fix
 
 None. No limit, time or load was changed. The error now gives the client's troubles and the ends of the replicas' logs.

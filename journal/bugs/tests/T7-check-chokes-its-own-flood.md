@@ -48,6 +48,9 @@ The slowed episode was run twice with it and twice without, on 32 cores that oth
 
 At a load average of over 100, the episode as CI runs it ended after 82 s without them. So a machine that is busy enough can still make it give up.
 
+Since gateways hold no more than drains (`6b39f051`), the episode ran three times in a row with `--rate 2000 --workers 2 --signed`, with the whole check on two cores and a load average of over 100.
+It took 33, 34 and 37 s, and every promise held. The build before that commit was not run in the same way.
+
 ## Cost
 
 None to Kestrel. The check's ordinary clients no longer lose their connections every few seconds to revocations. They still lose them to faults, and

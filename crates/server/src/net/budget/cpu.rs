@@ -134,12 +134,12 @@ impl CpuBudget {
 }
 
 impl Turn<'_> {
-    /// Runs `work`, charges for it, and returns the time that it took.
-    pub(crate) fn run(self, work: &mut dyn FnMut()) -> Duration {
+    /// Runs `work`, and charges for it.
+    pub(crate) fn run(self, work: &mut dyn FnMut()) {
         if self.place.is_some() {
             self.budget.charge(Instant::now(), QUEUEING_COST);
         }
-        self.budget.spend(work).1
+        self.budget.spend(work);
     }
 }
 
@@ -191,7 +191,7 @@ impl Stopwatch {
     }
 }
 
-fn thread_time() -> Duration {
+pub(super) fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::{
     Budgets, ConnectionHandle, CpuBudget, MEMBERS_BYTES_MAX, MemberBudget, Memory, Slot, Slots,
-    Turn, in_turns,
+    Turn, cpu::thread_time, in_turns,
 };
 use crate::net::usage::{Party, Usage};
 
@@ -103,6 +103,10 @@ impl Meter {
         self.usage.refuse(self.party(), reason);
     }
 
+    fn is_newcomer(&self) -> bool {
+        self.member().is_none() && self.newcomer_ns_left.load(Relaxed) > 0
+    }
+
     /// Ends a stranger's time as a newcomer.
     pub(crate) fn linger(&self) {
         self.newcomer_ns_left.store(0, Relaxed);
@@ -117,7 +121,7 @@ impl Meter {
         match (self.member(), work) {
             (Some(member), Work::Settling) => &member.settling,
             (Some(member), Work::Reading) => &member.reading,
-            (None, _) if self.newcomer_ns_left.load(Relaxed) > 0 => &self.budgets.newcomers,
+            (None, _) if self.is_newcomer() => &self.budgets.newcomers,
             (None, _) => &self.budgets.lingerers,
         }
     }
@@ -127,9 +131,11 @@ impl Meter {
         if turn.was_throttled {
             self.usage.refuse(self.party(), "over_cpu_budget");
         }
-        let spent = turn.run(poll);
-        if self.member().is_none() {
-            let spent_ns = spent.as_nanos() as u64;
+        // A budget's cheaper clock can err by a newcomer's whole allowance in one poll that is preempted.
+        let began = self.is_newcomer().then(thread_time);
+        turn.run(poll);
+        if let Some(began) = began.filter(|_| self.member().is_none()) {
+            let spent_ns = (thread_time() - began).as_nanos() as u64;
             self.newcomer_ns_left.update(Relaxed, Relaxed, |left| left.saturating_sub(spent_ns));
         }
     }
@@ -314,6 +320,28 @@ mod tests {
         assert!(!budgets.strangers.has_room(1) && meter.has_room(MEMBER_BYTES.refuse_above));
         drop(lease);
         assert!(budgets.strangers.has_room(STRANGERS_BYTES.refuse_above));
+    }
+
+    /// A sleep stands for a preemption. A hypervisor's can pass for CPU time, so a few tries may fail.
+    #[tokio::test]
+    async fn a_newcomer_lingers_for_the_cpu_time_that_it_used_and_not_for_a_preemption() {
+        let (budgets, mut lingerers) = (budgets(), 0);
+        for _ in 0..40 {
+            let meter = connect(&budgets, None);
+            for _ in 0..3 {
+                meter.run(Work::Settling, async { std::thread::sleep(NEWCOMER_CPU_MAX / 2) }).await;
+            }
+            lingerers += usize::from(!meter.is_newcomer());
+        }
+        assert!(lingerers < 10, "{lingerers} of 40 linger");
+
+        let meter = connect(&budgets, None);
+        let spin = async {
+            let end = thread_time() + NEWCOMER_CPU_MAX;
+            while thread_time() < end {}
+        };
+        meter.run(Work::Settling, spin).await;
+        assert!(!meter.is_newcomer());
     }
 
     #[test]
