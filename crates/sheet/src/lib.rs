@@ -149,6 +149,9 @@ pub fn read<E: From<SheetError>>(
             continue;
         } else if may_split && may_be_shifted(&record, names.len(), last_required.unwrap_or(0)) {
             long_row.get_or_insert(line);
+            if record.iter().skip(last_required.unwrap_or(0)).any(has_decimals) {
+                return Err(SheetError::LongRow(line).into());
+            }
         }
         are_alike &= *first_width.get_or_insert(record.len()) == record.len();
         rows += 1;
@@ -166,11 +169,15 @@ pub fn read<E: From<SheetError>>(
 fn may_be_shifted(record: &ByteRecord, width: usize, last_required: usize) -> bool {
     let mut beyond = record.iter().skip(last_required + 1).take(record.len().saturating_sub(width));
     beyond.any(|cell| is_value(cell) && !is_code(trim(cell)))
-        && !matches!(
-            trim(&record[last_required]),
-            [.., b'0'..=b'9', b'.' | b',', b'0'..=b'9']
-                | [.., b'0'..=b'9', b'.' | b',', _, b'0'..=b'9']
-        )
+        && !has_decimals(&record[last_required])
+}
+
+fn has_decimals(cell: &[u8]) -> bool {
+    matches!(
+        trim(cell),
+        [.., b'0'..=b'9', b'.' | b',', b'0'..=b'9']
+            | [.., b'0'..=b'9', b'.' | b',', _, b'0'..=b'9']
+    )
 }
 
 fn check_units(title: &Title, wrong: &[&str]) -> Result<(), SheetError> {

@@ -12,9 +12,9 @@ The claim of a row's id was named by its date and remittance text too.
 
 ## Fix
 
-It is named without the date, and like rows are counted off.
+It is named without the date and the remittance text, and like rows are counted off.
 
-A first fix also left the text out, and counted nothing. An independent test of it had the second of two instalments paid again, since both shared one claim (`second_instalment_with_a_new_uetr_is_paid_again.py`).
+A first fix counted nothing. An independent test of it had the second of two instalments paid again, since both shared one claim (`second_instalment_with_a_new_uetr_is_paid_again.py`). Its repair put the text back too, which let a corrected text pay again (`corrected_text_with_a_new_uetr_is_paid_again.py`).
 
 ## Test
 

@@ -20,4 +20,4 @@ It is examined too if a reference or a name stands before a required column.
 
 ## Cost
 
-Several rows that are all equally long pass, even if each is split. A first fix refused them, and so refused sound files (`sound_file_with_a_last_semicolon_is_refused.py`).
+Several rows that are all equally long pass, even if each is split, unless a number with decimals stands beyond an amount with none (`semicolon_in_every_reference_pays_wrong_amounts.py`). A sound file of one such row is refused, so `single_row_with_a_last_semicolon_is_refused.py` is expected to fail. A first fix refused them, and so refused sound files (`sound_file_with_a_last_semicolon_is_refused.py`).

@@ -2,4 +2,4 @@
 
 The claim of a message's id is [no longer named by its date](../../bugs/files/exported-again-a-day-later.md), so one line of `claims.txt` changed. No release has made that claim, and the rows' own ids are as they were.
 
-A second reading found it as strict as before. The line changed once more after that, when the remittance text came back into the name.
+A second reading found it as strict as before.

@@ -40,4 +40,4 @@ Under rules 3 only a full table forgets, so each of its cases also runs under ru
   Its process dies just after the restore, and forgotten heartbeats are no evidence against the next one.
 - **One excuse had to grow.** In `restored-memory` seeds 13 and 1006179, a later process found the restored leader's rival block on its disk, or on an old copy of it. It executed that block while it was still untrusted,
   and in the second seed then restarted to drop it. [That is how rivals are now removed](../../bugs/recovery/restored-leader-keeps-rivals.md), but the oracle knew them only in the restored process. It now follows the disk, until the replica is trusted again.
-- **One new demand was wrong.** The outside check at first let a return be told `over_bound` only after four orderings, and two runs under faults broke that. A gateway that cannot order a batch again gives the answers of its first ordering, since part of it may have settled. That demand was taken out.
+- **One new demand was wrong.** The outside check at first let a return be told `over_bound` only after four orderings, and two runs under faults broke that. A gateway that cannot order a batch again gives the answers of its first ordering, since part of it may have settled. That demand was taken out. A second reading found the rest stricter than before, but noted that the check would not notice a gateway that never orders a return again.

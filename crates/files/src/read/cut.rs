@@ -14,8 +14,8 @@ impl LastCells {
     pub(super) fn falls_short(&mut self, row: &Row<'_>) -> bool {
         let column = ["id", "from", "to", "currency"].into_iter().find(|it| row.ends_in(it));
         let cell = column.and_then(|it| row.text(it)).unwrap_or_default();
-        let own =
-            Vec::from_iter(cell.chars().map(|it| if it.is_ascii_hexdigit() { '0' } else { it }));
+        let radix = if column == Some("id") { 16 } else { 10 };
+        let own = Vec::from_iter(cell.chars().map(|it| if it.is_digit(radix) { '0' } else { it }));
         let form = self.form.get_or_insert_with(|| own.clone());
         let is_short = column.is_some() && own.len() < form.len() && form.starts_with(&own);
         form.truncate(form.iter().zip(&own).take_while(|(one, other)| one == other).count());

@@ -148,9 +148,8 @@ pub(super) fn of_id(file: &PaymentFile, item: &Item, nth: usize) -> Option<Opera
         let parties = digest(origin.written.split('\0').take(2));
         format!("spelling\0{}\0{parties}\0{}", spreadsheet::outline(text)?, amount(item))
     } else if file.format != "csv" && action.money().is_some() {
-        // A new export may move a payment's date, which follows its parties and its reference.
-        let parts = origin.written.split('\0');
-        let row = digest(parts.clone().take(3).chain(parts.skip(4)));
+        // A new export may change a payment's date and text, which follow its parties and its reference.
+        let row = digest(origin.written.split('\0').take(3));
         format!("ids\0{}\0{}\0{row}", file.message_id.as_ref()?, amount(item))
     } else {
         return None;
