@@ -9,7 +9,7 @@ A `Duplicate` may explain an answer to an offer that is over bound or mistimed. 
 |---|---|---|
 | K94: restores that were called off | A restore goes ahead whether or not peers have rebooted or lost their markers, and whether or not the machine has become the leader. | A restore still begins only while all replicas are in touch, and uses up one of the disks that may go back. |
 | K95: failing seeds in no test | `crates/sim/tests/failing/seeds.txt` lists them. Each must fail in just that way, and no other seed that the tests run may fail. | CI runs no more seeds than before. The slow drains of H11 are held by their scenarios in `known_bugs.rs`. |
-| K96: an operator who ends a stall | The operator who set the clocks apart is deleted. Seed 19476 stalls again, and is listed. | Both operators still correct the clocks when the date is in doubt, since the guarantees say that payments then wait. |
+| K96: an operator who ends a stall | The operator who set the clocks apart is deleted. Seed 19476 stalls again, and is listed. So is 6849, in which wrong clocks and a blackout have the voters refuse every leader's block as mistimed before any is final. | Both operators still correct the clocks when the date is in doubt, since the guarantees say that payments then wait. |
 | K97: a pause counted as a lost disk | A paused machine counts as intact, so it must keep all that it has signed, beside three disks that go back. One script pauses four machines and wipes the other three. | A pause makes a wall clock wrong, so only a fifth of the seeds may pause a majority. The model checker has no rival blocks. |
 | K98: restored processes | Recency is exact while a restored process runs. That process must keep its window, and may sign a rival block only if it is trusted and has synced it. A message of an older epoch is checked like any other. A replica that recovers in a closed epoch must hold what it signed up to there. | A restored leader may execute its own rival blocks until it recovers, though nobody else may. A restored machine, or one on a former host, may trust itself in a closed epoch. |
 | K99: any `over_bound` | In the simulator, each answer that decides nothing needs that very effect for that request in the final log. In the outside check, a return may wait once for each call and term after its payment has settled, and four times before, besides the copies that a new leader gets. Its sender may be told so only if the log has such a wait. | Neither ties an attempt to the call that was answered. The outside check cannot see how far a gateway's history lagged at its first search. |
