@@ -78,6 +78,7 @@ Each change has a page of its own, with the old test, the new test, the reason a
 - [Tests that changed when salts began to name their leader](tagged-salts.md). Other salts give other hashes, which move every seed. Two expected failures that rested on one seed each are now scripted.
 - [Changed tests: three changes that the record lacked](three-unrecorded-changes.md).
 - [Tests changed when requests were bound to their timeline](timelines.md).
+- [The scenario of unconfigured links also runs seed 0](unconfigured-links-on-two-seeds.md).
 - [Tests that changed with the records of unfinished commands](unfinished-commands.md). An issue now needs a name, and a payment command sends nothing while an equal one has no outcome. Tests that relied on the opposite were adapted.
 - [Changed tests: tests that failed now and then](unsteady-tests.md).
 - [Tests changed for whole answers](whole-answers.md).

@@ -133,6 +133,8 @@ fn an_overload_of_configured_links_moves_no_lead_although_heartbeats_queue() {
 #[should_panic(expected = "too many elections")]
 fn an_overload_of_unconfigured_links_moves_the_lead_once_although_heartbeats_queue() {
     overload_all_links(in_packets(told(None)), 1);
+    // A few seeds escape the bug, so seed 0 is always run too.
+    overload_all_links(Setup { seed: 0, start_seed: None, ..in_packets(told(None)) }, 1);
 }
 
 #[test]
