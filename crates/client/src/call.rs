@@ -84,7 +84,7 @@ impl Client {
 
     /// Makes a read, whose request `message` builds from a token. A recovery can leave the session's
     /// token above the ledger's height. The read is then made again, linearizably.
-    pub(crate) async fn read<M: Clone, R, F>(
+    pub(crate) async fn read<M: Clone + 'static, R, F>(
         &self,
         freshness: Freshness,
         message: impl Fn(Option<u64>) -> M,
@@ -142,7 +142,7 @@ impl Client {
     }
 
     /// Makes a call that changes nothing, on one replica after another until the deadline.
-    pub(crate) async fn call<M: Clone, R, F>(
+    pub(crate) async fn call<M: Clone + 'static, R, F>(
         &self,
         message: M,
         method: impl Fn(Channel, Request<M>) -> F,
@@ -150,12 +150,12 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        self.call_that_waits(Duration::ZERO, &self.0.grace.begin(), message, method).await
+        self.call_that_waits(Duration::ZERO, &self.0.grace.begin::<M>(), message, method).await
     }
 
     /// Likewise, for a call that a healthy replica holds for up to `wait`. That is added to the
     /// deadline.
-    pub(crate) async fn call_that_waits<M: Clone, R, F>(
+    pub(crate) async fn call_that_waits<M: Clone + 'static, R, F>(
         &self,
         wait: Duration,
         grace: &Grace<'_>,
@@ -190,7 +190,7 @@ impl Client {
     }
 
     /// Makes the call on one replica. `None` means that another may do better.
-    pub(crate) async fn attempt<M: Clone, R, F>(
+    pub(crate) async fn attempt<M: Clone + 'static, R, F>(
         &self,
         (id, channel): (ReplicaId, Channel),
         (message, method): (&M, &impl Fn(Channel, Request<M>) -> F),

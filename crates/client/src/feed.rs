@@ -165,7 +165,8 @@ impl Feed {
         let page = match &mut self.pages {
             Some(pages) => {
                 let observers = self.client.0.observers.as_ref().filter(|_| !self.lacked_observer);
-                let (grace, begun) = (self.client.0.grace.begin(), Instant::now());
+                let (grace, begun) =
+                    (self.client.0.grace.begin::<pb::FeedRequest>(), Instant::now());
                 let left = async {
                     sleep(grace.get()).await;
                     observers.unwrap_or(&self.client).until_left(self.source, DOUBT_AFTER).await;
@@ -201,7 +202,7 @@ impl Feed {
             takes_event_columns: Some(true),
             ..Default::default()
         };
-        let grace = self.client.0.grace.begin();
+        let grace = self.client.0.grace.begin::<pb::FeedRequest>();
         let opened = self.client.call_that_waits(WAIT_FOR_NEWS, &grace, request, |to, it| async {
             let mut pages = ledger(to).feed(it).await?.into_inner();
             Ok(Response::new((read(&mut pages, &grace).await?, pages)))

@@ -5,6 +5,8 @@
 //! next a *grace*, in which silence does not count. That doubles with each further loss.
 
 use std::{
+    any::TypeId,
+    collections::HashMap,
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
@@ -20,22 +22,25 @@ const DOUBLINGS_MAX: u32 = 10;
 const SLOW_READ: Duration = Duration::from_secs(2);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
-/// The grace that a client's reads have lately needed, and when. Each page would otherwise be lost three times first.
+/// The grace that each kind of read has lately needed, and when. Each page would otherwise be lost three times first.
 #[derive(Default)]
-pub(crate) struct RecentGrace(Mutex<Option<(Duration, Instant)>>);
+pub(crate) struct RecentGrace(Mutex<HashMap<TypeId, (Duration, Instant)>>);
 
 impl RecentGrace {
-    /// The grace of a read that begins now.
-    pub(crate) fn begin(&self) -> Grace<'_> {
-        let recent = self.0.lock().filter(|(_, at)| at.elapsed() < REMEMBERED_FOR);
+    /// The grace of a read with a request of type `M` that begins now.
+    pub(crate) fn begin<M: 'static>(&self) -> Grace<'_> {
+        let kind = TypeId::of::<M>();
+        let recent = self.0.lock().get(&kind).copied();
+        let recent = recent.filter(|(_, at)| at.elapsed() < REMEMBERED_FOR);
         let least = recent.map_or(Duration::ZERO, |(grace, _)| grace);
-        Grace { recent: self, least, losses: AtomicU32::new(0) }
+        Grace { recent: self, kind, least, losses: AtomicU32::new(0) }
     }
 }
 
 /// The grace of one read, over all its attempts.
 pub(crate) struct Grace<'a> {
     recent: &'a RecentGrace,
+    kind: TypeId,
     least: Duration,
     losses: AtomicU32,
 }
@@ -55,19 +60,21 @@ impl Grace<'_> {
     /// An attempt was answered after this long.
     pub(crate) fn on_answered(&self, took: Duration) {
         if took > SLOW_READ && !self.get().is_zero() {
-            *self.recent.0.lock() = Some((2 * took, Instant::now()));
+            self.recent.0.lock().insert(self.kind, (2 * took, Instant::now()));
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kestrel_api::pb;
+
     use super::*;
 
     #[test]
     fn the_grace_doubles_from_the_third_loss_and_is_kept_only_if_it_was_needed() {
         let recent = RecentGrace::default();
-        let grace = recent.begin();
+        let grace = recent.begin::<pb::FeedRequest>();
         grace.on_answered(Duration::from_secs(5));
         for seconds in [0, 0, 0, 12, 24] {
             assert_eq!(grace.get().as_secs(), seconds);
@@ -75,7 +82,8 @@ mod tests {
         }
         for (took_s, next_s) in [(1, 0), (5, 10), (1, 10)] {
             grace.on_answered(Duration::from_secs(took_s));
-            assert_eq!(recent.begin().get().as_secs(), next_s);
+            assert_eq!(recent.begin::<pb::FeedRequest>().get().as_secs(), next_s);
+            assert!(recent.begin::<pb::GetAccountRequest>().get().is_zero());
         }
     }
 }

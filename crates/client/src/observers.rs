@@ -34,7 +34,7 @@ impl Client {
     }
 
     /// Asks each observer that serves, the nearest first. `None` leaves the call to the voters.
-    pub(crate) async fn ask_observers<M: Clone, R, F>(
+    pub(crate) async fn ask_observers<M: Clone + 'static, R, F>(
         &self,
         message: &M,
         method: &impl Fn(Channel, Request<M>) -> F,
@@ -55,7 +55,7 @@ impl Client {
             // Any number of observers may hang, so none gets a grace, or earns one for the next.
             let none = RecentGrace::default();
             match observers
-                .attempt(route, (message, method), &mut round, obstacle, &none.begin())
+                .attempt(route, (message, method), &mut round, obstacle, &none.begin::<M>())
                 .await
             {
                 Ok(None) if round.needs_voter => break,

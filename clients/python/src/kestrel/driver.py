@@ -8,6 +8,7 @@ import queue
 import random
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Literal, TypeAlias, TypeVar
@@ -138,7 +139,7 @@ class Driver:
         self._outbox, self._links = Outbox(self._continuity.ended, sign), dict[int, Link]()
         # What the replicas said that turned the key away, and have not accepted it since.
         self._denials = dict[int, str]()
-        self._recent_grace = RecentGrace()
+        self._recent_grace = defaultdict[str, RecentGrace](RecentGrace)
         self._is_closed = False
         self._lock = threading.RLock()
         self._got_busy = threading.Condition(self._lock)
@@ -260,7 +261,7 @@ class Driver:
 
     def _read(self, method: str, request: Message, reply: type[M], deadline: Deadline) -> M:
         asked, obstacle, met_overload = set[int](), "no replica has answered", False
-        grace = Grace(time.monotonic(), self._recent_grace)
+        grace = Grace(time.monotonic(), self._recent_grace[method])
         while deadline.left_s():
             if self._observers and not asked:
                 response = self._observers._ask_each(method, request, reply, deadline)

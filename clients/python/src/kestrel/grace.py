@@ -19,7 +19,7 @@ REMEMBERED_FOR_S = 60.0
 
 @dataclass
 class RecentGrace:
-    """What a client's reads have lately needed. Each page would otherwise be lost first."""
+    """What one kind of read has lately needed. Each page would otherwise be lost first."""
 
     grace_s: float = 0.0
     until: float = -math.inf
