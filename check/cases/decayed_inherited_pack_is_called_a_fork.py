@@ -14,7 +14,8 @@ for seq in range(1, 5200):  # More than a pack holds.
 desk.archive_once("--to s3://b/old")
 desk.restore("s3://b/old")
 line = f"archive --once --key {desk.keys}/archiver.key --to s3://b/a"
-bucket.fault = lambda method, name: method == "PUT" and "/blocks/" in name and bucket.names("a/blocks/") and 403
+# Packs are written at once, so the fault picks them by their term, and not by their order.
+bucket.fault = lambda method, name: method == "PUT" and "/blocks/" in name and name.split("-")[2] != "0" and 403
 desk.attempt(line)
 bucket.fault = lambda method, name: None
 name = "a/blocks/" + bucket.names("a/blocks/")[-1]
