@@ -18,6 +18,7 @@ The exception is the shape that a power cut leaves: zeros from the start of a li
 The first version looked for a space on each side of the `!`, and so missed a zero byte just after it. The unit test that spoils every byte found that.
 
 Damage that has exactly the shape of a torn write, such as a file that was cut short, is still taken for one.
+That has no fix. The file is then the very one that a crash leaves just before the name is first sent, and after the recovery the ledger is the same too. That name must be paid, so this one is.
 
 ## Test
 

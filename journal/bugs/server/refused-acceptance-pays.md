@@ -21,6 +21,9 @@ Two options were rejected without being built. Recording the refusal would keep 
 
 A caller that was told *unknown*, and repeats the answer over HTTP or from another process, can still get `unknown_offer` while its first attempt is under way. Only that caller knows of both.
 
+No replica can close that gap. In one history, the first attempt is delayed, the repeat is refused, the offer is made, and the first attempt arrives. In another, the first attempt is refused, the offer is made, and the payee accepts it.
+An answer has no number, so the replicas get the same bytes at the same times in both. The second must pay, and so the first does. It would take a new field that ties an answer to the offer that its sender has seen.
+
 ## Test
 
 [`refused_acceptance_pays_after_a_failover.py`](../../../check/cases/refused_acceptance_pays_after_a_failover.py), [`refused_acceptance_pays_a_later_offer.py`](../../../check/cases/refused_acceptance_pays_a_later_offer.py), `an_offer_is_not_called_unknown_while_another_copy_may_answer_it` and `an_answer_with_a_stray_copy_is_never_refused_for_want_of_an_offer`.

@@ -120,6 +120,26 @@ async fn left_out_history_is_not_served_once_the_log_has_moved_on() -> Result<()
     assert_refuses_history(&cluster, FIRST, "timeline").await
 }
 
+#[tokio::test]
+async fn a_reader_of_the_log_is_told_once_that_its_blocks_were_given_up() -> Result<()> {
+    let cluster = launch(3).await?;
+    let (lost, survivor) = ([FIRST, ReplicaId(1)], ReplicaId(2));
+    let paid = pay_singly(&cluster, 5, 1).await?;
+    assert_eq!(received(&cluster, survivor).await?, paid);
+    cluster.terminate(survivor).await?;
+    pay_singly(&cluster, 20, 1000).await?;
+    let reader = cluster.client(MemberId::OPERATOR)?;
+    let next = reader.log(Height(1), None).await?.next;
+
+    lost.iter().for_each(|id| cluster.kill(*id));
+    lose_disks(&cluster, &lost).await?;
+    recover_as_advised(&cluster).await?;
+    pay_singly(&cluster, 40, 7).await?;
+    assert_eq!(reader.log(next, None).await, Err(kestrel_client::Error::Recovered));
+    assert!(reader.log(next, None).await?.next > next);
+    Ok(())
+}
+
 /// Whoever takes the backups has one from before the recovery. Its blocks are put below a hole in a later one.
 #[tokio::test]
 async fn blocks_that_a_recovery_gave_up_do_not_pass_an_audit_below_a_hole() {
