@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Disk, File, frame, history::StoredBlock, version::Format};
 
 const FORMAT: Format = Format { kind: *b"KSTL-BAK", version: 3 };
-const MANIFEST: &str = "manifest";
+/// The file that makes a directory a backup.
+pub const MANIFEST: &str = "manifest";
 const BLOCKS: &str = "blocks";
 const HOLES_FORMAT: Format = Format { kind: *b"KSTL-HOL", version: 1 };
 const HOLES: &str = "holes";

@@ -72,6 +72,8 @@ impl Block {
                     {
                         Some(Refusal::UnknownPayment)
                     }
+                    // What the backup or the archive holds may be blocks that this cut replaces.
+                    Effect::Recorded(Outcome::Settled) if operation.floor().is_some() => None,
                     Effect::Recorded(Outcome::Settled) => {
                         if !is_kept {
                             left_out.extend(operation.returnable_as(batch.client.member));

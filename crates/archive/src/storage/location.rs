@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_store::RealDisk;
+use kestrel_store::{RealDisk, backup::MANIFEST};
 use object_store::{
     ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
@@ -66,6 +66,10 @@ impl Location {
     /// As [`Self::open`], but first creates a directory that is absent, for its owner's eyes only.
     pub fn create(name: &str) -> Result<Self> {
         if !name.contains("://") {
+            ensure!(
+                Self::is_archive(name) || !Path::new(name).join(MANIFEST).exists(),
+                "{name} holds a backup: an archive needs a directory of its own"
+            );
             RealDisk::new(name)?;
         }
         Self::open(name)

@@ -68,7 +68,15 @@ impl Newcomer {
             (Some(given), _) => unused_key(given, id, profile, roster)?,
             // This is a repeat, and the secret may have been moved to its machine.
             (None, Some(admitted)) => *admitted,
-            (None, None) => keep_key(&home.join(KEY_FILE))?.verifying_key(),
+            (None, None) => {
+                let key = keep_key(&home.join(KEY_FILE))?.verifying_key();
+                ensure!(
+                    profile.observers.get(id).is_none_or(|it| it.public_key != key),
+                    "the ledger no longer has observer {id}, whose key is still here. First run \
+                     `kestrel observer remove {id}`"
+                );
+                key
+            }
         };
         ensure!(
             roster.key(id) == Some(&key) || !DroppedKeys::load(layout)?.contains(&key),

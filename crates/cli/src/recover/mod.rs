@@ -31,7 +31,7 @@ use ed25519_dalek::Signer;
 use futures_util::future::join_all;
 use kestrel_api::pb;
 use kestrel_client::{Profile, ping_replica, recover_replica, refresh_profile};
-use kestrel_server::NEEDS_ORDER;
+use kestrel_server::{HANDOVERS_FILE, NEEDS_ORDER};
 use kestrel_types::{
     BlockId, Header, Height, Incarnation, KeyId, MemberId, RecoveryOrder, ReplicaId, ReplicaMap,
     SigningKey, Term, Timeline, Verifier, quorum,
@@ -167,7 +167,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
             (observed.json(), observed.advice(&disks, &args.without_observer));
     }
     let mut text = match plan.map_err(|error| anyhow!("{error}{elsewhere}"))? {
-        Plan::Nothing => nothing_to_recover(&replicas, &disks, &args)?,
+        Plan::Nothing => nothing_to_recover(&replicas, &disks, &args).await?,
         Plan::Branch { best, timeline } => {
             let (best, height) = (disk_of(&disks, best), kept_for_sure(&disks));
             let uncertified = replicas.uncertified(&disks, best, &args).await?;
@@ -214,7 +214,7 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
                     }
                     text
                 }
-                Entry::Needless(disks) => nothing_to_recover(&replicas, &disks, &args)?,
+                Entry::Needless(disks) => nothing_to_recover(&replicas, &disks, &args).await?,
             }
         }
     };
@@ -276,9 +276,23 @@ fn ensure_choice(best: &Disk, uncertified: &Uncertified, args: &Args, effect: &s
 }
 
 /// An earlier run may have been interrupted, and its recovery have ended without it.
-fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], args: &Args) -> Result<String> {
+async fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], args: &Args) -> Result<String> {
     let layout = &Layout(args.dir.clone());
     let serving = disks.iter().find(|disk| disk.is_serving).map(|disk| &disk.timeline);
+    // Such a replica takes itself for an observer, and so does not say that its disk went back.
+    let unaware = disks.iter().find(|disk| disk.is_blank && !disk.is_lost);
+    if let Some(Disk { replica, .. }) = unaware
+        && serving.is_none()
+        && replica.index() >= replicas.profile.replicas.len()
+    {
+        bail!(
+            "replica {replica} has no data, and does not know that it is a voter. Put the newest `{HANDOVERS_FILE}` \
+             of any replica beside its replica.toml, start it again, and run this command again"
+        );
+    }
+    if args.continue_from.is_some() {
+        replicas.list_named(disks, args).await?;
+    }
     let is_news = serving.map_or(Ok(false), |it| replicas.note_timeline(layout, it))?;
     Ok(format!(
         "A majority of the disks are sound, so there is nothing to recover. If transfers do not \

@@ -43,6 +43,12 @@ pub(super) fn parse_key(text: &str) -> Result<NamedKey> {
     Ok(NamedKey { text: text.into(), id: key.identity, exact: Some((&key).into()) })
 }
 
+/// The keys that are named only by their ids, and the others.
+fn split(keys: &[NamedKey]) -> (Vec<Identity>, Vec<ExactKey>) {
+    let by_id = keys.iter().filter(|it| it.exact.is_none()).map(|it| it.id);
+    (by_id.collect(), keys.iter().filter_map(|it| it.exact).collect())
+}
+
 #[derive(Default)]
 pub(super) struct Uncertified {
     /// In the order of the log.
@@ -108,9 +114,7 @@ impl Replicas {
             }
             tail.extend(blocks);
         }
-        let by_id =
-            Vec::from_iter(args.revoked.iter().filter(|it| it.exact.is_none()).map(|it| it.id));
-        let mut named = Vec::from_iter(args.revoked.iter().filter_map(|it| it.exact));
+        let (by_id, mut named) = split(&args.revoked);
         let mut revoked = Vec::from_iter(by_id.iter().map(|id| (*id, Height(0))));
         let exact = [named.clone(), list.read()?].concat();
         for (key, standing) in self.standings(best.replica, &exact).await? {
@@ -132,6 +136,14 @@ impl Replicas {
         }
         named.extend(self.identify(&by_id, best, &tail).await?);
         Ok(Uncertified { batches, revoked, named })
+    }
+
+    /// Lists the keys that `--revoked` names, when the recovery is over already.
+    pub(super) async fn list_named(&self, disks: &[Disk], args: &Args) -> Result<()> {
+        let (by_id, mut named) = split(&args.revoked);
+        let best = disks.iter().max_by_key(|it| (it.timeline.first_term, it.final_height));
+        named.extend(self.identify(&by_id, best.expect("there are voters"), &[]).await?);
+        Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster).add(&named)
     }
 
     /// The keys that have these ids in a disk's final state, or else get them in the `tail` of its log.
