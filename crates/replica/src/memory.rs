@@ -25,7 +25,7 @@ use crate::{
     clocks::{ClockReading, Clocks, LOST_TIME_MAX},
     interface::{Clock, Restored},
     message::{Envelope, Greeting, Message},
-    uptimes::Uptimes,
+    uptimes::{HeartbeatClocks, Uptimes},
 };
 
 /// How many of its own heartbeats a process remembers: two minutes' worth at the default interval.
@@ -199,7 +199,7 @@ impl MemoryCheck {
             return Ok(None);
         }
         if let Some(greeting) = &envelope.greeting {
-            self.check(from, greeting, clock)?;
+            self.check(from, greeting, &envelope.message, clock)?;
         }
         if self.uptimes.is_accuser(from) {
             return Ok(None);
@@ -322,13 +322,20 @@ impl MemoryCheck {
         &mut self,
         from: ReplicaId,
         greeting: &Greeting,
+        message: &Message,
         clock: Clock,
     ) -> Result<(), Restored> {
         if greeting.heard.is_some_and(|sent| self.never_sent(sent)) {
             return Err(Restored::Heartbeat(from));
         }
         let own = self.clocks.own(clock.raw);
-        self.uptimes.hear(from, greeting, own, clock.monotonic);
+        let heartbeat = match message {
+            Message::Heartbeat(it) => {
+                Some(HeartbeatClocks { wall: it.time.wall, process_age: it.sent })
+            }
+            _ => None,
+        };
+        self.uptimes.hear(from, (greeting, heartbeat), own, clock.monotonic);
         let Some(least) =
             greeting.your_clock.filter(|it| it.series == own.series && self.voters.contains(from))
         else {

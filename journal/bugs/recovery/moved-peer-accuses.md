@@ -1,6 +1,6 @@
-# A peer that has moved to another host accuses a sound replica
+# A peer that had moved to another host accused a sound replica
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,16 +12,25 @@ An independent test of the fixes to time moved peers to hosts with longer uptime
 
 ## Fix
 
-None. The evidence stays, since a stall is less bad than the loss that it prevents.
+A replica remembers the peer's wall clock at their last meeting. If the new uptime is longer than the time that this clock has run since, the host booted before that meeting, and so the peer has moved.
+Only the age of the peer's process counts then. A wall clock never adds to the evidence, so a wrong one still restarts nobody. Heartbeats have carried both values since 0.2.0, and no message has changed.
 
 ## What was tried or ruled out
 
-A few bits of the machine's id in the clock's series could tell a move from a reboot. That has not been tried.
+| Option | Outcome |
+|---|---|
+| Bits of the machine's id in the clock's series | Not built. Containers and cloned images have no id or share one, and the series of 0.2.0 is random. |
+| Only the age of the process counts | Not built. A peer whose process has restarted since its reboot could no longer tell. |
+| A peer that seems to have moved gives no evidence | Not built. A reboot that sets the wall clock back looks the same. |
+| An accused replica takes the handovers of peers that do not accuse it | Built and withdrawn. We feared that it could never enter a later epoch, from which no heartbeat comes. But the links learn the handovers too, and pass them on after a second. |
 
 ## Test
 
-`check/cases/moved_peer_restarts_a_stopped_replica.py` and `moved_hub_is_ignored_for_good.py` are expected to fail.
+`moved_peer_restarts_a_sound_replica.py`, `moved_peer_restarts_a_stopped_replica.py`, `moved_hub_is_ignored_for_good.py` and `a_move_is_told_from_a_reboot`.
 
 ## Cost
 
-None.
+A peer whose reboot sets its wall clock back by more than it was down shows only the age of its process.
+
+A moved peer still accuses in two cases, which restart a replica only if it has no witness: the new host's wall clock is ahead by as much as its uptime is too long,
+or the old process was still heard after the new one had started. The first looks just like lost time and a reboot.

@@ -28,8 +28,7 @@ No message and no file changed, so peers of 0.2.0 give the same evidence. That w
 
 The tests are `a_restored_machine_makes_no_majority_with_peers_that_have_all_rebooted`, its sound twin, and `rebooted_peers_overlook_lost_time.py`. `restored-memory` seed 34 diverged once the simulator restored machines beside rebooted peers, and passes with this fix.
 
-- **Cost.** A peer that has moved to another host shows that host's uptime, and is ignored until another peer has answered a heartbeat. If all others in touch have just rebooted or moved too, a sound R restarts, and with three down it needs a vouch.
-  [`moved_peer_restarts_a_sound_replica.py`](../../../check/cases/moved_peer_restarts_a_sound_replica.py) shows the cost of a moved peer, and is expected to fail.
+- **Cost.** A peer that has moved to another host shows that host's uptime, which [at first accused sound replicas](moved-peer-accuses.md).
   A paused machine that used to go unnoticed among rebooted peers now restarts too.
 - **Rejected without a trial.** Counting from when the old boot was last heard accuses a stopped process whose messages waited in a socket: see `a_heartbeat_that_waited_out_its_senders_reboot_accuses_nobody`.
   Using the ordinary doubt would let one moved replica restart three sound ones.

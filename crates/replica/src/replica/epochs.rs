@@ -120,7 +120,7 @@ impl Replica {
         let (from, is_for_this_life) = (route.from.replica, route.to == self.shell.peers.me());
         if let Some(greeting) = greeting
             .filter(|_| is_for_this_life && self.epochs.voters_from(Epoch::FIRST).contains(from))
-            && let Err(evidence) = self.memory.check(from, &greeting, self.shell.clock)
+            && let Err(evidence) = self.memory.check(from, &greeting, &message, self.shell.clock)
         {
             return self.halt(Halt::Restored(evidence));
         }
