@@ -29,7 +29,12 @@ impl LogWork {
         };
         match self {
             Self::Job(LogJob::Write(_, records)) => !records.iter().all(is_hard_state),
-            Self::Job(LogJob::Superseded | LogJob::SaveClocks(_) | LogJob::VoidBootMarker)
+            Self::Job(
+                LogJob::Superseded
+                | LogJob::SaveClocks(_)
+                | LogJob::SaveMeetings(_)
+                | LogJob::VoidBootMarker,
+            )
             | Self::Halt(Halt::Replaced | Halt::Restored(_) | Halt::LeftOut) => false,
             _ => true,
         }
@@ -103,6 +108,7 @@ impl<D: Disk> Worker for LogWorker<D> {
                     self.log.sync()?;
                 }
                 LogWork::Job(LogJob::SaveClocks(clocks)) => self.log.save_clocks(&clocks),
+                LogWork::Job(LogJob::SaveMeetings(meetings)) => self.log.save_meetings(&meetings),
                 LogWork::Job(LogJob::VoidBootMarker) => self.log.void_boot_marker()?,
                 LogWork::Job(LogJob::Accept) => self.log.accept()?,
                 LogWork::Compact(height) => {

@@ -25,7 +25,7 @@ use crate::{
     clocks::{ClockReading, Clocks, LOST_TIME_MAX},
     interface::{Clock, Restored},
     message::{Envelope, Greeting, Message},
-    uptimes::{HeartbeatClocks, Uptimes},
+    uptimes::{HeartbeatClocks, Meetings, Uptimes},
 };
 
 /// How many of its own heartbeats a process remembers: two minutes' worth at the default interval.
@@ -134,6 +134,14 @@ impl MemoryCheck {
             doubt: None,
             uptimes: Uptimes::default(),
         }
+    }
+
+    pub(crate) fn with_meetings(self, meetings: Meetings) -> Self {
+        Self { uptimes: Uptimes::new(meetings), ..self }
+    }
+
+    pub(crate) fn meetings_to_save(&self) -> Option<Meetings> {
+        self.uptimes.meetings_to_save()
     }
 
     /// What it remembers of its peers is still evidence against them.

@@ -13,6 +13,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kestrel_types::{REPLICA_IDS, ReplicaId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     clocks::{ClockReading, DRIFT_DIVISOR},
@@ -27,13 +28,17 @@ const WALL_ERROR_MS_MAX: u64 = 200;
 
 #[derive(Default)]
 pub(crate) struct Uptimes {
-    /// By the peer's id.
-    last_meetings: [Option<Meeting>; REPLICA_IDS],
+    last_meetings: Meetings,
     accusation: Option<Accusation>,
 }
 
+/// The clocks at the last meeting with each peer, by its id. They are kept beside the boot marker, so that a
+/// restored machine is found out although its process restarts. Older ones only give lower bounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meetings([Option<Meeting>; REPLICA_IDS]);
+
 /// When the peer's clocks showed `peer` and `peer_wall`, this machine's had reached `own`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Meeting {
     peer: ClockReading,
     peer_wall: Timestamp,
@@ -72,6 +77,15 @@ impl Meeting {
 }
 
 impl Uptimes {
+    pub(crate) fn new(last_meetings: Meetings) -> Self {
+        Self { last_meetings, accusation: None }
+    }
+
+    /// What the next process should start from. While this one is accused, what was saved before is the evidence.
+    pub(crate) fn meetings_to_save(&self) -> Option<Meetings> {
+        self.accusation.is_none().then_some(self.last_meetings)
+    }
+
     /// Takes in a greeting that arrives when this machine's clock says `own`, perhaps with a heartbeat.
     pub(crate) fn hear(
         &mut self,
@@ -80,7 +94,7 @@ impl Uptimes {
         own: ClockReading,
         now: Duration,
     ) {
-        let (last, peer) = (&mut self.last_meetings[from.index()], greeting.own_clock);
+        let (last, peer) = (&mut self.last_meetings.0[from.index()], greeting.own_clock);
         let lost_since = |meeting: Meeting| own.lost_against(meeting.least(peer, heartbeat));
         if let Some(before_reboot) = last.take_if(|it| peer.series.abs_diff(it.peer.series) > 1)
             && let Some(lost) = lost_since(before_reboot)

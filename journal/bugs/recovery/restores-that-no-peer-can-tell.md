@@ -1,6 +1,6 @@
 # A restored machine that no peer can tell loses a payment, or hides it from a read
 
-**Status:** open. Three cases are fixed, one attempt failed, and most of the rest is proved to have no fix.
+**Status:** open. Four cases are fixed, one attempt failed, and most of the rest is proved to have no fix.
 
 ## How it showed
 
@@ -32,8 +32,13 @@ The tests are `a_restored_machine_makes_no_majority_with_peers_that_have_all_reb
   A paused machine that used to go unnoticed among rebooted peers now restarts too.
 - **Rejected without a trial.** Counting from when the old boot was last heard accuses a stopped process whose messages waited in a socket: see `a_heartbeat_that_waited_out_its_senders_reboot_accuses_nobody`.
   Using the ordinary doubt would let one moved replica restart three sound ones.
-- **Left.** The peers rebooted before the snapshot, or after about as long as R lost. One that cannot tell met R over a second before one that can. Or R's process restarted, since these readings are only in memory.
-  The last has a fix left to try: save them every few seconds, in a new file beside the boot marker.
+- **Left.** The peers rebooted before the snapshot, or after about as long as R lost. One that cannot tell met R over a second before one that can.
+
+**A restart of R's process forgot those readings.** The server now saves them once a second, in a file of their own beside the boot marker, which 0.2.0 ignores. It saves none while R is accused, so that a restart does not end the accusation.
+The test is `restarted_process_overlooks_lost_time.py`. The simulator does not save them.
+
+- **Cost.** One small write to memory each second, and no sync. A machine that was paused while its process was down, and then meets only rebooted peers, now counts as rebooted too.
+- **Left.** The saved readings are up to a second old, and hide as much lost time.
 
 ## The attempt that failed
 
@@ -82,3 +87,18 @@ In one of them, 293, the restored process dies before its peers can show it a fo
 
 Cases 1, 3 and 4 were found sound. Case 2 is proved only if the peers rebooted before the snapshot. Otherwise a fix was left to try, and has since been made: a peer's new uptime is evidence if it exceeds the time since its old boot was last heard.
 The proof also omits two causes: that the restored machine had itself rebooted, and that a peer could keep no boot marker.
+
+## A third reading
+
+Case 4 is sound. The proof claims too much in the other three. None of the fixes below has been attempted.
+
+- **Case 1** is proved for half a second, and for what delays and drift can hide. A longer pause is no twin, since the guarantees let it stall a bare majority.
+  So the 3 s that starved replicas add, and the 4 s of a peer whose clock has gained, are choices in favour of availability. The evidence exists there.
+- **Case 2** has the wrong twin. R's wall clock agreed with its peers' when they last met, and has not stepped since, so it cannot be the wrong one. In the right twin, D, E and F come back with wall clocks that are ahead by the lost time.
+  Three wrong clocks are tolerated, so the conclusion stands while R's wall clock is not corrected.
+- **A correction of R's wall clock does not end the evidence,** as the proof says, but adds to it: R sees that step against its raw clock. The twin then needs four wrong wall clocks.
+  R could take four that agree as an accusation, unless it has a witness. That would narrow case 2 and not close it, because R can make its majority before the correction.
+- **Case 3** likewise holds only while at most three of the four wall clocks show the lost time.
+
+`restored-memory` seeds 125, 210, 214 and 266 fail too, both before and after the readings were saved. The tests do not run them. Seeds 125, 214 and 266 lose 10, 3 and 275 ms.
+In seed 210 the restored process dies at once, and two of its peers reboot. Their traces have not been read further.

@@ -113,6 +113,7 @@ pub fn boot<D: Disk>(
     let recovered = Recovered {
         disk_state,
         clocks: log.saved_clocks()?,
+        meetings: log.saved_meetings()?,
         epochs: StoredEpochs { transitions, entered: entered.epoch, tenure: log.tenure() },
         hard_state,
         generations,

@@ -78,6 +78,13 @@ impl Replica {
         self.shell.commands.push(Command::Log(LogJob::GiveUpAbove(rival.previous())));
     }
 
+    /// The job that saves the [`Meetings`](crate::Meetings). The host runs it now and then, and the next process
+    /// overlooks as much lost time as has passed since.
+    pub fn save_meetings(&self) -> Option<Command> {
+        let meetings = self.memory.meetings_to_save().filter(|_| !self.is_halted)?;
+        Some(Command::Log(LogJob::SaveMeetings(Box::new(meetings))))
+    }
+
     pub(super) fn remember_heartbeat(&mut self) {
         if let Some(clocks) = self.memory.on_heartbeats_sent(self.shell.clock) {
             self.shell.commands.push(Command::Log(LogJob::SaveClocks(Box::new(clocks))));

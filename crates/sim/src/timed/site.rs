@@ -98,6 +98,7 @@ impl Site {
             epochs: Default::default(),
             disk_state: DiskState::Unknown,
             clocks: None,
+            meetings: None,
             withdrawn: Vec::new(),
             generations: Generations::default(),
             timeline: Default::default(),

@@ -4,6 +4,7 @@
 //! boot marker-CLUSTER-REPLICA = frame("KSTL-WIT", version, hash of the boot id, nonce u128 LE,
 //!                                 writes u64 LE, generation's term u64 LE, its height u64 LE)
 //! clocks-CLUSTER-REPLICA  = frame("KSTL-CLS", version, hash of the boot id, the readings)
+//! meetings-CLUSTER-REPLICA = frame("KSTL-MET", version, hash of the boot id, the last meetings), and any bytes
 //! ```
 //!
 //! It lives in memory and is never synced, since it must not outlive the machine's boot. It names
@@ -27,6 +28,7 @@ use crate::{Disk, File, version::Format};
 
 const FORMAT: Format = Format { kind: *b"KSTL-WIT", version: 2 };
 const CLOCKS_FORMAT: Format = Format { kind: *b"KSTL-CLS", version: 1 };
+const MEETINGS_FORMAT: Format = Format { kind: *b"KSTL-MET", version: 1 };
 
 /// Of one length whatever it holds, so that a single write replaces it.
 type Testimony = (Digest, [u8; 16], [[u8; 8]; 3]);
@@ -36,6 +38,8 @@ pub(super) struct BootMarker<D: Disk> {
     /// It names the owner, so that another cluster on the same machine neither reads nor replaces it.
     name: String,
     clocks_name: String,
+    meetings_name: String,
+    meetings_file: Option<D::File>,
     boot: Digest,
     /// Open exactly while the log is trusted.
     file: Option<D::File>,
@@ -45,7 +49,9 @@ impl<D: Disk> BootMarker<D> {
     pub(super) fn new(disk: D, Life { owner, boot_id, .. }: &Life) -> Self {
         let name = format!("witness-{}-{}", owner.cluster.0, owner.replica);
         let clocks_name = format!("clocks-{}-{}", owner.cluster.0, owner.replica);
-        Self { disk, name, clocks_name, boot: blake3::hash(boot_id.as_bytes()).into(), file: None }
+        let meetings_name = format!("meetings-{}-{}", owner.cluster.0, owner.replica);
+        let boot = blake3::hash(boot_id.as_bytes()).into();
+        Self { disk, name, clocks_name, meetings_name, meetings_file: None, boot, file: None }
     }
 
     /// What it says, if it is sound and of this boot.
@@ -83,8 +89,33 @@ impl<D: Disk> BootMarker<D> {
     }
 
     pub(super) fn saved_clocks<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
-        let saved: Option<(Digest, T)> = CLOCKS_FORMAT.read(&self.disk, &self.clocks_name)?;
-        Ok(saved.filter(|(boot, _)| *boot == self.boot).map(|(_, clocks)| clocks))
+        self.read_of_this_boot(&CLOCKS_FORMAT, &self.clocks_name)
+    }
+
+    /// Does nothing unless the marker is being kept. A single write replaces the frame.
+    pub(super) fn save_meetings(&mut self, meetings: &impl Serialize) -> io::Result<()> {
+        if !self.is_kept() {
+            return Ok(());
+        }
+        let (disk, name) = (&self.disk, &self.meetings_name);
+        let file = match self.meetings_file.take() {
+            Some(file) => file,
+            None => disk.open(name).or_else(|_| disk.create(name))?,
+        };
+        self.meetings_file.insert(file).write_at(0, &MEETINGS_FORMAT.encode(&(self.boot, meetings)))
+    }
+
+    pub(super) fn saved_meetings<T: DeserializeOwned>(&self) -> io::Result<Option<T>> {
+        self.read_of_this_boot(&MEETINGS_FORMAT, &self.meetings_name)
+    }
+
+    fn read_of_this_boot<T: DeserializeOwned>(
+        &self,
+        format: &Format,
+        name: &str,
+    ) -> io::Result<Option<T>> {
+        let saved: Option<(Digest, T)> = format.read(&self.disk, name)?;
+        Ok(saved.filter(|(boot, _)| *boot == self.boot).map(|(_, contents)| contents))
     }
 
     fn encode(&self, Mark { nonce, writes, generation }: Mark) -> Vec<u8> {

@@ -253,6 +253,7 @@ pub(super) fn disk(disk_state: DiskState) -> Recovered {
         epochs: Default::default(),
         disk_state,
         clocks: None,
+        meetings: None,
         withdrawn: Vec::new(),
         hard_state,
         generations,
