@@ -1,6 +1,6 @@
-# After a blackout, one broken link stalls all seven
+# After a blackout, one broken link stalled all seven
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ An independent test of the fixes cut the link between the last leader and the on
 
 ## Fix
 
-None has been tried. The doubt stays, since the bug that it prevents loses data. Mending the link, or vouching for that leader, ends the stall.
+The leader already asks each caller for the blocks that would confirm its own. A caller that lacks them, and whose roll call has waited for 2 s, now fetches them from the best peer that the leader does not reach, and passes them on.
+The leader compares the bytes as if that peer had sent them, so a rival still proves a restore. The caller's log does not change. No message has changed either, but a caller of 0.2.0 passes nothing on.
 
 ## Test
 
-`check/cases/blackout_with_one_broken_link_stalls_all_seven.py` is expected to fail.
+`check/cases/blackout_with_one_broken_link_stalls_all_seven.py` and `a_leader_that_cannot_reach_the_only_holder_of_its_block_learns_of_it_through_another_peer`.
+
+## Cost
+
+Such a roll call takes about 2 s longer than in 0.2.0. If the leader alone holds its last block, a broken link still stalls the cluster, as the guarantees say.

@@ -48,6 +48,8 @@ pub(crate) struct Recovery {
     progress: (Height, Duration),
     /// Whether [`Notice::MajorityLost`] has been given.
     has_warned: bool,
+    /// A peer whose blocks this replica has asked for, and the former leader to which it passes them on.
+    relay: Option<(ReplicaId, ReplicaId)>,
 }
 
 impl Recovery {
@@ -61,6 +63,7 @@ impl Recovery {
             copied: Height(0),
             progress: (Height(0), now),
             has_warned: false,
+            relay: None,
         }
     }
 
@@ -195,6 +198,32 @@ impl Recovery {
         self.protocol.start_afresh();
     }
 
+    /// Fetches blocks for a former leader that cannot reach the peers that could confirm them. No round ends
+    /// until that leader answers, and its own needs the broken link.
+    fn relay(&mut self, from: ReplicaId, step: &RecoveryRound, log: &Log, cx: &mut Context<'_>) {
+        match *step {
+            RecoveryRound::AskTail { call: NO_ROUND, after }
+                if matches!(self.protocol.stage, Stage::Raising { .. }) && self.is_overdue(cx) =>
+            {
+                self.relay = holder_out_of_reach(from, after, log, cx).map(|it| (it, from));
+                if let Some((holder, _)) = self.relay {
+                    cx.send(holder, Message::RecoveryRound(step.clone()));
+                }
+            }
+            RecoveryRound::Tail { call: NO_ROUND, parent, ref blocks, .. } => {
+                if let Some((_, leader)) = self.relay.take_if(|(holder, _)| *holder == from)
+                    && cx.has_room(leader)
+                {
+                    // They are not this replica's log, and nobody copies a log with this end.
+                    let (blocks, end) = (blocks.clone(), BlockId::default());
+                    let tail = RecoveryRound::Tail { call: NO_ROUND, parent, blocks, end };
+                    cx.send(leader, Message::RecoveryRound(tail));
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Takes a peer's answer in a recovery round. Returns whether that replaced blocks of the log.
     pub(crate) fn on_answer(
         &mut self,
@@ -203,6 +232,7 @@ impl Recovery {
         log: &mut Log,
         cx: &mut Context<'_>,
     ) -> bool {
+        self.relay(from, &answer, log, cx);
         let from = cx.peers.seat(from);
         match answer {
             RecoveryRound::Term { call, term } if call == self.round => {
@@ -356,6 +386,21 @@ fn is_end_undecided(is_fencing: bool, log: &Log, cx: &Context<'_>) -> bool {
     let BlockId { term, height } = log.chain().end();
     (log.has_withdrawn() || is_fencing && log.is_unconfirmed(height))
         && cx.peers.live(cx.now).all(|(_, peer)| peer.ordered_term <= term)
+}
+
+/// The peer with the best log that the leader does not reach, if that may hold blocks of the leader's above `after`
+/// which this log lacks.
+fn holder_out_of_reach(
+    leader: ReplicaId,
+    after: Height,
+    log: &Log,
+    cx: &Context<'_>,
+) -> Option<ReplicaId> {
+    let Heartbeat { reach, ordered_term, .. } = cx.peers.live_heartbeat(leader, cx.now)?;
+    let others = cx.peers.live(cx.now).filter(|(id, _)| !reach.with(leader).contains(*id));
+    let ends = others.map(|(id, it)| (BlockId { term: it.ordered_term, height: it.ordered }, id));
+    let (end, holder) = ends.filter(|(end, _)| end.term >= *ordered_term).max()?;
+    (end.height > after && end > log.chain().end()).then_some(holder)
 }
 
 /// Sends the blocks that are not final here. The caller pulls those that are.

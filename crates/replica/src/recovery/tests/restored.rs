@@ -495,6 +495,20 @@ fn a_leader_with_a_broken_link_holds_up_no_round_for_blocks_that_a_peer_has() {
 }
 
 #[test]
+fn a_leader_that_cannot_reach_the_only_holder_of_its_block_learns_of_it_through_another_peer() {
+    for has_rival in [false, true] {
+        let mut cluster = blackout(0, &cut_by(0, has_rival.into(), 2));
+        cluster.run_with(ALL, 15 * SECOND, |it| {
+            !matches!((it.route.from.replica.0, it.route.to.replica.0), (0, 3) | (3, 0))
+        });
+        assert_eq!(cluster.evidence(0), has_rival.then_some(Restored::Block(Height(2))));
+        if !has_rival {
+            assert_final(&cluster, &[1, 2, 4, 5, 6], &cut_by(0, 0, 2));
+        }
+    }
+}
+
+#[test]
 fn a_leader_that_starts_with_rivals_of_final_blocks_does_not_diverge() {
     let mut cluster = blackout(0, &cut_by(0, 0, 2));
     cluster.run(ALL, 5 * SECOND);
