@@ -23,4 +23,4 @@ A hold is then late only if all the others restart too, and by no more than afte
 
 ## Test
 
-`check/cases/short_pauses_of_two_make_the_third_forget_a_holds_age.py`.
+`check/cases/short_pauses_of_two_make_the_third_forget_a_holds_age.py`. `repeated_short_pauses_of_most_machines_lose_no_elapsed_time` shows what remains, and is expected to fail.

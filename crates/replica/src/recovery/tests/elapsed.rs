@@ -121,6 +121,37 @@ fn a_change_of_leader_loses_none_of_the_time_before_it() {
     }
 }
 
+/// The leader and one follower lose 0.35 s in turn, each this many times, and restart 50 s after the last block.
+/// Returns the time that the ledger has not counted.
+fn uncounted_after_short_pauses(pauses: u32) -> Duration {
+    let (mut machines, mut now) = ([0, 1, 2].map(start), Duration::ZERO);
+    run(&mut machines, &mut now, 10, |_| ());
+    let leader = leader_of(&machines, now);
+    let (paused, sound) = ([leader, (leader + 1) % 3], (leader + 2) % 3);
+    let clock = |id, now: Duration| {
+        let own = (0..2 * pauses).filter(|nth| paused[*nth as usize % 2] == id);
+        let lost =
+            own.map(|nth| now.saturating_sub((10 + 2 * nth) * SECOND).min(SECOND * 35 / 100));
+        Clock { wall: Clock::at(now).wall, ..Clock::at(now - lost.sum::<Duration>()) }
+    };
+    run_on(clock, &mut machines, &mut now, 40, |_| ());
+    paused.into_iter().for_each(|id| machines[id].restart(clock(id, now)));
+    run_on(clock, &mut machines, &mut now, 5, |_| ());
+    let sent_at = now;
+    machines[sound].replica.handle(clock(sound, now), empty_batch());
+    run_on(clock, &mut machines, &mut now, 1, |_| ());
+    assert!(last_times(&machines[sound]).time >= Clock::at(sent_at - SECOND).wall);
+    let times = machines[sound].history.iter().filter_map(|it| it.executed.block.times());
+    sent_at.saturating_sub(Duration::from_micros(times.map(|it| it.elapsed_us).sum()))
+}
+
+#[test]
+#[should_panic(expected = "holds end late")]
+fn repeated_short_pauses_of_most_machines_lose_no_elapsed_time() {
+    assert!(uncounted_after_short_pauses(2) < 5 * SECOND);
+    assert!(uncounted_after_short_pauses(4) < 5 * SECOND, "holds end late");
+}
+
 /// Only the clock that the hypervisor gives one follower is wrong. Every wall clock is right.
 #[test]
 fn a_followers_monotonic_clock_that_jumps_ahead_moves_neither_holds_nor_the_date() {

@@ -187,6 +187,23 @@ fn such_a_machine_restarts_although_the_first_peer_that_it_hears_has_rebooted() 
 }
 
 #[test]
+#[should_panic(expected = "has halted for good: Replaced")]
+fn such_a_machine_restarts_although_it_hears_only_a_rebooted_peer() {
+    let mut cluster = Cluster::serving();
+    cluster.reboot(6);
+    cluster.run(ALL, 3 * SECOND);
+    cluster.reboot(0);
+    cluster.clocks[0] = Duration::ZERO;
+    cluster.run(&ALL[..6], 3 * SECOND);
+    cluster.restore(6);
+    // It runs for longer than the peer has been up, so no uptime gives it away.
+    cluster.pass(&[6], 4 * SECOND);
+    cluster.run(&[0, 6], 3 * SECOND);
+    cluster.run(ALL, SECOND);
+    assert!(cluster.evidence(6).is_some());
+}
+
+#[test]
 fn rebooted_peers_do_not_outvote_one_that_can_tell() {
     let mut cluster = Cluster::serving();
     let ids = cluster.by_role();
@@ -419,6 +436,18 @@ fn a_leader_that_was_paused_dates_no_batch_of_its_own_gateway() {
 #[should_panic(expected = "K29: the batch is backdated")]
 fn a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway() {
     assert!(!orders_a_batch_after(20 * SECOND, FAR, true), "K29: the batch is backdated");
+}
+
+#[test]
+#[should_panic(expected = "the batch is backdated")]
+fn a_leader_whose_spare_voters_fail_during_its_pause_dates_no_batch() {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    cluster.pass(&ids[1..], 20 * SECOND);
+    let end = cluster.status(ids[0]).ordered;
+    cluster.tell(ids[0], empty_batch());
+    cluster.run(&ids[..1], SECOND / 20);
+    assert_eq!(cluster.status(ids[0]).ordered, end, "the batch is backdated");
 }
 
 #[test]
