@@ -24,3 +24,6 @@ What a clock gains before it is found out can still count, at a leader or across
 
 The tests are `one_followers_fast_clock_ends_a_hold_early.py`, and `one_monotonic_clock_that_gains_is_outvoted`, both on three whole replicas and in the simulator's family `fast-clock`.
 [`fast_clock_without_witnesses_ends_a_hold_early.py`](../../../check/cases/fast_clock_without_witnesses_ends_a_hold_early.py) shows a clock that no peer can find out, and is expected to fail.
+
+That case has no fix. A lone replica whose counter runs at twice the speed reads the same clocks as a sound one whose members send at half the speed. The second must end the hold, and the first must not.
+If only the raw clock gains, the twin is a sound raw clock beside a slow wall clock, which must not lengthen a hold.

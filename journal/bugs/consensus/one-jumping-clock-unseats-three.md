@@ -14,3 +14,14 @@ from snapshots of that moment. They may then have forgotten a payment, so we cho
 The cost is that three machines which were paused together, while three others are down, must be restarted before the operator can vouch for them.
 
 The tests are `one_clock_that_jumps_ahead_unseats_three_sound_replicas.py` and `within_a_bare_majority_those_that_one_clock_accuses_wait_for_a_fifth_replica`.
+
+## Why the stall has no fix
+
+J is the accuser, and X, Y and Z are the accused. None of the four has heard A, B or C for a while. Take two runs that agree up to some moment.
+
+- **The jump.** A, B and C are down. All of J's clocks jump 3 s ahead, as they do when their common counter jumps. The four should go on.
+- **The restore.** Snapshots of X, Y and Z are taken, and J's process is stopped for 3 s. A returns, acknowledges a payment with the three, and crashes. The three are restored, and all messages since are lost.
+  Three restores are tolerated, so the four must not go on.
+
+Each of the four has the same memory, disk, clocks and messages in both. `one_jumping_clock_stalls_a_bare_majority.py` is therefore expected to fail.
+It moves only the raw clock, which J could tell from its other clocks. That was not attempted, since Linux derives all of them from one counter.
