@@ -57,6 +57,8 @@ pub(crate) struct Peers {
     silence: Duration,
     /// See [`Self::stretch`].
     stretch: Duration,
+    /// Since when the peers have been [parted](crate::leader::are_others_parted) from each other.
+    parted_since: Option<Duration>,
     heartbeat_interval: Duration,
     /// The least and the most by which a message may be late before its sender is suspected.
     margins: (Duration, Duration),
@@ -146,6 +148,7 @@ impl Peers {
             generations,
             silence,
             stretch: Duration::ZERO,
+            parted_since: None,
             heartbeat_interval,
             margins,
         }
@@ -459,6 +462,14 @@ impl Peers {
 
     pub(crate) fn live(&self, now: Duration) -> impl Iterator<Item = (ReplicaId, &Heartbeat)> {
         self.others().filter_map(move |id| Some((id, self.live_heartbeat(id, now)?)))
+    }
+
+    pub(crate) fn note_parted(&mut self, are_parted: bool, now: Duration) {
+        self.parted_since = are_parted.then(|| self.parted_since.unwrap_or(now));
+    }
+
+    pub(crate) fn parted_since(&self) -> Option<Duration> {
+        self.parted_since
     }
 
     /// The live peers.

@@ -2,12 +2,14 @@
 //!
 //! Nothing on that machine shows the pause. A batch from another gateway brings its own date, and a leader that the
 //! others have replaced makes no block final. That leaves the batches of the leader's own gateway, while too few
-//! others are up to elect a successor. Each of those waits until a majority has answered a heartbeat that was sent
-//! after its arrival. A peer that ran during the pause tells of it in that answer.
+//! others are up and in touch to elect a successor. Each of those waits until a majority has answered a heartbeat that
+//! was sent after its arrival. A peer that ran during the pause tells of it in that answer.
 //!
 //! Between distant sites that wait would raise the worst site's latency, so a busy gateway's batches skip it there.
 
 use std::time::Duration;
+
+use kestrel_types::ReplicaSet;
 
 use crate::{context::Context, message::Standing};
 
@@ -34,12 +36,27 @@ fn are_peers_near(cx: &Context<'_>) -> bool {
 
 /// Whether the other voters make no majority without this one.
 fn is_indispensable(cx: &Context<'_>) -> bool {
+    others_up(cx).len() < cx.quorum()
+        || cx.peers.parted_since().is_some_and(|since| cx.now >= since + SILENCE_MAX)
+}
+
+/// Whether enough other voters are up for a majority, but none of them reaches one without this replica.
+pub(crate) fn are_others_parted(cx: &Context<'_>) -> bool {
+    let up = others_up(cx);
+    let reaches_majority = |id| {
+        let reach = cx.peers.last_heartbeat(id).map(|it| it.reach).unwrap_or_default();
+        up.iter().filter(|it| reach.with(id).contains(*it)).count() >= cx.quorum()
+    };
+    up.len() >= cx.quorum() && !up.iter().any(reaches_majority)
+}
+
+fn others_up(cx: &Context<'_>) -> ReplicaSet {
     let is_up = |id: &_| {
         cx.peers.last_heartbeat(*id).is_some_and(|it| it.standing == Standing::Active)
             && cx.peers.heard_at(*id).is_some_and(|at| cx.now < at + SILENCE_MAX)
             && !cx.peers.is_disconnected(*id)
     };
-    cx.peers.others().filter(is_up).count() < cx.quorum()
+    cx.peers.others().filter(is_up).collect()
 }
 
 /// The latest arrival at which a batch of the leader's own gateway may now be ordered.
