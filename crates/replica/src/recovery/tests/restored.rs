@@ -187,6 +187,23 @@ fn such_a_machine_restarts_although_the_first_peer_that_it_hears_has_rebooted() 
 }
 
 #[test]
+#[should_panic(expected = "has halted for good: Replaced")]
+fn such_a_machine_restarts_although_it_hears_only_a_rebooted_peer() {
+    let mut cluster = Cluster::serving();
+    cluster.reboot(6);
+    cluster.run(ALL, 3 * SECOND);
+    cluster.reboot(0);
+    cluster.clocks[0] = Duration::ZERO;
+    cluster.run(&ALL[..6], 3 * SECOND);
+    cluster.restore(6);
+    // It runs for longer than the peer has been up, so no uptime gives it away.
+    cluster.pass(&[6], 4 * SECOND);
+    cluster.run(&[0, 6], 3 * SECOND);
+    cluster.run(ALL, SECOND);
+    assert!(cluster.evidence(6).is_some());
+}
+
+#[test]
 fn rebooted_peers_do_not_outvote_one_that_can_tell() {
     let mut cluster = Cluster::serving();
     let ids = cluster.by_role();
@@ -422,6 +439,18 @@ fn a_paused_leader_of_distant_sites_dates_no_batch_of_its_busy_gateway() {
 }
 
 #[test]
+#[should_panic(expected = "the batch is backdated")]
+fn a_leader_whose_spare_voters_fail_during_its_pause_dates_no_batch() {
+    let mut cluster = Cluster::serving();
+    let ids = cluster.by_role();
+    cluster.pass(&ids[1..], 20 * SECOND);
+    let end = cluster.status(ids[0]).ordered;
+    cluster.tell(ids[0], empty_batch());
+    cluster.run(&ids[..1], SECOND / 20);
+    assert_eq!(cluster.status(ids[0]).ordered, end, "the batch is backdated");
+}
+
+#[test]
 fn a_minority_of_clocks_that_jump_ahead_restarts_nobody() {
     for jumping in 1..=3 {
         let mut cluster = Cluster::serving();
@@ -492,6 +521,20 @@ fn a_leader_with_a_broken_link_holds_up_no_round_for_blocks_that_a_peer_has() {
     let mut cluster = blackout(0, &cut_by(0, 0, 2));
     cluster.run_with(ALL, 10 * SECOND, |it| it.route.from.replica.0 + it.route.to.replica.0 != 1);
     assert_final(&cluster, &ALL[2..], &cut_by(0, 0, 2));
+}
+
+#[test]
+fn a_leader_that_cannot_reach_the_only_holder_of_its_block_learns_of_it_through_another_peer() {
+    for has_rival in [false, true] {
+        let mut cluster = blackout(0, &cut_by(0, has_rival.into(), 2));
+        cluster.run_with(ALL, 15 * SECOND, |it| {
+            !matches!((it.route.from.replica.0, it.route.to.replica.0), (0, 3) | (3, 0))
+        });
+        assert_eq!(cluster.evidence(0), has_rival.then_some(Restored::Block(Height(2))));
+        if !has_rival {
+            assert_final(&cluster, &[1, 2, 4, 5, 6], &cut_by(0, 0, 2));
+        }
+    }
 }
 
 #[test]
