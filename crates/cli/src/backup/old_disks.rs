@@ -36,7 +36,7 @@ pub(super) fn require_no_more_on(config: &Config, end: &Header) -> Result<()> {
     }
 }
 
-/// A block above `end` in this replica's log that passes the test.
+/// A block after `end` in this replica's log that passes the test.
 ///
 /// Only the log is synced before an answer, so after a power cut it may hold the only copy of a block.
 fn later_in_log(
@@ -49,7 +49,7 @@ fn later_in_log(
     let log = Log::scan(&disk, &Life { owner, ..Life::default() })?;
     let LogContents { blocks, withdrawn, cut_off, .. } = log.contents();
     for logged in [blocks, withdrawn, cut_off].into_iter().flatten() {
-        if logged.block.id.height > end.height {
+        if is_later(logged.block.id, end) {
             let block = Log::load_from(&disk, slice::from_ref(logged))?.remove(0).block;
             if test(block.id, &block.open(RulesVersion::NEWEST).batches) {
                 return Ok(Some(block.id.height));
@@ -141,16 +141,23 @@ fn disks(old: &Layout, end: &Header) -> impl Iterator<Item = Config> {
     configs.filter(|it| it.cluster == end.cluster && it.data_dir.is_dir())
 }
 
-/// A block above `end` in this replica's history that passes the test.
+/// A block of a newer timeline is later at any height.
+fn is_later(block: BlockId, end: &Header) -> bool {
+    block.height > end.height || block.term.timeline() > end.term.timeline()
+}
+
+/// A block after `end` in this replica's history that passes the test.
 fn find_later(
     config: &Config,
     end: &Header,
     mut test: impl FnMut(&StoredBlock) -> Result<bool>,
 ) -> Result<Option<Height>> {
     let disk = RealDisk::new(&config.data_dir)?;
-    for segment in SegmentFiles::list(&disk)?.iter().filter(|it| *it.heights.end() > end.height) {
-        for stored in segment.blocks(&disk)?.iter().filter(|it| it.header.height > end.height) {
-            if test(stored)? {
+    let mut segments = SegmentFiles::list(&disk)?;
+    segments.retain(|it| it.last_block_of(end.cluster).is_some_and(|id| is_later(id, end)));
+    for segment in segments {
+        for stored in segment.blocks(&disk)?.iter().filter(|it| it.header.cluster == end.cluster) {
+            if is_later(stored.header.id(), end) && test(stored)? {
                 return Ok(Some(stored.header.height));
             }
         }
