@@ -20,8 +20,8 @@ A record of the end inside the archive would not help, because an unfinished cop
 
 `check/cases/restore_of_a_short_archive_says_nothing.py`, and `a_restore_compares_the_archives_end_with_what_else_is_known` in `crates/cli/tests/archive/reading.rs`.
 
-`restore_cannot_tell_that_the_only_archive_is_short.py` and `restore_of_a_backup_overlooks_the_old_disks.py` show what is left, and are expected to fail. Refusing the second would break the documented restore of a backup.
+`restore_cannot_tell_that_the_only_archive_is_short.py` shows what is left, and is expected to fail. Backups have [their own page](../backup/backup-is-compared-with-nothing.md).
 
 ## Cost
 
-Restoring an earlier state on purpose, beside newer disks, takes `--ends-at`. The old disks' logs are not read, and a backup, whose manifest names its end, is not compared with them.
+Restoring an earlier state on purpose, beside newer disks, takes `--ends-at`.

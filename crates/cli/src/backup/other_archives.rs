@@ -1,8 +1,8 @@
-//! What the cluster's other archives hold beyond the end of the archive or the disk that is restored.
+//! What the cluster's other archives hold beyond the end of what is restored.
 
-use std::path::PathBuf;
+use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use kestrel_archive::Reader;
 use kestrel_types::{Header, Height};
 
@@ -13,10 +13,24 @@ use crate::{
     output::note,
 };
 
+/// An archive does hold later requests, as opposed to being too damaged to tell.
+#[derive(Debug)]
+pub(super) struct HoldsMore {
+    name: String,
+    height: Height,
+}
+
+impl fmt::Display for HoldsMore {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the archive in {} holds later requests, in block {}", self.name, self.height)
+    }
+}
+
 /// Fails if an archive that is listed beside the profile, and is not `named`, holds requests after `end`. One that
 /// cannot be opened is only reported, since its loss may be the reason for the restore.
 pub(super) fn require_no_more(old: &Cluster, named: &[PathBuf], end: &Header) -> Result<()> {
     let named = Vec::from_iter(named.iter().map(|it| register::full_name(&it.to_string_lossy())));
+    let mut doubt = Ok(());
     for name in register::read(&old.layout())?.iter().filter(|it| !named.contains(it)) {
         let keys = old.load()?.keys();
         let opened = match archive::open(&[name.into()], keys.cluster) {
@@ -28,14 +42,15 @@ pub(super) fn require_no_more(old: &Cluster, named: &[PathBuf], end: &Header) ->
                 continue;
             }
         };
-        let found = Reader::open(opened, keys).and_then(|it| last_request_after(&it, end));
-        if let Some(height) =
-            found.with_context(|| format!("the archive in {name} may hold later requests"))?
-        {
-            bail!("the archive in {name} holds later requests, in block {height}");
+        match Reader::open(opened, keys).and_then(|it| last_request_after(&it, end)) {
+            Ok(None) => {}
+            Ok(Some(height)) => bail!(HoldsMore { name: name.clone(), height }),
+            Err(error) => {
+                doubt = Err(error.context(format!("the archive in {name} may hold later requests")))
+            }
         }
     }
-    Ok(())
+    doubt
 }
 
 /// A block of a newer timeline is later at any height.

@@ -10,9 +10,10 @@
 
 use std::{
     fs,
+    net::{TcpStream, ToSocketAddrs},
     path::{Path, PathBuf},
     process::ExitCode,
-    time::UNIX_EPOCH,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -32,7 +33,11 @@ use kestrel_types::{
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::{name_missing, old_disks, warn_if_given_up};
+use super::{
+    name_missing, old_disks,
+    other_archives::{self, HoldsMore},
+    warn_if_given_up,
+};
 use crate::{
     archive::TimelineChoice,
     dropped::DroppedKeys,
@@ -41,13 +46,15 @@ use crate::{
     layout::{Layout, create_private_dir},
     member::session::Cluster,
     old_files::refuse_old_files,
-    output::show,
+    output::{note, show},
     revocations::{ASK_MEMBERS, ExactKey, Revocations, report_lost},
     warrant::WarrantOptions,
 };
 
 /// A backup of the last hour leaves nearly a day in which the new cluster needs no confirmed date.
 const FRESH_BACKUP_AGE_US_MAX: u64 = 3_600_000_000;
+/// An old voter that accepts no connection for this long counts as stopped.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A jump of the date cannot be undone, so this machine's clock must not confirm a long one.
 const CONFIRM_DATE: &str = "\n\nThe backup is over a week old, so payments wait until you run \
     `kestrel date confirm YYYY-MM-DD` with today's date.";
@@ -58,8 +65,9 @@ pub(crate) struct Args {
     /// of a stopped replica. They are checked against the old cluster's --profile.
     #[arg(required = true)]
     backups: Vec<PathBuf>,
-    /// Refuse an archive or a disk that does not end at this block, and give up whatever the ledger settled after it.
-    /// Without this, it is refused only if an old disk beside the profile, or an archive listed there, holds more.
+    /// Refuse a source that does not end at this block, and give up whatever the ledger settled after it.
+    /// Without this, an archive or a disk is refused if an old disk beside the profile, or an archive listed there,
+    /// holds more. A backup is refused if such an archive does, and the old cluster has stopped.
     #[arg(long, value_name = "HEIGHT")]
     ends_at: Option<Height>,
     /// Of an archive, give the new replicas the history from this block on [default: the floor]
@@ -264,8 +272,8 @@ fn open(args: &Args, keys: ClusterKeys) -> Result<Source> {
         });
     }
     ensure!(args.from_height.is_none(), "--from-height is for an archive, and this is a backup");
-    ensure!(args.ends_at.is_none(), "--ends-at is for an archive, and this is a backup");
     let backup = Backup::open(&args.backups, keys)?;
+    require_end_of_backup(args, &backup.manifest.end.header)?;
     let is_given_up = backup.is_given_up();
     Ok(Source { backup, is_given_up, may_lower_floor: true })
 }
@@ -307,9 +315,8 @@ fn confirm_end(args: &Args, end: &Header) -> Result<()> {
     match args.ends_at {
         Some(named) if named == end.height => Ok(()),
         Some(named) => Err(anyhow!("--ends-at names block {named}")),
-        None => old_disks::require_no_more(&args.cluster.layout(), end).and_then(|()| {
-            super::other_archives::require_no_more(&args.cluster, &args.backups, end)
-        }),
+        None => old_disks::require_no_more(&args.cluster.layout(), end)
+            .and_then(|()| other_archives::require_no_more(&args.cluster, &args.backups, end)),
     }
 }
 
@@ -324,6 +331,46 @@ fn require_end(args: &Args, end: &Header) -> Result<()> {
              after it, add --ends-at {height}"
         )
     })
+}
+
+/// Fails if the operator's height contradicts the backup's end, or if a stopped cluster's archive holds more.
+///
+/// Newer disks are only named: going back to a backup beside them is a documented use.
+fn require_end_of_backup(args: &Args, end: &Header) -> Result<()> {
+    let height = end.height;
+    let ends = |why: &anyhow::Error| format!("the backup ends at block {height}, but {why:#}");
+    if args.ends_at.is_some() {
+        return confirm_end(args, end)
+            .map_err(|why| anyhow!("{}. Nothing was restored", ends(&why)));
+    }
+    let in_archive = other_archives::require_no_more(&args.cluster, &args.backups, end).err();
+    if let Some(why) = in_archive.as_ref().filter(|it| it.is::<HoldsMore>()) {
+        ensure!(
+            is_running(&args.cluster)?,
+            "{}. Nothing was restored. To keep them, restore that archive instead. To give up all that came \
+             after the backup, add --ends-at {height}",
+            ends(why)
+        );
+    }
+    let on_disk = old_disks::require_no_more(&args.cluster.layout(), end).err();
+    for why in in_archive.iter().chain(&on_disk) {
+        note(format_args!(
+            "Warning: {}. Open the new cluster only if you mean to give up all that came after the backup.",
+            ends(why)
+        ));
+    }
+    Ok(())
+}
+
+/// Whether a majority of the old voters accept connections, as they do during a rehearsal.
+fn is_running(old: &Cluster) -> Result<bool> {
+    let profile = old.load()?;
+    let accepts = |address: &str| {
+        let mut sockets = address.to_socket_addrs().into_iter().flatten();
+        sockets.any(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT).is_ok())
+    };
+    let voters = profile.voters();
+    Ok(voters.values().filter(|it| accepts(&it.address)).count() >= voters.ids().quorum())
 }
 
 /// What a restore reads.
