@@ -86,9 +86,13 @@ impl Reader {
     /// Finds where the archive begins and ends.
     pub fn open(archive: Archive, keys: ClusterKeys) -> Result<Self> {
         let archive = archive.in_timeline_of_blocks(&keys)?;
-        let snapshots = archive.snapshots()?;
+        let (mut snapshots, first) = (archive.snapshots()?, archive.first()?);
+        if archive.is_timeline_named && archive.timelines()?.last() != Some(&archive.timeline) {
+            // A later timeline may have lowered the start, and stored snapshots below this one's blocks.
+            snapshots.retain(|it| Some(it.height.next()) >= first);
+        }
         let empty = "the archive holds no snapshot with its blocks yet: let `kestrel archive` run";
-        let (first, newest) = archive.first()?.zip(snapshots.last()).context(empty)?;
+        let (first, newest) = first.zip(snapshots.last()).context(empty)?;
         // This is read first, so that packs which an archiver adds meanwhile are no sign of a loss.
         let whole_through = archive.once_whole_through(newest.height)?;
         let mut last = archive.reach(newest.height)?;

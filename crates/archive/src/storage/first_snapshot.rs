@@ -12,16 +12,16 @@ impl Archive {
     /// Records the lowest snapshot of this timeline, unless that is done.
     pub(crate) fn record_first_snapshot(&self) -> Result<()> {
         if let Some(Snapshot { height, term, .. }) = self.snapshots()?.first()
-            && !self.first_snapshots()?.contains(height)
+            && !self.first_snapshots()?.contains(&BlockId { term: *term, height: *height })
         {
             self.copies.put(&format!("{FIRST_SNAPSHOT}/{height:013}-{term}"), height)?;
         }
         Ok(())
     }
 
-    /// Raises the alarm if a first snapshot has vanished, and records the one that is first now.
+    /// Raises the alarm if the first snapshot of any timeline has vanished, and records the one that is first now.
     pub(super) fn scrub_first_snapshot(&self) -> Result<()> {
-        for height in self.vanished_snapshots()? {
+        for BlockId { height, .. } in self.vanished_snapshots()? {
             self.raise(&Loss::Snapshot(height).alarm())?;
         }
         // An archive that is kept read-only is no less sound.
@@ -31,9 +31,10 @@ impl Archive {
         Ok(())
     }
 
-    /// Fails if a first snapshot has vanished, and no alarm has told of that.
+    /// Fails if a first snapshot of this timeline has vanished, and no alarm has told of that.
     pub(crate) fn require_first_snapshot(&self) -> Result<()> {
-        for height in self.vanished_snapshots()? {
+        let vanished = self.vanished_snapshots()?.into_iter();
+        for BlockId { height, .. } in vanished.filter(|id| self.timeline.admits(*id)) {
             let mut told = self.alarms()?.into_iter().chain(self.accepted()?);
             ensure!(
                 told.any(|it| (it.kind, it.height) == (AlarmKind::Loss, height)),
@@ -43,19 +44,19 @@ impl Archive {
         Ok(())
     }
 
-    fn vanished_snapshots(&self) -> Result<Vec<Height>> {
+    fn vanished_snapshots(&self) -> Result<Vec<BlockId>> {
         // A record is written after its snapshot, so it is read before that.
-        let (mut recorded, listed) = (self.first_snapshots()?, self.snapshots()?);
-        recorded.retain(|height| listed.iter().all(|it| it.height != *height));
+        let (mut recorded, listed) = (self.first_snapshots()?, self.all_snapshots()?);
+        recorded.retain(|id| listed.iter().all(|it| (it.term, it.height) != (id.term, id.height)));
         Ok(recorded)
     }
 
-    /// The heights of this timeline's snapshots that have ever been the first.
-    fn first_snapshots(&self) -> Result<Vec<Height>> {
+    /// The snapshots that have ever been the first, in any timeline.
+    fn first_snapshots(&self) -> Result<Vec<BlockId>> {
         let names = self.list(FIRST_SNAPSHOT)?.objects.into_keys();
         let ids = names
             .filter_map(|name| numbers(&name))
             .map(|[height, term]| BlockId { term: Term(term), height: Height(height) });
-        Ok(ids.filter(|id| self.timeline.admits(*id)).map(|id| id.height).collect())
+        Ok(ids.collect())
     }
 }
