@@ -6,6 +6,7 @@ With --control the file is not named.
 """
 
 import os
+import shutil
 
 import cluster
 from known_kit import IS_CONTROL, Site, verdict
@@ -23,7 +24,10 @@ site.empty(0, 1)
 site.start(0, 1, 2, program=previous)
 recover = f"recover --dir {site.dir} --continue-from {site.offered_height()}"
 site.run(recover + ("" if IS_CONTROL else " --revoked leaked.key"))
-site.ask("member keys add 1 --out sound.key")
+if globals().get("IS_ELSEWHERE"):
+    site.ask(f"member keys add 1 --out sound.key --profile {shutil.copy(site.dir / 'cluster.toml', site.home)}")
+else:
+    site.ask("member keys add 1 --out sound.key")
 site.run(f"open --dir {site.dir}")
 code, said = site.attempt("transfer --from 101 --to 201 --amount 1 --key sound.key")
 verdict(code != 0 and f"`open` has revoked a key that nobody named: {said}")

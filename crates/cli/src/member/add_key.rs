@@ -68,12 +68,19 @@ pub(super) async fn give_first_key(
         Ok(timeline) => mark_text(&timeline, (admitted.key.client, admitted.key.seq)),
         Err(error) => return admitted.report_failed_step(session, Err(error), &[]),
     };
+    let step = async |add: Operation| {
+        let added = admitted.step(session, 1, add.clone()).await;
+        if let Ok(decision) = added {
+            session.remember(&add, decision).await;
+        }
+        added
+    };
     let (added, file) = if let Some(add) = out.registered(member, false)? {
-        (admitted.step(session, 1, operation(add)).await, None)
+        (step(operation(add)).await, None)
     } else {
         let key = out.read_or_make(session, connection, Some(mark), identity);
         let key = key.map_err(|error| admitted.unfinished(error))?;
-        let added = admitted.step(session, 1, operation(key.addition(out.role))).await;
+        let added = step(operation(key.addition(out.role))).await;
         let file = key.keep_unless_turned_down(&added);
         (added, file)
     };
@@ -117,8 +124,7 @@ pub(super) async fn add_key(
             if is_that_key {
                 _ = fs::remove_file(pending_mark(&path));
             }
-            return numbering
-                .submit(session, first.clone())
+            return submit_addition(session, numbering, first)
                 .await?
                 .report(session, file.as_slice());
         }
@@ -126,7 +132,7 @@ pub(super) async fn add_key(
     let identity = next_identity(member, highest, is_archiver)?;
     let mark = numbering.given().map(|it| mark_text(&timeline, (it.client, it.seq)));
     let key = out.read_or_make(session, connection, mark, identity)?;
-    let added = numbering.submit(session, operation(key.addition(out.role))).await?;
+    let added = submit_addition(session, numbering, &operation(key.addition(out.role))).await?;
     if out.out.is_none() && added.result.is_err() {
         // Without the mark, a repeat only has to name the file.
         _ = fs::write(
@@ -136,6 +142,18 @@ pub(super) async fn add_key(
     }
     let file = key.keep_unless_turned_down(&added.result);
     added.report(session, file.as_slice())
+}
+
+async fn submit_addition(
+    session: &Session,
+    numbering: &Numbering,
+    add: &Operation,
+) -> Result<Submitted> {
+    let added = numbering.submit(session, add.clone()).await?;
+    if let Ok(decision) = added.result {
+        session.remember(add, decision).await;
+    }
+    Ok(added)
 }
 
 pub(super) fn next_identity(

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use kestrel_api::pb::SetClosedRequest;
 use kestrel_client::set_replica_closed;
 use kestrel_server::{lockout_order, mark_ordered};
-use kestrel_types::{KeyId, MemberId, MemberKey, ReplicaId};
+use kestrel_types::{KeyId, MemberId, MemberKey, ReplicaId, Timeline};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
@@ -59,8 +59,7 @@ pub(crate) async fn open(args: OpenArgs, json: bool) -> Result<ExitCode> {
         replicas.repeat_lost_revocations(&layout, args.key.as_deref(), deadline).await?;
     let removed = replicas.repeat_lost_removals(&layout, args.key.as_deref()).await;
     // An open replica takes the ledger's approvers, and may then refuse this order.
-    let serving = replicas.ask_all().await.into_iter().flatten().filter(|it| it.is_serving);
-    let known = serving.map(|it| it.timeline).max_by_key(|it| it.first_term);
+    let known = replicas.serving_timeline().await;
     let opened = replicas.set_closed(&layout, None).await;
     opened
         .context("these replicas may still be closed, and the others are open. Run this again")?;
@@ -145,6 +144,12 @@ impl Replicas {
             ));
         }
         Ok(older)
+    }
+
+    /// The newest timeline in which a replica serves.
+    pub(super) async fn serving_timeline(&self) -> Option<Timeline> {
+        let serving = self.ask_all().await.into_iter().flatten().filter(|it| it.is_serving);
+        serving.map(|it| it.timeline).max_by_key(|it| it.first_term)
     }
 
     async fn is_any_open(&self) -> bool {

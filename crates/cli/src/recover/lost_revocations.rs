@@ -91,12 +91,17 @@ impl Replicas {
         key: Option<&Path>,
         deadline: Instant,
     ) -> Result<Vec<ExactKey>> {
-        let listed = Revocations(layout.revocations(), self.profile.cluster).read()?;
+        let list = Revocations(layout.revocations(), self.profile.cluster);
+        let mut listed = list.read()?;
         if listed.is_empty() {
             return Ok(listed);
         }
         let standings = self.present_standings(&listed, deadline).await?;
         if standings.iter().any(|(_, it)| *it == KeyStanding::Unknown) {
+            if let Some(timeline) = self.serving_timeline().await {
+                let replaced = list.replaced_in(&timeline)?;
+                listed.retain(|it| !replaced.contains(it));
+            }
             let ask = async {
                 in_force(&self.honoured_client(layout, key, deadline).await?, &listed).await
             };
