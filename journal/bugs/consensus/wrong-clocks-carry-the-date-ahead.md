@@ -31,6 +31,8 @@ After over a week, a restore, a migration and a first start each take one more c
 ## Still open
 
 Nothing in a backup tells an age of five days from a clock that is five days ahead. `restore_confirms_a_date_that_is_days_ahead.py` is expected to fail.
+A `restore` that confirms no date was built again. That case then held, but in `long_blackout_misdates_payments.py` the cluster that was restored from a backup of three days before did not serve.
+The two give the command a backup and clocks that are days later, and demand opposite answers.
 A replica that restarts allows another day, and the others follow it. A ledger that 0.2.0 created and never started takes any first date.
 
 ## Test

@@ -18,6 +18,14 @@ The archiver lists its locations beside its profile, and `--archive` names other
 
 `check/cases/recover_gives_up_what_the_archive_holds.py`.
 
+## Why an archive that nothing names cannot be found
+
+`recover_overlooks_an_archive_that_is_not_listed.py` is expected to fail. There the surviving disk stops before the archiver first runs, on another machine, and the replicas that served the archiver are lost.
+Take a second history in which no archiver ever runs. The surviving disk and the operator's directory are the same in both, since `init` always makes an archiver's key.
+`recover` must go on in the second, and so it goes on in the first.
+
+An archiver that had raised the floor before that disk stopped would have left a trace, though not its location. Refusing on that trace was not attempted.
+
 ## Cost
 
 A script that recovers past its archive needs one more option, as [six tests](../../reviews/changed-tests/recoveries-name-their-losses.md) did.

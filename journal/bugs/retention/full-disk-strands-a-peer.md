@@ -15,6 +15,12 @@ Such a start deleted the blocks up to its newest snapshot, which had no seal. A 
 It deletes those blocks only as far as a majority of the voters in touch are final, and only while the disk is still full. That majority can make the next seal.
 Keeping them in every case would leave seven full disks with no room for the snapshot that frees them.
 
+## What was tried for the rest
+
+A full replica was made to keep every block above its sealed snapshot. A copy of the case below, which did not wait for the deletion, then held.
+But `a_full_disk_is_freed_without_a_new_seal` failed, and `a_floor_frees_one_full_disk_while_the_others_go_on` had not ended after 150 s. A full replica takes no blocks, and so gets no new seal.
+One full disk is far more common than this stall, so the change was left out.
+
 ## Test
 
 `check/cases/start_on_a_full_disk_strands_a_needed_peer.py`.

@@ -16,6 +16,11 @@ An archive has no manifest, so its end is wherever the packs stop. Nothing was c
 
 A record of the end inside the archive would not help, because an unfinished copy can lack that as well. A first version demanded `--ends-at` unless a majority of the old disks agreed. It was dropped, since it refused the documented restore of a whole archive.
 
+## Why the rest has no fix
+
+Take an archive at some moment, and a copy of it. In one history the ledger settles nothing more. In the other it settles and archives one more payment. In both, everything but the copy and the profile is then lost.
+Objects never change, so `restore` is given the same bytes in both. It must succeed in the first, and so it succeeds in the second. Only a fact from outside, such as `--ends-at`, tells them apart.
+
 ## Test
 
 `check/cases/restore_of_a_short_archive_says_nothing.py`, and `a_restore_compares_the_archives_end_with_what_else_is_known` in `crates/cli/tests/archive/reading.rs`.
