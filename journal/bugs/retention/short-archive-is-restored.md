@@ -16,12 +16,17 @@ An archive has no manifest, so its end is wherever the packs stop. Nothing was c
 
 A record of the end inside the archive would not help, because an unfinished copy can lack that as well. A first version demanded `--ends-at` unless a majority of the old disks agreed. It was dropped, since it refused the documented restore of a whole archive.
 
+## Why the rest has no fix
+
+Take an archive at some moment, and a copy of it. In one history the ledger settles nothing more. In the other it settles and archives one more payment. In both, everything but the copy and the profile is then lost.
+Objects never change, so `restore` is given the same bytes in both. It must succeed in the first, and so it succeeds in the second. Only a fact from outside, such as `--ends-at`, tells them apart.
+
 ## Test
 
 `check/cases/restore_of_a_short_archive_says_nothing.py`, and `a_restore_compares_the_archives_end_with_what_else_is_known` in `crates/cli/tests/archive/reading.rs`.
 
-`restore_cannot_tell_that_the_only_archive_is_short.py` and `restore_of_a_backup_overlooks_the_old_disks.py` show what is left, and are expected to fail. Refusing the second would break the documented restore of a backup.
+`restore_cannot_tell_that_the_only_archive_is_short.py` shows what is left, and is expected to fail. Backups have [their own page](../backup/backup-is-compared-with-nothing.md).
 
 ## Cost
 
-Restoring an earlier state on purpose, beside newer disks, takes `--ends-at`. The old disks' logs are not read, and a backup, whose manifest names its end, is not compared with them.
+Restoring an earlier state on purpose, beside newer disks, takes `--ends-at`.
