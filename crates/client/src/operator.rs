@@ -207,6 +207,17 @@ impl Client {
         Ok(all.map(|(id, height)| (ReplicaId(id), Height(height))).collect())
     }
 
+    /// The final height of a released voter, if it answers one attempt and is final in the newest known epoch. Such a
+    /// replica says that it does not serve, so no other call reaches it.
+    pub async fn final_height_of_released(&self, id: ReplicaId) -> Option<Height> {
+        let channel = self.0.directory.released(id)?.connect().await.ok()?;
+        let request = self.0.bearer.sign(pb::GetStatusRequest::default());
+        let status = operator(channel).get_status(request).await.ok()?.into_inner();
+        // Old disks can go on with an epoch that has ended, and their heights prove nothing.
+        let newest = self.0.directory.known().keys.roster().epoch.0;
+        status.final_header.filter(|it| it.epoch >= newest).map(|it| Height(it.height))
+    }
+
     async fn replica_status(&self) -> Result<pb::ReplicaStatus, Error> {
         let request = pb::GetStatusRequest::default();
         self.call(request, |to, it| async { operator(to).get_status(it).await }).await

@@ -20,7 +20,7 @@ What is left is a disk that stops between the check and the closing block, or a 
 Making the closing block wait for four votes of five would close that gap, but two crashes would then stall the ledger with no way back, since the block may be final elsewhere.
 Refusing members until the proof comes would not close it: the old five would still acknowledge payments, which the handover voids when they hear of it.
 `growth_is_undone_if_disks_hang_at_its_closing_block.py` shows the gap, and is expected to fail.
-Replicas of 0.2.0 report neither figure. With only those, the first check passes any voter that answers, and a growth that needs a released voter's proof fails until one is dropped.
+Replicas of 0.2.0 report neither figure. With only those, the first check passes any voter that answers, and [a released voter is asked itself](../command-line/proof-of-a-growth.md).
 
 The tests are `growth_succeeds_although_disks_hang_at_its_closing_block.py`, `degraded_growth_is_still_undone_by_three_old_disks.py`, `growth_just_after_two_voters_pause_is_undone_by_three_old_disks.py` and `a_growth_is_healthy_only_once_enough_earlier_voters_have_stored_it`.
 A first script hung the two voters' disks instead. It held in one run without the fix, and so was not kept.

@@ -66,6 +66,13 @@ pub(in crate::member) async fn await_stored(session: &Session, roster: &Roster) 
     }
     let (deadline, mut heights) = (Instant::now() + STORING_MAX, Vec::new());
     let unstored = |heights: &[_]| keys.growths(roster).find_map(|it| awaited(it, heights));
+    let earlier = keys.growths(roster).flat_map(|it| it.voters.iter());
+    let asked = ReplicaSet::from_iter(roster.voters().iter().chain(earlier));
+    // A voter of release 0.2.0 tells only its own height, so those that were released are asked too.
+    let ask = async |id| match roster.voters().contains(id) {
+        true => session.client.pinned(id).final_heights().await.ok(),
+        false => session.client.final_height_of_released(id).await.map(|it| vec![(id, it)]),
+    };
     while let Some(others) = unstored(&heights) {
         ensure!(
             Instant::now() < deadline,
@@ -74,9 +81,9 @@ pub(in crate::member) async fn await_stored(session: &Session, roster: &Roster) 
              gone for good, drop it with `kestrel roster change --drop`, and destroy its signing key",
             name_replicas(&others)
         );
-        let ask = async |id| timeout(ANSWER_MAX, session.client.pinned(id).final_heights()).await;
         sleep(POLL_INTERVAL).await;
-        let mut answers = FuturesUnordered::from_iter(roster.voters().iter().map(ask));
+        let mut answers =
+            FuturesUnordered::from_iter(asked.iter().map(|id| timeout(ANSWER_MAX, ask(id))));
         while unstored(&heights).is_some()
             && let Some(answer) = answers.next().await
         {
