@@ -15,12 +15,11 @@ import grpc
 
 from kestrel.v1 import ledger_pb2, ledger_pb2_grpc, operation_pb2, proof_pb2
 
-profile, client = tomllib.loads(Path(sys.argv[1]).read_text()), int(sys.argv[3])
+profile, client, reading = tomllib.loads(Path(sys.argv[1]).read_text()), int(sys.argv[3]), [1]
 assert "signing" not in Path(sys.argv[2]).read_text(), "this example takes only a bearer key"
 metadata = [("authorization", f"Bearer {Path(sys.argv[2]).read_text().strip()}")]
 waiting: deque = deque()  # The requests that have no answer and are on no stream.
 alone: set[int] = set()  # Numbers that may be over bound, and would hold up the rest of a batch.
-reading = [1]  # The number of the line that is being read. Empty once all have been.
 
 
 def read_input():
@@ -28,8 +27,8 @@ def read_input():
         for seq, payer, payee, amount in [map(int, line.split())] if line.strip() else []:
             transfer = {"from": payer, "to": payee, "amount": amount}
             waiting.append(operation_pb2.Request(seq=seq, transfer=transfer))
-        reading[0] += 1
-    reading.clear()
+        reading[0] += 1  # The number of the line that is being read.
+    reading.clear()  # All have been read.
 
 
 def read_stream(stream, responses):
@@ -87,6 +86,7 @@ voters = founders = {id: it["address"] for id, it in enumerate(profile["replica"
 if handovers := profile.get("handovers"):
     roster = proof_pb2.Handover.FromString(bytes.fromhex(handovers[-1])).roster.replicas
     voters = {it.replica: it.client_address or founders[it.replica] for it in roster if it.votes}
+voters |= {it["id"]: it["address"] for it in profile.get("observer", []) if it["id"] in voters}
 for id, address in itertools.cycle(voters.items()):  # Rule 4
     backoff = 2 ** min(failures // len(voters), 4)
     options: dict = {"grpc.ssl_target_name_override": f"replica-{id}.kestrel"}

@@ -1,6 +1,6 @@
-# The minimal client misses later voters that have moved
+# The minimal client missed later voters that have moved
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -8,15 +8,16 @@ An independent test of the fixes to the voters and the archive moved such voters
 
 ## Cause
 
-It takes their addresses from the handover, and not from the profile's `[[observer]]` tables.
+It took their addresses from the handover, and not from the profile's `[[observer]]` tables.
 
 ## Fix
 
-None has been tried.
+Rule 4 and `pay.py` take a voter's address from the `[[observer]]` table with its id, if there is one.
+Unlike the full clients they compare no keys, since the commands that write a profile keep such a table only for the voter's present key.
 
 ## Test
 
-`check/cases/minimal_client_misses_voters_that_have_moved.py` is expected to fail.
+`check/cases/minimal_client_misses_voters_that_have_moved.py`.
 
 ## Cost
 
