@@ -91,7 +91,10 @@ impl CatchUp {
     /// whether it should now.
     pub(crate) fn advance(&mut self, may_end: bool, log: &Log, cx: &mut Context<'_>) -> bool {
         let (now, chain) = (cx.now, log.chain());
-        let late = self.pulls.expire(now).into_iter();
+        let late = self
+            .pulls
+            .expire(now, |id| cx.peers.contains(id).then(|| cx.peers.heard_at(id))?)
+            .into_iter();
         self.failed.extend(late.filter(|pull| pull.after == self.pulled).map(|pull| pull.peer));
         if self.is_fetching
             || log.is_backlogged(cx.tuning)

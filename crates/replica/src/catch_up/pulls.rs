@@ -31,10 +31,19 @@ pub(super) struct Pull {
     pub(super) through: Option<Height>,
 }
 
+/// When a request is given up.
+#[derive(Clone, Copy)]
+struct Deadlines {
+    /// If its peer has fallen silent. Only the last answer's time counts towards this.
+    silent: Duration,
+    /// Otherwise. This also allows for the configured rate of the link.
+    heard: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Pulls {
-    /// The unanswered requests by their `after`, each with the time at which it is given up.
-    asked: BTreeMap<Height, (Pull, Duration)>,
+    /// The unanswered requests by their `after`.
+    asked: BTreeMap<Height, (Pull, Deadlines)>,
     /// The answers that wait for lower ones, likewise.
     arrived: BTreeMap<Height, (ReplicaId, FinalBlocks)>,
     /// The last few requests and when they were sent, so that a late answer is timed too.
@@ -68,9 +77,16 @@ impl Pulls {
         self.arrived.retain(|after, _| *after >= height);
     }
 
-    /// Gives up the requests whose time is over, and returns them.
-    pub(super) fn expire(&mut self, now: Duration) -> Vec<Pull> {
-        let late = self.asked.extract_if(.., |_, (_, until)| *until <= now);
+    /// Gives up the requests whose time is over, and returns them. `heard_at` dates a peer's last heartbeat.
+    pub(super) fn expire(
+        &mut self,
+        now: Duration,
+        heard_at: impl Fn(ReplicaId) -> Option<Duration>,
+    ) -> Vec<Pull> {
+        let is_silent = |peer| heard_at(peer).is_none_or(|at| at + TIMEOUT <= now);
+        let late = self.asked.extract_if(.., |_, (pull, until)| {
+            until.heard <= now || until.silent <= now && is_silent(pull.peer)
+        });
         let late = Vec::from_iter(late.map(|(_, (pull, _))| pull));
         for pull in &late {
             self.unreliable.insert(pull.peer);
@@ -109,7 +125,8 @@ impl Pulls {
         // Before the first answer, only the configured rate says how long one takes. Bulk gets half of that.
         let expected = tuning.link_bytes_per_second.map(|it| time_for(RANGE_BYTES as u64, it / 2));
         let answer_time = self.answer_time.max(expected.unwrap_or_default());
-        self.asked.insert(after, (pull, now + TIMEOUT + 2 * answer_time));
+        let [silent, heard] = [self.answer_time, answer_time].map(|it| now + TIMEOUT + 2 * it);
+        self.asked.insert(after, (pull, Deadlines { silent, heard }));
         self.sent.push_front((pull, now));
         self.sent.truncate(2 * RANGES_MAX);
         Some(pull)
@@ -212,8 +229,38 @@ mod tests {
         let (mut pulls, open) = at_full_speed();
         open[1..].iter().for_each(|pull| _ = answer(&mut pulls, *pull, 4, SECOND));
         assert_eq!(ask_all(&mut pulls, 128, SECOND), []);
-        assert_eq!(pulls.expire(2 * SECOND), [open[0]]);
+        assert_eq!(pulls.expire(2 * SECOND, |_| Some(2 * SECOND)), [open[0]]);
         assert_eq!(ask_all(&mut pulls, 128, 2 * SECOND), [Pull { peer: ReplicaId(2), ..open[0] }]);
+    }
+
+    /// A range takes 3.4 s there.
+    fn ask_on_a_thin_link(pulls: &mut Pulls, pulled: u64, now: Duration) -> Pull {
+        let tuning = Tuning { link_bytes_per_second: Some(5_000_000 / 8), ..Tuning::default() };
+        pulls.ask(Height(pulled), &[(ReplicaId(1), Height(10_000))], &tuning, now).unwrap()
+    }
+
+    #[test]
+    fn a_thin_link_lengthens_the_first_wait_only_for_a_source_that_is_heard() {
+        for (heard_s, now_s, is_given_up) in
+            [(7, 7, false), (8, 8, true), (0, 1, true), (2, 3, true)]
+        {
+            let mut pulls = Pulls::default();
+            ask_on_a_thin_link(&mut pulls, 0, Duration::ZERO);
+            pulls.expire(now_s * SECOND, |_| Some(heard_s * SECOND));
+            assert_eq!(pulls.is_idle(), is_given_up, "heard at {heard_s} s of {now_s}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it still waits for a dead source")]
+    fn a_source_that_dies_after_a_slow_answer_is_soon_given_up() {
+        let mut pulls = Pulls::default();
+        let first = ask_on_a_thin_link(&mut pulls, 0, Duration::ZERO);
+        answer(&mut pulls, first, 4, 4 * SECOND);
+        pulls.take(Height(0)).unwrap();
+        ask_on_a_thin_link(&mut pulls, 4, 4 * SECOND);
+        pulls.expire(9 * SECOND, |_| Some(4 * SECOND));
+        assert!(pulls.is_idle(), "it still waits for a dead source");
     }
 
     #[test]
@@ -233,7 +280,7 @@ mod tests {
             let [pull] = ask_all(&mut pulls, pulled, asked_s * SECOND)[..] else {
                 panic!("a slow link gets one request at a time")
             };
-            assert_eq!(pulls.asked[&pull.after].1, until_s * SECOND);
+            assert_eq!(pulls.asked[&pull.after].1.heard, until_s * SECOND);
             assert_eq!(answer(&mut pulls, pull, blocks, answered_s * SECOND), blocks == 0);
         }
     }
