@@ -78,4 +78,14 @@ mod tests {
             assert_eq!(recent.begin().get().as_secs(), next_s);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "a small read waits as long as a page")]
+    fn a_slow_page_does_not_keep_other_reads_at_a_replica_that_hangs() {
+        let recent = RecentGrace::default();
+        let page = recent.begin();
+        (0..LOSSES_WITHOUT_GRACE).for_each(|_| page.on_lost());
+        page.on_answered(Duration::from_secs(4));
+        assert!(recent.begin().get() <= SLOW_READ, "a small read waits as long as a page");
+    }
 }

@@ -278,7 +278,26 @@ fn has_backlog(log: &Log, tuning: &Tuning, factor: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_types::{BlockId, HardState, Header, RulesSet, Term};
+
     use super::*;
+    use crate::log::Chain;
+
+    /// A block without requests can still expire thousands of offers, whose events stay until it is archived.
+    #[test]
+    #[should_panic(expected = "only bytes bound a run")]
+    fn a_catch_up_executes_few_blocks_at_once_that_may_be_full_of_expiries() {
+        let id = |height| BlockId { term: Term(1), height: Height(height) };
+        let blocks = (1..=1000).map(|height| Block { id: id(height), bytes: vec![0; 100].into() });
+        let chain =
+            Chain::new(Header::default(), blocks.collect(), RulesSet::RELEASED, Duration::ZERO);
+        let hard_state = HardState { term: Term(1), voted_for: None };
+        let log = Log::new(hard_state, chain, Default::default(), false);
+        assert!(
+            CatchUp::executable(&log, &Tuning::default()) < Height(1000),
+            "only bytes bound a run"
+        );
+    }
 
     #[test]
     fn the_gap_that_a_fetch_left_is_no_reason_for_another() {

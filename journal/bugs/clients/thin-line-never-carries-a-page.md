@@ -25,7 +25,7 @@ Counting received bytes as a sign of life would waste less. It was not built, be
 
 ## Cost
 
-The first large page is still asked for four times. For a minute after a slow page, any read waits twice that long for each replica that hangs: a balance took 15 s to pass two.
+The first large page is still asked for four times. For a minute after a slow page, any read waits twice that long for each replica that hangs: a balance took 15 s to pass two. `a_slow_page_does_not_keep_other_reads_at_a_replica_that_hangs` is expected to fail.
 
 A first fix gave the grace after two losses, and counted observers. An independent test of it had a read on a fast line end as unknown beside five sound voters (`read_waits_for_a_dead_voter_after_two_dead_observers.py`).
 A client on a thin line leaves a silent replica later, for reads only. A page must still fit within the caller's deadline.

@@ -21,3 +21,6 @@ With more than that many open, a replay computes a digest every 4 to 16 blocks. 
 ## Test
 
 `restart_after_many_expiries_doubles_memory.py`.
+
+An observer that was paused while those offers expired went from 997 to 1,697 MiB as it caught up, beside a voter of 1,168 MiB. A catch-up bounds a run only by its bytes, which is the likely cause.
+`a_catch_up_executes_few_blocks_at_once_that_may_be_full_of_expiries` shows that bound, and is expected to fail.

@@ -84,6 +84,23 @@ mod tests {
 
     use super::*;
 
+    /// It cannot tell whether the rules in force were activated just before its start.
+    #[test]
+    #[should_panic(expected = "that word may be older than the rules")]
+    fn a_replica_that_has_just_started_believes_no_observer() {
+        let (mut surveyors, now) = (Surveyors::default(), Duration::from_millis(200));
+        let from = Endpoint { replica: ReplicaId(7), incarnation: Incarnation(1) };
+        let ready = Ready {
+            incarnation: from.incarnation,
+            tenure: Default::default(),
+            next_key: [7; 32].into(),
+        };
+        surveyors.confirm((from, now), None, now);
+        surveyors.note(from.replica, Some(ready), now);
+        let is_believed = surveyors.in_touch(now).any(|(_, ready)| ready.is_some());
+        assert!(!is_believed, "that word may be older than the rules");
+    }
+
     #[test]
     fn a_survey_is_confirmed_to_its_own_sender_once_the_replica_is_current_past_its_arrival() {
         let (mut surveyors, ms) = (Surveyors::default(), Duration::from_millis);
