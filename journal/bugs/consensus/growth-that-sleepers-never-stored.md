@@ -1,6 +1,6 @@
 # A growth was called healthy although two earlier voters had never stored it
 
-**Status:** fixed, except for disks that stop in the moment of the change. The command then fails, and the status is degraded.
+**Status:** fixed, except for disks that stop in the moment of the change. The command then fails, and the status is degraded. Two attempts at that have failed.
 
 An independent test of the core found this. Five voters grew to seven, and the change released two that had been paused a moment before. `kestrel status` said "healthy", and that the two could be erased.
 After a power cut the other three started on old disks. The five served as the first epoch, and acknowledged a payment that was lost.
@@ -17,10 +17,28 @@ Afterwards `roster change` asks the new voters which heights the earlier ones ha
 A first version went by `durable` alone, and let the growth begin: that height also counts blocks which a majority has made final. It now looks at the age of the oldest unsynced write too.
 
 What is left is a disk that stops between the check and the closing block, or a program that sends `set_roster` itself. Members are served in the new epoch meanwhile.
-Making the closing block wait for four votes of five would close that gap, but two crashes would then stall the ledger with no way back, since the block may be final elsewhere.
-Refusing members until the proof comes would not close it: the old five would still acknowledge payments, which the handover voids when they hear of it.
 `growth_is_undone_if_disks_hang_at_its_closing_block.py` shows the gap, and is expected to fail.
 Replicas of 0.2.0 report neither figure. With only those, the first check passes any voter that answers, and [a released voter is asked itself](../command-line/proof-of-a-growth.md).
 
 The tests are `growth_succeeds_although_disks_hang_at_its_closing_block.py`, `degraded_growth_is_still_undone_by_three_old_disks.py`, `growth_just_after_two_voters_pause_is_undone_by_three_old_disks.py` and `a_growth_is_healthy_only_once_enough_earlier_voters_have_stored_it`.
 A first script hung the two voters' disks instead. It held in one run without the fix, and so was not kept.
+
+## Two attempts in the protocol
+
+Each was built and run on real processes, with a copy of that script which accepts a stall after the change, and on 100 seeds of the simulator's family `epochs`. Those builds also had [the wait after a start](../upgrades/observers-that-lack-the-rules.md), which by itself stalled no seed.
+
+| | The new voters sign nothing until four of the old five have stored the handover | The closing block needs four votes of five |
+|---|---|---|
+| While the two disks hang | Nothing settles, although all seven new voters are sound. | Nothing settles, although three of the five are sound. |
+| After three disks go back | The old five still acknowledge a payment. When all start again, the three exit as diverged. | The old five go on, and nothing is lost. |
+| Seeds | Healed majorities make no progress for 15 s in at least two. | The same in two. |
+
+The first is no fix, because the handover exists and the old epoch can still go on beside it.
+
+The second closes the gap, but breaks the promise that a minority may crash. From three voters to five, one crash at the closing block would stop the ledger.
+No leader can take that block back, since it may be final elsewhere, and dropping the dead voter takes a block too. A voter of 0.2.0 would still make a certificate of three votes.
+A replica also cannot tell from votes that a block closes the epoch, so it had to execute every block before it made a certificate. That changed the runs of clusters that never grow.
+
+No rule about the closing block alone gives both safety and progress. If three votes suffice, the five disks after the fault are just those of a blackout before any growth was sent, after which the five must serve.
+What could give both is an earlier step that can be withdrawn: four of the five store that a growth is intended, and a roll call that finds this note waits for the newcomers too.
+That needs a new command, a new record and a new model of recovery, and has not been attempted.

@@ -1,6 +1,6 @@
 # A lost block of the operator's stops every search by reference
 
-**Status:** open. A fix was tried and undone.
+**Status:** open. A fix was tried and undone, and none is possible for a member whose funding the block may hold.
 
 ## How it showed
 
@@ -17,6 +17,11 @@ None stands.
 ## What was tried or ruled out
 
 A search passed over the gap if it found any payment. A second test showed that it then left out a funding that the peers still held. A wrong answer is worse than none, so that was undone. A page would need a way to say that it is incomplete.
+
+Take two histories that differ only in the reference of the lost issue: in one it is the reference that is sought. Release 0.2.0 indexed neither, so what is left of them differs only in hashes.
+The whole answer is one entry in the first and two in the second. A replica cannot tell which, so only `history_missing` is right in both. The answer of 0.2.0 is wrong in the second.
+
+A search could pass over the block for a member that the block does not mention. That would not help the member of this test, and has not been attempted.
 
 ## Test
 
