@@ -22,6 +22,6 @@ def add(port):
 
 stolen = add(site.port + 21)
 site.order("observer remove 7")
-if IS_CONTROL:
+if IS_CONTROL or "observer remove 7" in site.attempt(f"observer add --port {site.port + 24} --propose early")[1]:
     site.ask("observer remove 7")
 verdict(add(site.port + 24) == stolen and "the next observer is admitted with the key of the one that was removed")

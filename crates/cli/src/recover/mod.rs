@@ -280,10 +280,12 @@ async fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], args: &Args) ->
     let layout = &Layout(args.dir.clone());
     let serving = disks.iter().find(|disk| disk.is_serving).map(|disk| &disk.timeline);
     // Such a replica takes itself for an observer, and so does not say that its disk went back.
-    let unaware = disks.iter().find(|disk| disk.is_blank && !disk.is_lost);
+    let unaware = disks.iter().find(|disk| {
+        let is_founder = disk.replica.index() < replicas.profile.replicas.len();
+        !is_founder && !disk.is_lost && disk.log_end.height == Height(0)
+    });
     if let Some(Disk { replica, .. }) = unaware
         && serving.is_none()
-        && replica.index() >= replicas.profile.replicas.len()
     {
         bail!(
             "replica {replica} has no data, and does not know that it is a voter. Put the newest `{HANDOVERS_FILE}` \
