@@ -201,6 +201,9 @@ async fn submit(
     let is_refused = |it: &kestrel_client::Decision| it.outcome != Outcome::Settled;
     for (request, decision) in requests.iter().zip(result.iter().flatten()) {
         session.remember(&request.operation, *decision).await;
+    }
+    // This wait can fail or be interrupted, so it comes after every revocation is listed.
+    for (request, decision) in requests.iter().zip(result.iter().flatten()) {
         if let Operation::Admin(admin) = &request.operation
             && let Admin::SetRoster { roster } = &**admin
             && decision.outcome == Outcome::Settled
