@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A review of the observers found it in the code. It has not been run.
+A review of the observers found it in the code. A test of whole replicas now shows it: the follower of an observer that understates its final height goes on serving an old state, although it hears every voter.
 
 ## Cause
 
@@ -12,8 +12,8 @@ A review of the observers found it in the code. It has not been run.
 
 ## Fix
 
-None was made. Taking confirmations only from voters changes the protocol, and an observer that reaches only other observers could then answer no read. To keep that working, voters would have to sign confirmations for observers to pass on, which needs a new message between replicas.
+Not attempted. Taking confirmations only from voters changes the protocol, and an observer that reaches only other observers could then answer no read. To keep that working, voters would have to sign confirmations for observers to pass on, which needs a new message between replicas.
 
 ## Test
 
-None. It needs an observer that lies.
+`a_stolen_observer_keeps_no_follower_on_an_old_state`, which is expected to fail.

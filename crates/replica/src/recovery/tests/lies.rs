@@ -151,3 +151,54 @@ fn no_vote_goes_to_times_that_reached_the_log_unjudged() {
         assert_eq!(sent.any(|it| is_new(&it.message)), gets_votes);
     }
 }
+
+/// Replica 4 follows the observer 3, and hears every voter too.
+#[test]
+#[should_panic(expected = "an observer is current on an old state")]
+fn a_stolen_observer_keeps_no_follower_on_an_old_state() {
+    let (source, follower) = (ReplicaId(3), 4);
+    let (mut machines, mut now) = ([0, 1, 2, 3, 4].map(start), Duration::ZERO);
+    let config = Config {
+        id: ReplicaId(4),
+        incarnation: Incarnation(5),
+        entropy: [4; 32],
+        signer: Box::new(|_, _| None),
+        verifier: std::sync::Arc::new(super::replicas::Credulous(3)),
+        supported_rules: RulesSet::RELEASED,
+        tuning: Tuning { source: Some(source), ..Tuning::default() },
+    };
+    let disk = super::replicas::disk(DiskState::Current);
+    machines[follower].replica = Replica::new(config, disk, Clock::default());
+    // Runs for 15 s, in which the source may claim a false final height. Returns a voter's status and the follower's.
+    let mut run = |claimed: Option<Height>| {
+        for step in 0..3000 {
+            now += STEP;
+            let clock = Clock::at(now);
+            if step % 20 == 0 {
+                machines[0].replica.handle(clock, empty_batch());
+            }
+            for mut envelope in Vec::from_iter(machines.iter_mut().flat_map(|it| it.step(clock))) {
+                if let (Message::Heartbeat(it), Some(height)) = (&mut envelope.message, claimed)
+                    && envelope.route.from.replica == source
+                {
+                    it.final_height = height;
+                }
+                let to = envelope.route.to.replica.index();
+                machines[to].replica.handle(clock, Event::Message(envelope));
+            }
+            for observer in &mut machines[3..] {
+                let archived = Height(observer.history.len() as u64);
+                observer.replica.handle(clock, Event::Archived(archived));
+            }
+        }
+        [0, follower].map(|id| machines[id].replica.status(Clock::at(now)))
+    };
+    let [_, honest] = run(None);
+    assert!(honest.serving && honest.source == Some(source));
+    let [voter, _] = run(Some(honest.final_header.height));
+    let [_, misled] = run(Some(honest.final_header.height));
+    assert!(
+        !misled.serving || misled.final_header.height >= voter.final_header.height,
+        "an observer is current on an old state"
+    );
+}
