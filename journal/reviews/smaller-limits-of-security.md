@@ -10,4 +10,4 @@
 | The operator's ranges have no limit | The manual promises that, so that no limit stands in the way of a correction. |
 | A released voter answers reads | Release 0.2.0 documents that, and `released_voter_fails_an_empty_feed.py` demands it. |
 | The members' default limits add up to more than a replica's memory | Not tried. A common bound would refuse holds within a member's documented limit. |
-| No advisories are checked offline, and none for Python or JavaScript | Not tried, for lack of the internet and so of the advisories. |
+| No advisories are checked offline, and none for Python or JavaScript | One run against RustSec's advisories of 2027-01-01 reported only RUSTSEC-2026-0543, that chrono is unmaintained. Python and JavaScript are unchecked. |

@@ -12,7 +12,11 @@ The operator has no limits, so that none can stand in the way of a correction. A
 
 ## Fix
 
-None was tried. A limit changes verdicts, and must not let a daily key use up the ranges that its own revocation needs.
+None was made. A limit changes verdicts, and must not let a daily key use up the ranges that its own revocation needs.
+
+## What was tried
+
+Under rules 3, a daily key's batch without approvals was made over bound once the operator had 16,384 ranges. The script then held. The change was left out because, by reading, every order adds a range to that count, so sound use would stop the daily key in time.
 
 ## Test
 

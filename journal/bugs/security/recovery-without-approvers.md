@@ -16,6 +16,10 @@ None was made. A replica could refuse its own key while its state has approvers.
 
 A file that records the end of approvals would tell the two apart. Release 0.2.0 has written none, and whoever can delete one file can write the other. Only a check of the order by the members' clients would stop such a person.
 
+## What was tried
+
+A replica was made to refuse its own key while its state had approvers. The script then held, but `recovery_that_brings_approvals_back_stays_closed.py` could no longer recover. The change was left out.
+
 ## Test
 
 `check/cases/replicas_without_their_file_need_no_approvers.py`, which is expected to fail.

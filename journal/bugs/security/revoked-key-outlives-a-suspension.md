@@ -26,4 +26,4 @@ Three readings of a clock and a lock for each read and each published status. Af
 
 A pause that stops the wall clock too leaves a cut-off replica nothing to go by.
 
-The status is unchanged. While no majority is up, no replica can tell whether it has missed a revocation, and that is when the operator needs the status and the console. `check/cases/revoked_key_sees_the_status_of_a_cut_off_replica.py` is expected to fail.
+The status is unchanged. While no majority is up, no replica can tell whether it has missed a revocation, and that is when the operator needs the status and the console. A trial checked the key against a recent state. The script then held, but only because the replica answered `catching_up`, which does not depend on the revocation. That change was left out. `check/cases/revoked_key_sees_the_status_of_a_cut_off_replica.py` is expected to fail.
