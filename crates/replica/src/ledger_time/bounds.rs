@@ -187,12 +187,18 @@ impl Bounds {
     pub(super) fn admits(&self, parent: BlockId, blocks: &[Block], now: Now) -> bool {
         let (Some(first), Some(_)) = (self.entries.front(), now.date_max) else { return true };
         let at = |id: BlockId| self.entries.get(id.height.above(first.block.height) as usize);
-        let Some(mut entry) = at(parent).or(self.entries.back()).copied() else { return true };
-        blocks.iter().filter(|it| it.id.height > first.block.height).all(|block| {
-            let known = at(block.id).filter(|it| it.block == block.id);
-            entry = known.copied().unwrap_or_else(|| entry.then(block, now));
-            known.is_some() || block.times().is_none() || entry.lead() <= TOLERANCE
-        })
+        let Some(base) = at(parent).or(self.entries.back()) else { return true };
+        let may_follow = |mut entry: Entry| {
+            blocks.iter().filter(|it| it.id.height > first.block.height).all(|block| {
+                let known = at(block.id).filter(|it| it.block == block.id);
+                entry = known.copied().unwrap_or_else(|| entry.then(block, now));
+                known.is_some() || block.times().is_none() || entry.lead() <= TOLERANCE
+            })
+        };
+        // A deposed leader's block in the parent's place may have counted the same time. Raft rejects this
+        // append, and the blocks are judged again when they come with their parent.
+        let is_replaced = base.block.height == parent.height && base.block != parent;
+        may_follow(*base) || is_replaced && may_follow(*first)
     }
 
     /// Whether no block above the final one claims too much time.

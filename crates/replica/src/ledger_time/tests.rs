@@ -431,3 +431,22 @@ fn judging_blocks_again_never_excuses_time_that_has_not_passed() {
         assert!(matches!(waited_s, Some(494..=501)), "{waited_s:?}: {date_step_s}, {error_ms}");
     }
 }
+
+/// After an outage of ten minutes, a deposed leader's last block and its successor's second both count that time.
+#[test]
+fn a_block_is_not_judged_by_one_that_its_parent_replaces() {
+    for (elapsed_s, expected) in [(600, Hearing::Heard), (700, Hearing::Refused)] {
+        let mut cluster = Cluster::with_errors(&[0; 3]);
+        let header = Header { time: timestamp(cluster.now - 600 * SECOND), ..Header::default() };
+        let id = |term, height| BlockId { term: Term(term), height: kestrel_types::Height(height) };
+        let time = timestamp(cluster.now);
+        let block = |id, seconds: u32| {
+            let times = BlockTime { time, elapsed_us: micros(seconds * SECOND) };
+            Block { id, bytes: Block::pack(times, &[0; 32], &[]) }
+        };
+        let (replaced, new) = (block(id(1, 1), 600), block(id(2, 2), elapsed_s));
+        let (clock, voter) = (cluster.clock(0), cluster.clocks[0].as_mut().unwrap());
+        voter.follow_blocks((&header, replaced.id), [&replaced].into_iter(), clock);
+        assert_eq!(voter.hear_leader(Term(2), (id(2, 1), &[new]), clock), expected);
+    }
+}
