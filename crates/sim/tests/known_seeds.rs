@@ -42,3 +42,11 @@ fn a_leader_goes_on_after_rejections_that_arrive_behind_a_later_acknowledgement(
 fn a_former_voter_does_not_draw_a_blank_disk_out_of_a_recovery() {
     assert_eq!(run_hard_seed(Some(Hardship::Epochs), 500_091, false).failures, []);
 }
+
+/// In the first it comes from a restored peer, and in the second with a late message of a peer's earlier process.
+#[test]
+fn a_lower_reading_in_another_series_restarts_no_sound_replica() {
+    for (family, seed) in [(Hardship::RestoredMemory, 613_001_257), (Hardship::Epochs, 9_000_725)] {
+        assert_eq!(run_hard_seed(Some(family), seed, false).failures, []);
+    }
+}
