@@ -141,35 +141,68 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
     claim(id, format!("transaction {written}"))
 }
 
-/// The claim that the `nth` row with this content has this id, if a conversion or a spreadsheet could give it another.
-pub(super) fn of_id(file: &PaymentFile, item: &Item, nth: usize) -> Option<Operation> {
-    let Item { id, action, origin, .. } = item;
-    let name = if let IdSource::Column(text) = &origin.source {
-        let parties = digest(origin.written.split('\0').take(2));
-        format!("spelling\0{}\0{parties}\0{}", spreadsheet::outline(text)?, amount(item))
-    } else if file.format != "csv" && action.money().is_some() {
-        // A new export may change a payment's date and text, which follow its parties and its reference.
-        let row = digest(origin.written.split('\0').take(3));
-        format!("ids\0{}\0{}\0{row}", file.message_id.as_ref()?, amount(item))
-    } else {
-        return None;
+/// What a row keeps if a conversion or a spreadsheet gives it another id. It is `None` if neither could.
+pub(super) fn likeness(file: &PaymentFile, item: &Item) -> Option<String> {
+    let Item { action, origin, names, .. } = item;
+    let first = |parts| digest(origin.written.split('\0').take(parts));
+    if let IdSource::Column(text) = &origin.source {
+        return Some(format!(
+            "spelling\0{}\0{}\0{}",
+            spreadsheet::outline(text)?,
+            first(2),
+            amount(item)
+        ));
+    }
+    let message_id = file.message_id.as_ref().filter(|_| file.format != "csv")?;
+    // A new export may change the date and the text, which is the reference of a payment with no EndToEndId.
+    let row = match action {
+        Action::Pay { .. } if names.end_to_end.as_ref().is_some_and(|it| it != "NOTPROVIDED") => {
+            first(3)
+        }
+        Action::Pay { .. } => first(2),
+        Action::Return { .. } => first(1),
+        Action::Answer { .. } => return None,
     };
-    let name = if nth == 0 { name } else { format!("{name}\0{nth}") };
-    Some(claim(PaymentId::from_name(&name), format!("ids {} {id}", id_kind(item))))
+    Some(format!("ids\0{message_id}\0{}\0{row}", amount(item)))
 }
 
-/// The kind of id and the id that such a claim holds.
-pub(super) fn parse_id(claim: &Operation) -> Option<(&str, PaymentId)> {
-    let (kind, id) =
-        claim.transfers().first()?.reference.as_deref()?.strip_prefix("ids ")?.split_once(' ')?;
-    Some((kind, id.parse().ok()?))
+/// The id of a claim in the list of the rows with this likeness.
+pub(super) fn slot_id(likeness: &str, slot: usize) -> PaymentId {
+    match slot {
+        0 => PaymentId::from_name(likeness),
+        _ => PaymentId::from_name(&format!("{likeness}\0{slot}")),
+    }
 }
 
-pub(super) fn id_kind(item: &Item) -> &'static str {
-    match item.origin.source {
-        IdSource::Unique | IdSource::Column(_) => "own",
-        IdSource::Transaction => "TxId",
-        IdSource::Payment { .. } | IdSource::Return => "made",
+/// The claim that one of the rows with this likeness has the id of `item`.
+pub(super) fn of_id(likeness: &str, slot: usize, item: &Item) -> Operation {
+    let ClaimedId { kind, id, text } = ClaimedId::of(item);
+    claim(slot_id(likeness, slot), format!("ids {kind} {id} {text}"))
+}
+
+/// What such a claim holds.
+pub(super) struct ClaimedId {
+    /// Where the id comes from.
+    pub(super) kind: String,
+    pub(super) id: PaymentId,
+    /// The digest of the row's remittance text.
+    pub(super) text: String,
+}
+
+impl ClaimedId {
+    pub(super) fn of(Item { id, origin, .. }: &Item) -> Self {
+        let kind = match origin.source {
+            IdSource::Unique | IdSource::Column(_) => "own",
+            IdSource::Transaction => "TxId",
+            IdSource::Payment { .. } | IdSource::Return => "made",
+        };
+        Self { kind: kind.into(), id: *id, text: digest(origin.written.split('\0').skip(4)) }
+    }
+
+    pub(super) fn parse(claim: &Operation) -> Option<Self> {
+        let words = Vec::from_iter(claim.transfers().first()?.reference.as_deref()?.split(' '));
+        let ["ids", kind, id, text] = words[..] else { return None };
+        Some(Self { kind: kind.into(), id: id.parse().ok()?, text: text.into() })
     }
 }
 
@@ -263,9 +296,9 @@ mod tests {
             wages.renaming("1", "2"),
             of_transaction(&by_name),
             of_transaction(&offer[0]),
-            of_id(&message, &offer[0], 0).unwrap(),
+            of_id(&likeness(&message, &offer[0]).unwrap(), 0, &offer[0]),
             of_sharing("1"),
-            of_id(&message, &accented, 0).unwrap(),
+            of_id(&likeness(&message, &accented).unwrap(), 0, &accented),
         ];
         let (client, seq, _) = of_late_run("wages");
         let all = format!("{}{client} {seq}\n", claims.map(text).concat());

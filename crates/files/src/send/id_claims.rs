@@ -1,62 +1,129 @@
 //! Compares a sample of a file's rows with the ids that earlier runs [claimed](claim::of_id) for them.
+//!
+//! Like rows share one list of claims, to which each run adds the ids that it lacks. So their order does not matter.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::Error;
-use kestrel_types::{Operation, Outcome};
+use kestrel_types::{Operation, Outcome, PaymentId};
 
-use super::{Run, claim};
+use super::{
+    READS_MAX, Run,
+    claim::{self, ClaimedId},
+};
 use crate::{Action, ids::SAMPLED_ROWS_MAX};
+
+/// The most claims in one list.
+const SLOTS_MAX: usize = 2 * SAMPLED_ROWS_MAX;
+
+/// The rows that have one [likeness](claim::likeness).
+struct LikeRows {
+    likeness: String,
+    /// Their positions, in the order of their ids.
+    rows: Vec<usize>,
+    /// So many of the first claim their ids.
+    sampled: usize,
+}
 
 impl Run<'_> {
     /// The claims that are still to be made, by their rows' positions. It is `None` if a row has changed its id.
     pub(super) async fn missing_id_claims(
         &self,
     ) -> Result<Option<BTreeMap<usize, Operation>>, Error> {
-        // The claims with the least ids are the same however the rows are sorted.
-        let (mut least, mut like) = (BTreeMap::new(), HashMap::new());
+        let missing = stream::iter(self.sample()).map(|like| self.missing_among(like));
+        let missing: Vec<_> = missing.buffered(READS_MAX).try_collect().await?;
+        Ok(Option::<Vec<_>>::from_iter(missing).map(|all| all.into_iter().flatten().collect()))
+    }
+
+    /// The sample is the same however the rows are sorted.
+    fn sample(&self) -> Vec<LikeRows> {
+        let (mut least, mut like) = (BTreeSet::new(), HashMap::<_, Vec<_>>::new());
         for (at, item) in self.file.items.iter().enumerate() {
-            if let Some(first) = claim::of_id(self.file, item, 0)
-                && let nth =
-                    *like.entry(first.payment_id()).and_modify(|nth| *nth += 1).or_insert(0)
-                && let Some(claim) = claim::of_id(self.file, item, nth)
-                && let Some(id) = claim.payment_id()
-            {
-                least.entry(id.0).or_insert((at, id, claim));
-                if least.len() > SAMPLED_ROWS_MAX {
-                    least.pop_last();
+            let Some(likeness) = claim::likeness(self.file, item) else { continue };
+            let rows = like.entry(likeness.clone()).or_default();
+            least.insert((claim::slot_id(&likeness, rows.len()).0, likeness));
+            rows.push(at);
+            if least.len() > SAMPLED_ROWS_MAX {
+                least.pop_last();
+            }
+        }
+        let with_rows = |(_, likeness): &(_, String)| {
+            let (likeness, mut rows) = like.remove_entry(likeness)?;
+            rows.sort_unstable_by_key(|at| self.file.items[*at].id.0);
+            let sampled = least.iter().filter(|(_, other)| *other == likeness).count();
+            Some(LikeRows { likeness, rows, sampled })
+        };
+        least.iter().filter_map(with_rows).collect()
+    }
+
+    async fn missing_among(
+        &self,
+        LikeRows { likeness, rows, sampled }: LikeRows,
+    ) -> Result<Option<Vec<(usize, Operation)>>, Error> {
+        let items = &self.file.items;
+        let (mut claimed, mut free) = (Vec::new(), Vec::new());
+        let mut unclaimed = rows[..sampled].to_vec();
+        // A run that was interrupted may have left gaps.
+        for slot in 0..SLOTS_MAX {
+            if let Some(found) = self.find(claim::slot_id(&likeness, slot)).await? {
+                let Some(claim) = ClaimedId::parse(&found.operation) else { return Ok(None) };
+                unclaimed.retain(|at| items[*at].id != claim.id);
+                claimed.push(claim);
+            } else {
+                free.push(slot);
+                if free.len() >= unclaimed.len() {
+                    break;
                 }
             }
         }
-        let found =
-            self.find_all(Vec::from_iter(least.values().map(|(at, id, _)| (*at, *id)))).await?;
-        let mut missing =
-            BTreeMap::from_iter(least.into_values().map(|(at, _, claim)| (at, claim)));
-        for (at, recorded) in found {
-            missing.remove(&at);
-            if self.has_changed_id(at, &recorded.operation).await? {
-                return Ok(None);
-            }
-        }
-        Ok(Some(missing))
+        let claims = unclaimed.into_iter().zip(free);
+        let claims = claims.map(|(at, slot)| (at, claim::of_id(&likeness, slot, &items[at])));
+        Ok((!self.has_changed_id(&rows, claimed).await?).then(|| claims.collect()))
     }
 
-    /// Whether no like row has the `claimed` id any more, although it may have paid the row at this position.
-    async fn has_changed_id(&self, at: usize, claimed: &Operation) -> Result<bool, Error> {
-        let item = &self.file.items[at];
-        let Some((kind, id)) = claim::parse_id(claimed) else { return Ok(true) };
-        // The file's name binds made ids. An offer under a new id is a new offer, which its payee may reject.
-        let is_offer = matches!(item.action, Action::Pay { lifetime_ms: Some(_), .. });
-        let name = |row| claim::of_id(self.file, row, 0).and_then(|it| it.payment_id());
-        if kind == claim::id_kind(item) && (is_offer || item.origin.source.is_made())
-            || self.file.items.iter().any(|it| it.id == id && name(it) == name(item))
-            || self.find(item.id).await?.is_some_and(|it| self.is_unchanged(at, &it.operation))
-        {
-            return Ok(false);
+    /// Whether one of these like rows is unpaid, and a `claimed` id that none of them has any more may have paid it.
+    async fn has_changed_id(&self, rows: &[usize], claimed: Vec<ClaimedId>) -> Result<bool, Error> {
+        let items = &self.file.items;
+        let (mut kept, mut failed, mut lost) = (Vec::new(), Vec::new(), Vec::new());
+        for claim in claimed {
+            if rows.iter().any(|at| items[*at].id == claim.id) {
+                kept.push(claim.id);
+            } else if self.has_failed(claim.id).await? {
+                failed.push(claim);
+            } else {
+                lost.push(claim);
+            }
         }
-        Ok(self
-            .find(id)
-            .await?
-            .is_none_or(|it| !matches!(it.decision.outcome, Outcome::Refused(_))))
+        let may_be_paid = |at: &usize| {
+            let (item, own) = (&items[*at], ClaimedId::of(&items[*at]));
+            let has_text = |claims: &[ClaimedId]| claims.iter().any(|it| it.text == own.text);
+            // The file's name binds made ids.
+            let is_bound = |it: &ClaimedId| {
+                it.kind == own.kind
+                    && (item.origin.source.is_made()
+                        || matches!(item.action, Action::Pay { lifetime_ms: Some(_), .. }))
+            };
+            let is_retry = has_text(&failed) && !has_text(&lost);
+            !(kept.contains(&item.id) || is_retry || lost.iter().all(is_bound))
+        };
+        let doubtful = self.ids_of(rows.iter().copied().filter(may_be_paid));
+        let found = self.find_many(doubtful.clone(), &[], false).await?;
+        for (at, id) in doubtful {
+            let recorded = match found.get(&at) {
+                Some(recorded) => Some(recorded.clone()),
+                None => self.find(id).await?,
+            };
+            if !recorded.is_some_and(|it| self.is_unchanged(at, &it.operation)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the payment with this id has moved no money, and never will.
+    async fn has_failed(&self, id: PaymentId) -> Result<bool, Error> {
+        let Some(recorded) = self.find(id).await? else { return Ok(false) };
+        Ok(matches!(recorded.decision.outcome, Outcome::Refused(_)))
     }
 }
