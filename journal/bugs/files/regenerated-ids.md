@@ -1,6 +1,6 @@
 # A message was paid again once its rows had other ids
 
-**Status:** partly fixed. The claims cover 32 rows, and an offer under a new id is a new offer.
+**Status:** partly fixed. The claims cover 32 rows.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Up to 32 rows claim the id itself, under a name made from the MsgId and the row.
 
 ## What was tried or ruled out
 
-The manual of 0.2.0 makes a second offer by changing only a message's UETR, so offers may still do that. A claim for every row would halve a member's rate.
+The manual of 0.2.0 makes a second offer by changing only a message's UETR, so offers were at first exempt. Their payee could then accept both. Now an offer may change its id only once it was refused, rejected, cancelled or has expired, and that example needs a new MsgId. `offers_with_new_uetrs_are_made_again.py` and `only_an_offer_that_has_failed_is_made_again.py` show it. A claim for every row would halve a member's rate.
 
 ## Test
 

@@ -5,14 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_client::Error;
-use kestrel_types::{Operation, Outcome, PaymentId};
+use kestrel_client::{Error, Freshness, PaymentSearch};
+use kestrel_types::{EventKind, OfferEnd, Operation, Outcome, PaymentId};
 
 use super::{
     READS_MAX, Run,
     claim::{self, ClaimedId},
 };
-use crate::{Action, ids::SAMPLED_ROWS_MAX};
+use crate::ids::SAMPLED_ROWS_MAX;
 
 /// The most claims in one list.
 const SLOTS_MAX: usize = 2 * SAMPLED_ROWS_MAX;
@@ -99,11 +99,7 @@ impl Run<'_> {
             let (item, own) = (&items[*at], ClaimedId::of(&items[*at]));
             let has_text = |claims: &[ClaimedId]| claims.iter().any(|it| it.text == own.text);
             // The file's name binds made ids.
-            let is_bound = |it: &ClaimedId| {
-                it.kind == own.kind
-                    && (item.origin.source.is_made()
-                        || matches!(item.action, Action::Pay { lifetime_ms: Some(_), .. }))
-            };
+            let is_bound = |it: &ClaimedId| it.kind == own.kind && item.origin.source.is_made();
             let is_retry = has_text(&failed) && !has_text(&lost);
             !(kept.contains(&item.id) || is_retry || lost.iter().all(is_bound))
         };
@@ -124,6 +120,16 @@ impl Run<'_> {
     /// Whether the payment with this id has moved no money, and never will.
     async fn has_failed(&self, id: PaymentId) -> Result<bool, Error> {
         let Some(recorded) = self.find(id).await? else { return Ok(false) };
-        Ok(matches!(recorded.decision.outcome, Outcome::Refused(_)))
+        let is_refused = matches!(recorded.decision.outcome, Outcome::Refused(_));
+        if is_refused || !matches!(recorded.operation.inner(), Operation::Offer { .. }) {
+            return Ok(is_refused);
+        }
+        let member = self.client.identity().member;
+        let search = PaymentSearch::by_id(id).sent_by(member);
+        let found = Box::pin(self.client.find_payments(&search, Freshness::Session)).await?;
+        Ok(found.events.iter().any(|told| {
+            told.event.payer == member
+                && matches!(told.event.kind, EventKind::OfferEnded(_, end) if end != OfferEnd::Accepted)
+        }))
     }
 }

@@ -1,0 +1,18 @@
+"""A pacs.008 is exported three times under its MsgId, each time with a new UETR. Its payee rejects the first offer,
+and accepts the second.
+
+Promised (docs/files.md, P188): a row may take another id only if its payment has failed.
+"""
+
+import uuid
+
+from files_kit import Office, interbank, pacs_008, tag, verdict
+
+office, codes = Office(replicas=1).open(), []
+for answer in "reject --reason AC04", "accept", None:
+    uetr = uuid.uuid4()
+    row = interbank(tag("EndToEndId", "BILL-1") + tag("UETR", uetr), "5.00", 101, 1, 201, 2)
+    codes.append(office.send("file", pacs_008("A", [row]), 1)[0])
+    if answer and codes[-1] == 0:
+        office.run(f"offer {answer} {uetr} --payer 1", 2)
+verdict(codes != [0, 0, 4] and f"the runs exit with {codes}")
