@@ -44,7 +44,7 @@ pub enum SheetError {
     )]
     SecondHeader(u64),
     #[error(
-        "line {0} has more cells than the header: put quotation marks around a cell that holds the delimiter"
+        "line {0} has more cells than the header: put quotation marks around a cell that holds the delimiter. If none does, remove the last delimiter"
     )]
     LongRow(u64),
     #[error(
@@ -147,7 +147,10 @@ pub fn read<E: From<SheetError>>(
         }
         if is_empty {
             continue;
-        } else if may_split && may_be_shifted(&record, names.len(), last_required.unwrap_or(0)) {
+        } else if may_split
+            && may_be_shifted(&record, names.len(), last_required.unwrap_or(0))
+            && (delimiter == b',' || !is_all_quoted(&record, reader.position()))
+        {
             long_row.get_or_insert(line);
             if record.iter().skip(last_required.unwrap_or(0)).any(has_decimals) {
                 return Err(SheetError::LongRow(line).into());
@@ -172,12 +175,30 @@ fn may_be_shifted(record: &ByteRecord, width: usize, last_required: usize) -> bo
         && !has_decimals(&record[last_required])
 }
 
+/// Whether a cell is a number with decimals, and perhaps a currency.
 fn has_decimals(cell: &[u8]) -> bool {
-    matches!(
-        trim(cell),
-        [.., b'0'..=b'9', b'.' | b',', b'0'..=b'9']
-            | [.., b'0'..=b'9', b'.' | b',', _, b'0'..=b'9']
-    )
+    const CURRENCY_LETTERS_MAX: usize = 3;
+    let end = cell.iter().rposition(u8::is_ascii_digit).map_or(0, |last| last + 1);
+    let ([whole @ .., b'0'..=b'9', mark @ (b'.' | b','), _]
+    | [whole @ .., b'0'..=b'9', mark @ (b'.' | b','), _, _]) = &cell[..end]
+    else {
+        return false;
+    };
+    !whole.contains(mark)
+        && cell.iter().filter(|it| it.is_ascii_alphabetic()).count() <= CURRENCY_LETTERS_MAX
+}
+
+/// Whether a record that was read up to `end` had a pair of quotation marks for each cell that holds anything.
+fn is_all_quoted(record: &ByteRecord, end: &csv::Position) -> bool {
+    let Some(start) = record.position() else { return false };
+    let written = (end.byte() - start.byte()).saturating_sub(end.line() - start.line());
+    let bytes = record.as_slice().iter().map(|byte| match byte {
+        b'\n' => 0,
+        b'"' => 2,
+        _ => 1,
+    });
+    let marks = 2 * record.iter().filter(|cell| !cell.is_empty()).count();
+    written >= (bytes.sum::<usize>() + marks + record.len() - 1) as u64
 }
 
 fn check_units(title: &Title, wrong: &[&str]) -> Result<(), SheetError> {
