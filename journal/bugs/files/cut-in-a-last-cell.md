@@ -12,7 +12,7 @@ The reader did not notice a quotation mark that was still open, and doubted only
 
 ## Fix
 
-An open mark refuses the file. So does a last id, account or currency with no line break after it, if it has only the start of the form that all those above it share. A UUID's letters count as digits in that form, which a first fix had missed (`file_cut_in_a_uuid_pays_its_row_twice.py`). That holds only for ids, since it also took `BE` for `DE` (`belgian_iban_after_german_ones_is_taken_for_a_cut.py`).
+An open mark refuses the file. So does a last id, account or currency with no line break after it, if it has only the start of the form that all those above it share. A UUID's letters count as digits in that form, which a first fix had missed (`file_cut_in_a_uuid_pays_its_row_twice.py`). That holds only for ids, since it also took `BE` for `DE` (`belgian_iban_after_german_ones_is_taken_for_a_cut.py`). The first id must also have seven hexadecimal digits in a row, since `INV-2` passed for the start of `INV-1A` (`only_the_letters_of_a_hash_count_as_digits_of_a_cut_id`).
 
 ## Test
 

@@ -5,8 +5,10 @@ use kestrel_sheet::Row;
 /// What the last cells of the rows so far have in common.
 #[derive(Default)]
 pub(super) struct LastCells {
-    /// How they all begin, with a zero for each digit. A UUID's letters count as digits.
+    /// How they all begin, with a zero for each digit.
     form: Option<Vec<char>>,
+    /// The base of those digits, which the first row shows.
+    radix: Option<u32>,
 }
 
 impl LastCells {
@@ -14,11 +16,21 @@ impl LastCells {
     pub(super) fn falls_short(&mut self, row: &Row<'_>) -> bool {
         let column = ["id", "from", "to", "currency"].into_iter().find(|it| row.ends_in(it));
         let cell = column.and_then(|it| row.text(it)).unwrap_or_default();
-        let radix = if column == Some("id") { 16 } else { 10 };
+        let radix = *self.radix.get_or_insert(if column == Some("id") && is_hexadecimal(cell) {
+            16
+        } else {
+            10
+        });
         let own = Vec::from_iter(cell.chars().map(|it| if it.is_digit(radix) { '0' } else { it }));
         let form = self.form.get_or_insert_with(|| own.clone());
         let is_short = column.is_some() && own.len() < form.len() && form.starts_with(&own);
         form.truncate(form.iter().zip(&own).take_while(|(one, other)| one == other).count());
         is_short
     }
+}
+
+/// Whether an id holds a UUID or a hash.
+fn is_hexadecimal(id: &str) -> bool {
+    const HASH_DIGITS_MIN: usize = 7;
+    id.split(|it: char| !it.is_ascii_hexdigit()).any(|run| run.len() >= HASH_DIGITS_MIN)
 }

@@ -260,6 +260,13 @@ fn a_row_that_an_export_has_damaged_is_refused() {
 }
 
 #[test]
+fn only_the_letters_of_a_hash_count_as_digits_of_a_cut_id() {
+    let file = |ids: [&str; 3]| format!("from,to,amount,id\n1,2,5,{}", ids.join("\n1,2,5,"));
+    assert_eq!(meaning(file(["INV-1A", "INV-1B", "INV-2"])).len(), 3);
+    assert_refused(file(["pay-7f0c1a52", "pay-b31e4c7d", "pay-9a55"]), "cut short");
+}
+
+#[test]
 fn a_file_has_one_encoding() {
     let legacy = |text| encoding_rs::WINDOWS_1252.encode(text).0;
     assert_refused(
