@@ -1,6 +1,6 @@
 # A file never finished under a low limit on the rate
 
-**Status:** fixed for the rate. A file that exceeds its member's limit on history still spends each refill on repeats.
+**Status:** fixed.
 
 ## How it showed
 
@@ -14,11 +14,13 @@ A batch is admitted on credit, and that debt outlasted the deadline. A run gave 
 
 While it is held back, a run waits for twice the time that a full batch takes at its rate.
 
+Under a limit on history, each run still spent the refill on repeats. So a file of more than one batch now looks up its rows and their claims, and sends only those that it does not find.
+
 ## Test
 
 `check/cases/file_never_finishes_under_a_low_rate_limit.py`.
-[`file_above_the_burst_of_history_never_finishes.py`](../../../check/cases/file_above_the_burst_of_history_never_finishes.py) shows what is left, and is expected to fail.
+[`file_above_the_burst_of_history_never_finishes.py`](../../../check/cases/file_above_the_burst_of_history_never_finishes.py) shows the limit on history.
 
 ## Cost
 
-Such a run ends later if the cluster is really overloaded.
+Such a run ends later if the cluster is really overloaded. A long file takes 32 more searches, and its second run reads the feed, or searches for each row if the feed is too slow.

@@ -46,7 +46,7 @@ impl Run<'_> {
             IdSource::Payment { .. } | IdSource::Return => origin.is_payer_pooled && is_name_shared,
         };
         let claims = Vec::from_iter(items.iter().filter(needs_claim).map(claim::of_transaction));
-        let mut answers = self.submit(&claims, drop).await.into_iter();
+        let mut answers = self.submit_rest(&claims, drop).await.into_iter();
         let mut rows = Vec::new();
         for (at, item) in items.iter().enumerate() {
             match needs_claim(&item).then(|| answers.next()).flatten() {

@@ -124,7 +124,7 @@ impl Run<'_> {
         let (items, progress) = (&self.file.items, self.progress);
         let mut statuses = self.withhold_all_but(&rows).await?;
         let operations = Vec::from_iter(rows.iter().map(|(at, _)| self.operations[*at].clone()));
-        let answers = self.submit(&operations, |done| progress("answered", done)).await;
+        let answers = self.submit_rest(&operations, |done| progress("answered", done)).await;
 
         let mut conflicts = Vec::new();
         for (&(at, _), answer) in rows.iter().zip(answers) {

@@ -26,6 +26,29 @@ fn concerns_one_row(error: &Error) -> bool {
 }
 
 impl Run<'_> {
+    /// Like [`Self::submit`], but does not repeat what a search shows to be recorded. Repeats count towards the member's
+    /// limits, so they could use up all that each run of a long file is allowed.
+    pub(super) async fn submit_rest(
+        &mut self,
+        operations: &[Operation],
+        progress: impl Fn(usize),
+    ) -> Vec<Answer> {
+        if operations.len() <= BATCH_REQUESTS_MAX {
+            return self.submit(operations, progress).await;
+        }
+        let ids = operations.iter().enumerate().filter_map(|(at, it)| Some((at, it.payment_id()?)));
+        // A repeat stands in for a search that fails.
+        let mut found = self.find_many(ids.collect(), &[], false).await.unwrap_or_default();
+        found.retain(|at, it| {
+            it.operation == operations[*at] && self.client.timeline() == self.timeline
+        });
+        let rest = (0..operations.len()).filter(|at| !found.contains_key(at));
+        let rest = Vec::from_iter(rest.map(|at| operations[at].clone()));
+        let mut answers = self.submit(&rest, progress).await.into_iter();
+        let answer = |at| found.get(&at).map(|it| Ok(it.decision)).or_else(|| answers.next());
+        (0..operations.len()).filter_map(answer).collect()
+    }
+
     /// One answer for each operation. Those that were never sent share the error that ended the run.
     pub(super) async fn submit(
         &mut self,
