@@ -1,6 +1,6 @@
 # A row whose offer is open under another UETR is reported as rejected
 
-**Status:** open.
+**Status:** fixed.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ An independent test of the fixes to files moved the UETRs of a pacs.008 between 
 
 ## Fix
 
-None has been tried.
+The open offers are searched too. They are read before the statement, so that one which is accepted meanwhile is not missed.
 
 ## Test
 
-`check/cases/open_offer_whose_uetr_moved_is_reported_as_rejected.py` is expected to fail.
+`check/cases/open_offer_whose_uetr_moved_is_reported_as_rejected.py`.
 
 ## Cost
 
-None.
+A run with an offer in conflict lists the open offers.

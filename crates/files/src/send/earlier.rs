@@ -6,7 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{AccountId, Operation, Outcome, PaymentId, Place, Transfer};
 
-use super::{Doubt, READS_MAX, Run, Status, age, claim};
+use super::{Doubt, READS_MAX, Run, Status, age, claim, operation::open_offers};
 use crate::{
     Item,
     file::Origin,
@@ -88,12 +88,20 @@ impl Run<'_> {
                 by_payer.entry(transfer.from).or_default().push(at);
             }
         }
+        let is_offer = |at: &usize| matches!(self.operations[*at].inner(), Operation::Offer { .. });
+        // The offers are read first, so that one which is accepted meanwhile is among the debits.
+        let mut paid = HashMap::new();
+        if by_payer.values().flatten().any(is_offer) {
+            paid.extend(open_offers(self.client).await?.values().map(|it| {
+                (Some((it.from, it.to, it.amount.0, it.reference.text().map(Box::from))), None)
+            }));
+        }
         for (payer, rows) in by_payer.into_iter().take(STATEMENTS_MAX) {
             let debits = self.latest_debits(payer).await?.into_iter();
-            let paid: HashMap<_, _> = debits.map(|(_, place, it)| (gist(&[it]), place)).collect();
+            paid.extend(debits.map(|(_, place, it)| (gist(&[it]), Some(place))));
             for at in rows {
                 if let Some(place) = paid.get(&gist(self.operations[at].transfers())) {
-                    statuses[at] = Status::Withheld(Doubt::MovedRow, Some(*place));
+                    statuses[at] = Status::Withheld(Doubt::MovedRow, *place);
                 }
             }
         }
