@@ -5,7 +5,12 @@ use std::collections::{HashMap, HashSet};
 
 use kestrel_types::{AccountId, PaymentId};
 
-use crate::{Action, Item, PaymentFile, directory::Resolved, spreadsheet, text::other_readings};
+use crate::{
+    Action, Item, PaymentFile,
+    directory::Resolved,
+    spreadsheet,
+    text::{in_other_alphabets, other_readings},
+};
 
 /// So many rows stand for their file where a change would show in most rows, as when a spreadsheet rewrites a column.
 pub(crate) const SAMPLED_ROWS_MAX: usize = 32;
@@ -156,9 +161,14 @@ pub(crate) fn former_ids(
     begun: &HashSet<AccountId>,
 ) -> Vec<(usize, PaymentId)> {
     let (mut former, mut texts_of) = (former_made_ids(file, accounts, begun), former_texts(file));
+    let mut foreign_ids = 0;
     for (at, item) in file.items.iter().enumerate() {
         let IdSource::Column(text) = &item.origin.source else { continue };
-        let texts = texts_of(at, text);
+        let mut texts = texts_of(at, text);
+        if !text.is_ascii() && (foreign_ids < SAMPLED_ROWS_MAX || is_sampled(file, at)) {
+            texts.extend(in_other_alphabets(text));
+            foreign_ids += 1;
+        }
         former.extend(texts.iter().map(|text| (at, PaymentId::from_name(text))));
     }
     let present = HashSet::<_>::from_iter(file.items.iter().map(|item| item.id));

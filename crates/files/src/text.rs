@@ -54,6 +54,19 @@ fn check_unmixed(bytes: &[u8]) -> Result<(), FileError> {
     }
 }
 
+/// What `text` would be if the code page of another alphabet had been taken for Windows-1252, or if that were undone.
+pub(crate) fn in_other_alphabets(text: &str) -> Vec<String> {
+    const CODE_PAGES: &str =
+        "cp1251 cp866 koi8-r x-mac-cyrillic cp1253 cp1255 cp1256 windows-874 sjis gbk big5 euc-kr";
+    let misread = |written: &'static Encoding, read: &'static Encoding| {
+        let (bytes, _, is_lossy) = written.encode(text);
+        let other = read.decode_without_bom_handling_and_without_replacement(&bytes)?;
+        (!is_lossy).then(|| other.trim().to_owned())
+    };
+    let pages = CODE_PAGES.split(' ').filter_map(|label| Encoding::for_label(label.as_bytes()));
+    pages.flat_map(|it| [misread(it, WINDOWS_1252), misread(WINDOWS_1252, it)]).flatten().collect()
+}
+
 /// What `text` would be if UTF-8 had been taken for Windows-1252, or if that mistake were undone.
 pub(crate) fn other_readings(text: &str) -> Vec<String> {
     if text.is_ascii() {

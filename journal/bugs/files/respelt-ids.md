@@ -1,6 +1,6 @@
 # A file with no name was paid again once its ids were respelt
 
-**Status:** fixed, for ids in the Latin alphabet that this release has sent.
+**Status:** fixed, for ids that this release has sent, unless saving turns a whole word into question marks.
 
 ## How it showed
 
@@ -14,6 +14,8 @@ Such a file had no name to claim.
 
 Up to 32 rows with such ids claim their spelling. The claim's name holds the parties, the amount and what no saving changes of the id. Another spelling refuses the file. That costs a search and a request for each.
 
+Up to 64 ids outside ASCII are also sought as twelve code pages of other alphabets would have garbled them, and with that undone. Each takes up to 24 searches.
+
 ## What was tried or ruled out
 
 Seeking each id in every encoding cannot undo a `?`. Dropping every letter outside ASCII would make one id of `май-1` and `март-1`, and refuse next month's payroll.
@@ -21,7 +23,7 @@ Seeking each id in every encoding cannot undo a `?`. Dropping every letter outsi
 ## Test
 
 [`unnamed_file_with_rewritten_ids_is_paid_again`](../../../check/cases/unnamed_file_with_rewritten_ids_is_paid_again.py) and [`file_in_another_form_is_refused`](../../../check/cases/file_in_another_form_is_refused.py).
+`unnamed_file_with_cyrillic_ids_is_paid_again.py` shows another alphabet.
 These show what is left, and are expected to fail:
 [`row_whose_id_is_changed_by_hand_is_paid_again.py`](../../../check/cases/row_whose_id_is_changed_by_hand_is_paid_again.py),
-[`unnamed_file_with_cyrillic_ids_is_paid_again.py`](../../../check/cases/unnamed_file_with_cyrillic_ids_is_paid_again.py) and
 [`respelt_file_of_the_previous_release_is_paid_again.py`](../../../check/cases/respelt_file_of_the_previous_release_is_paid_again.py).
