@@ -15,7 +15,7 @@ A message whose rows all have ids did not read its MsgId's claim. And a payment 
 Such a message is refused if its MsgId was claimed for its payer's rows without ids. A transfer whose TxId has claimed the same parties, text and date is not sent again.
 
 At first the claim was passed over if the first row was recorded. An independent test of that paid a later row again (`corrected_row_that_gains_the_last_uetr_is_paid_again.py`), so all must be.
-With a new date, a TxId that gains a UETR is still paid again. It cannot be told from the next payment of a bank that uses its TxIds every day.
+With a new date, a TxId that gained a UETR was still paid again (`transaction_id_that_gains_a_uetr_a_day_later_is_paid_again.py`). It has the same bytes as the next equal payment of a bank that repeats its TxIds and has just begun to send UETRs, so no answer suits both. The claim is now compared with the 21 dates before too. A monthly payment passes, and a daily or weekly one with the same TxId, parties, amount and text needs a new TxId.
 
 ## Test
 

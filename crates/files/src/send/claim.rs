@@ -4,6 +4,7 @@
 //! reference holds a digest. So of two runs that give one name different contents, only one can go on. Names and
 //! digests **must never change**, or a later release would refuse the files that this one has begun.
 
+use jiff::civil::Date;
 use kestrel_client::Error;
 use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
 
@@ -13,6 +14,8 @@ use crate::{Action, Item, PaymentFile, ids::IdSource, spreadsheet};
 /// Three digests and a count must fit in a reference. They guard against mistakes, and only the member can claim.
 const DIGEST_CHARS: usize = 16;
 const PAYER_CHARS: usize = 12;
+/// A new export may move a date by so many days. An equal payment a month later is the next one.
+const REDATED_DAYS_MAX: usize = 21;
 /// The client number of late runs. It is exact in JSON, and far above those that are made from the date.
 pub const LATE_CLIENT: u64 = (1 << 53) - 2;
 
@@ -139,6 +142,21 @@ pub(super) fn of_transaction(item: &Item) -> Operation {
         _ => digest(item.origin.written.split('\0').take(2)),
     };
     claim(id, format!("transaction {written}"))
+}
+
+/// Whether `made` is the claim of this `TxId`, with its present date or with one shortly before.
+pub(super) fn is_of_transaction(made: &Operation, mut item: Item) -> bool {
+    let mut parts = Vec::from_iter(item.origin.written.split('\0').map(String::from));
+    for _ in 0..=REDATED_DAYS_MAX {
+        if made.transfers() == of_transaction(&item).transfers() {
+            return true;
+        }
+        let Some(date) = parts.get_mut(3) else { break };
+        let Ok(earlier) = date.parse().and_then(Date::yesterday) else { break };
+        *date = earlier.to_string();
+        item.origin.written = parts.join("\0");
+    }
+    false
 }
 
 /// What a row keeps if a conversion or a spreadsheet gives it another id. It is `None` if neither could.

@@ -186,16 +186,17 @@ impl Run<'_> {
         let mut strays = Vec::new();
         for (at, recorded) in found {
             let (item, Some(id)) = (&items[at], items[at].origin.id_without_uetr) else { continue };
-            let claim = claim::of_transaction(&Item {
+            let bare = Item {
                 id,
                 origin: Origin { source: IdSource::Transaction, ..item.origin.clone() },
                 ..item.clone()
-            });
+            };
+            let claim = claim::of_transaction(&bare);
             // A TxId's claim shows whether it was this very transaction. An offer under a new id is a new offer.
             let is_this_one =
                 match self.find_all(claim.payment_id().map(|id| (at, id))).await?.pop() {
                     Some((_, made)) => {
-                        made.operation.transfers() == claim.transfers()
+                        claim::is_of_transaction(&made.operation, bare)
                             && matches!(recorded.operation.inner(), Operation::Transfer(_))
                     }
                     None => Some(recorded.decision.place.height) > last_older,
