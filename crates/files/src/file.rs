@@ -71,6 +71,8 @@ pub(crate) struct Origin {
     pub(crate) is_payee_pooled: bool,
     /// Whether its reference is the creditor's structured one, which is no part of an id.
     pub(crate) is_reference_structured: bool,
+    /// Whether it returns a payment that it names by nothing but a `TxId`, which several banks may have used.
+    pub(crate) is_original_vague: bool,
 }
 
 /// A date or a time that a file asks to be paid on.

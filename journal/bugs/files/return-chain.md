@@ -1,6 +1,6 @@
 # A return that named its bank in RtrChain went to another
 
-**Status:** partly fixed. A return that names no bank, UETR, amount or EndToEndId goes to the one retained payment with its TxId.
+**Status:** partly fixed. A return that names no bank or UETR goes to the one retained payment with its TxId and the amount or EndToEndId that it states.
 
 ## How it showed
 
@@ -16,9 +16,9 @@ Without that, `RtrChain/CdtrAgt` names the payer. The directory must list its BI
 
 ## What was tried or ruled out
 
-Demanding a payer once any history is past retention would refuse sound returns on every older ledger.
+Demanding a payer once any history is past retention would refuse sound returns on every older ledger. So it is demanded only of a return that states nothing but a TxId. Such a return needs `--payer` there, unless it is a repeat.
 
 ## Test
 
 [`return_past_retention_goes_to_another_bank`](../../../check/cases/return_past_retention_goes_to_another_bank.py).
-[`return_by_transaction_id_alone_goes_to_another_bank.py`](../../../check/cases/return_by_transaction_id_alone_goes_to_another_bank.py) shows what is left, and is expected to fail.
+[`return_by_transaction_id_alone_goes_to_another_bank.py`](../../../check/cases/return_by_transaction_id_alone_goes_to_another_bank.py) shows the bare TxId.

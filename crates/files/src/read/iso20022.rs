@@ -252,6 +252,7 @@ impl<'a> Reader<'a> {
             is_payer_pooled: from.is_pooled,
             is_payee_pooled: to.is_pooled,
             is_reference_structured: structured.is_some(),
+            is_original_vague: false,
         };
         Ok(Item {
             line,
@@ -311,6 +312,8 @@ impl<'a> Reader<'a> {
         let payer = parties::payer(self.directory, transaction, self.terms.payer)?;
         let reason = reason([transaction].into_iter().chain(group), "RtrRsnInf")?;
         let written = format!("{payment_id}\0{}", self.date(transaction)?);
+        let is_original_vague =
+            payer.is_none() && original == Original::default() && !has_original_uuid(transaction)?;
         Ok(Item {
             line: transaction.line(),
             id,
@@ -322,7 +325,7 @@ impl<'a> Reader<'a> {
                 currency,
                 original,
             },
-            origin: Origin { source, written, ..Origin::default() },
+            origin: Origin { source, written, is_original_vague, ..Origin::default() },
         })
     }
 
@@ -415,15 +418,18 @@ fn by_transaction_id(names: &Names) -> Option<(PaymentId, IdSource)> {
 fn original(transaction: Element<'_>) -> Result<(Names, PaymentId, Original)> {
     let (names, id) =
         identify(transaction, ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"])?;
-    let (id, source) =
-        id.ok_or_else(|| transaction.error("has neither OrgnlUETR nor OrgnlTxId"))?;
+    let (id, _) = id.ok_or_else(|| transaction.error("has neither OrgnlUETR nor OrgnlTxId"))?;
     let amount = transaction.find(&["OrgnlIntrBkSttlmAmt"])?;
     let amount = amount.or(transaction.find(&["OrgnlTxRef", "IntrBkSttlmAmt"])?);
     // A payment under a UUID may have come from no message, and then has no EndToEndId as its reference.
-    let is_uuid = source == IdSource::Unique
-        || names.transaction.as_ref().is_some_and(|it| it.parse::<PaymentId>().is_ok());
+    let is_uuid = has_original_uuid(transaction)?;
     let reference = names.end_to_end.clone().filter(|it| it != "NOTPROVIDED" && !is_uuid);
     Ok((names, id, Original { money: amount.map(money).transpose()?, reference }))
+}
+
+fn has_original_uuid(transaction: Element<'_>) -> Result<bool> {
+    let id = transaction.text_at(&["OrgnlUETR"])?.or(transaction.text_at(&["OrgnlTxId"])?);
+    Ok(id.is_some_and(|it| it.parse::<PaymentId>().is_ok()))
 }
 
 /// The first reason that any of `parents` gives.

@@ -45,7 +45,7 @@ pub(super) async fn of(
 async fn resolve(
     run: &Run<'_>,
     offers: &OpenOffers<'_>,
-    &Item { id, ref action, .. }: &Item,
+    &Item { id, ref action, ref origin, .. }: &Item,
 ) -> Result<Operation, Error> {
     Ok(match *action {
         Action::Pay { ref transfer, currency, lifetime_ms } => {
@@ -66,6 +66,10 @@ async fn resolve(
         Action::Return { payer, of, amount, currency, ref original } => {
             let mut received =
                 Box::pin(find_payment(run.client, of.payment_id, payer, currency, original)).await;
+            if origin.is_original_vague && run.since.0 > 0 && received.is_ok() {
+                let why = "another bank may have used that TxId before the retained history: give --payer";
+                received = Err(Error::Invalid(why.into()));
+            }
             // Since an earlier run, the floor may have passed the payment, and another payer may have used its id.
             if (matches!(received, Err(Error::TooOld | Error::Invalid(_)))
                 || run.since.0 > 0 && payer.is_none())
