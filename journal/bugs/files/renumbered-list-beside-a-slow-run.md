@@ -1,6 +1,6 @@
 # A renumbered list beside an unfinished run pays a row twice
 
-**Status:** open.
+**Status:** partly fixed. Only the first version under a message id is guarded.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ A claim allows any edit of a list with plain ids. Only lookups find a row that h
 
 ## Fix
 
-None has been tried. A closing claim could show that the first run has ended.
+A run that has an answer for every row of the claimed version makes a closing claim. Until then, a copy with unpaid rows is refused unless it begins with that version.
+
+## What was tried or ruled out
+
+A claim for every version would guard the later ones. But a sender that keeps one name would then have a chain that is read in full at each run, and whose first link passes retention. That was not built.
 
 ## Test
 
-`check/cases/renumbered_list_beside_a_slow_run_pays_a_row_twice.py` is expected to fail.
+`check/cases/renumbered_list_beside_a_slow_run_pays_a_row_twice.py`.
+
+## Cost
+
+A named list takes one more commit and three searches. A run that crashed looks like one that hangs, so a list that is edited or sorted after a crash needs a new `--message-id`. That changes none of its ids.

@@ -24,6 +24,5 @@ Seeking each id in every encoding cannot undo a `?`. Dropping every letter outsi
 
 [`unnamed_file_with_rewritten_ids_is_paid_again`](../../../check/cases/unnamed_file_with_rewritten_ids_is_paid_again.py) and [`file_in_another_form_is_refused`](../../../check/cases/file_in_another_form_is_refused.py).
 `unnamed_file_with_cyrillic_ids_is_paid_again.py` shows another alphabet.
-These show what is left, and are expected to fail:
-[`row_whose_id_is_changed_by_hand_is_paid_again.py`](../../../check/cases/row_whose_id_is_changed_by_hand_is_paid_again.py),
+This shows what is left, and is expected to fail:
 [`respelt_file_of_the_previous_release_is_paid_again.py`](../../../check/cases/respelt_file_of_the_previous_release_is_paid_again.py).

@@ -75,7 +75,7 @@ impl Run<'_> {
             let last = claims.last().map(|(version, _)| version);
             if claims.iter().any(|(version, _)| *version == content) {
                 return Ok(Ok(first));
-            } else if let Some(objection) = self.judge(last).await? {
+            } else if let Some(objection) = self.judge(claims.last()).await? {
                 return Ok(Err(objection));
             } else if last.is_some_and(|last| last.covers(&content)) {
                 return Ok(Ok(first));
@@ -111,8 +111,9 @@ impl Run<'_> {
     }
 
     /// Compares the file with the `last` version that its name has claimed, and with what has been paid besides.
-    async fn judge(&self, last: Option<&Content>) -> Result<Option<Objection>, Error> {
+    async fn judge(&self, last: Option<&(Content, Place)>) -> Result<Option<Objection>, Error> {
         let items = &self.file.items;
+        let (last, claimed) = last.map(|(version, place)| (version, *place)).unzip();
         if let Some(last) = last.filter(|it| !it.allows(items)) {
             return self.object_to_change(last).await.map(Some);
         }
@@ -122,7 +123,21 @@ impl Run<'_> {
             _ => Vec::new(),
         };
         let own = last.filter(|it| it.begins(items)).map_or(0, |it| it.count);
+        // This is read before the rows, so that all rows of a run that has ended are found.
+        let ended = match claimed {
+            Some(claimed) => self.end_of(claimed).await?,
+            None => None,
+        };
         let mut earlier = self.earlier(own, is_renamed || last.is_some() && own == 0).await?;
+        if let Some(claimed) = claimed.filter(|_| own == 0) {
+            if earlier.rows.len() < items.len() && ended.is_none() {
+                return Ok(Some(Objection { doubt: Doubt::UnfinishedRun, own, earlier }));
+            }
+            // A file that keeps no row of the claimed version may be the next of a series with one name.
+            if earlier.rows.values().any(|it| Some(it.decision.place) < ended) {
+                earlier.strays.extend(self.under_dropped_ids(claimed, &earlier.rows).await?);
+            }
+        }
 
         // Once a shared MsgId is claimed, claims tell its messages apart, and a later payment may be of any of them.
         let is_unclaimed = |place| rivals.first().is_none_or(|(_, claimed)| place < *claimed);

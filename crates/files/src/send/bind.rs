@@ -63,6 +63,19 @@ impl Run<'_> {
         Ok(rows)
     }
 
+    /// Records that every row of a list with its own ids has its answer, so that the list may now be edited.
+    pub(super) async fn claim_end(&mut self) -> Result<(), Error> {
+        let items = &self.file.items;
+        if let Some(name) = self.name().filter(|_| items[0].origin.source.is_stable())
+            && let Some((last, claimed)) = self.claims(&name).await?.pop()
+            && last.has_stable_ids
+            && last.begins(items)
+        {
+            self.try_claims(&[claim::of_end(&name, claimed.height)]).await?;
+        }
+        Ok(())
+    }
+
     /// Records for ever that the file was sent late. It is [`Error::TooOld`] if such a run is past retention, since
     /// the sender's word that the file was not sent before then has expired.
     pub(super) async fn claim_late_run(&self) -> Result<(), Error> {

@@ -6,7 +6,7 @@
 
 use jiff::civil::Date;
 use kestrel_client::Error;
-use kestrel_types::{AccountId, Amount, Operation, PaymentId, Place, Seq, Transfer};
+use kestrel_types::{AccountId, Amount, Height, Operation, PaymentId, Place, Seq, Transfer};
 
 use super::Run;
 use crate::{Action, Item, PaymentFile, ids::IdSource, spreadsheet};
@@ -116,6 +116,12 @@ impl Run<'_> {
             return Err(Error::TooOld);
         }
         Ok(claims)
+    }
+
+    /// The place of the [end](of_end) of the version that was `claimed` at this one.
+    pub(super) async fn end_of(&self, claimed: Place) -> Result<Option<Place>, Error> {
+        let end = self.find(end_id(&self.name().unwrap_or_default(), claimed.height)).await?;
+        Ok(end.map(|it| it.decision.place))
     }
 
     /// Whether the ledger has a claim that several messages have the file's `MsgId`.
@@ -229,6 +235,15 @@ pub(super) fn of_sharing(message_id: &str) -> Operation {
     claim(sharing_id(message_id), "shared".into())
 }
 
+/// The claim that no row is under way any more of the version of `name` that was `claimed` at this height.
+pub(super) fn of_end(name: &str, claimed: Height) -> Operation {
+    claim(end_id(name, claimed), "ended".into())
+}
+
+fn end_id(name: &str, claimed: Height) -> PaymentId {
+    PaymentId::from_name(&format!("ended\0{name}\0{}", claimed.0))
+}
+
 fn sharing_id(message_id: &str) -> PaymentId {
     PaymentId::from_name(&format!("shared\0{message_id}"))
 }
@@ -317,6 +332,7 @@ mod tests {
             of_id(&likeness(&message, &offer[0]).unwrap(), 0, &offer[0]),
             of_sharing("1"),
             of_id(&likeness(&message, &accented).unwrap(), 0, &accented),
+            of_end("wages", Height(7)),
         ];
         let (client, seq, _) = of_late_run("wages");
         let all = format!("{}{client} {seq}\n", claims.map(text).concat());

@@ -1,6 +1,9 @@
 //! Finds the payments that earlier runs of a file have made, where no claim of its name accounts for them.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    slice,
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Error, Freshness, Recorded};
@@ -106,6 +109,37 @@ impl Run<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The payments since the file's name was `claimed` that equal an unpaid row, and whose ids no row has any more.
+    pub(super) async fn under_dropped_ids(
+        &self,
+        claimed: Place,
+        rows: &HashMap<usize, Recorded>,
+    ) -> Result<Vec<Stray>, Error> {
+        let items = &self.file.items;
+        let present: HashSet<_> = items.iter().map(|it| it.id).collect();
+        let unknown = (0..items.len()).filter(|at| !rows.contains_key(at));
+        let transfers = unknown.clone().flat_map(|at| self.operations[at].transfers());
+        let mut dropped = HashMap::new();
+        for payer in
+            BTreeSet::from_iter(transfers.map(|it| it.from)).into_iter().take(STATEMENTS_MAX)
+        {
+            for (id, place, transfer) in self.latest_debits(payer).await? {
+                if place > claimed && !present.contains(&id) {
+                    dropped.insert(gist(slice::from_ref(&transfer)), (place, transfer));
+                }
+            }
+        }
+        let mut strays = Vec::from_iter(unknown.filter_map(|at| {
+            let (place, transfer) = dropped.get(&gist(self.operations[at].transfers()))?.clone();
+            // Behind a settlement account, an amount alone shows nothing.
+            let is_pooled = items[at].origin.is_payer_pooled || items[at].origin.is_payee_pooled;
+            (!is_pooled || transfer.reference.is_some()).then_some(Stray { at, place, transfer })
+        }));
+        let paid = self.find_many(self.ids_of(strays.iter().map(|it| it.at)), &[], true).await?;
+        strays.retain(|it| !paid.contains_key(&it.at));
+        Ok(strays)
     }
 
     /// The payments of `unpaid` rows under ids that the `id` column now gives to other rows.

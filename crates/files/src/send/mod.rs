@@ -125,6 +125,10 @@ impl Run<'_> {
         let mut statuses = self.withhold_all_but(&rows).await?;
         let operations = Vec::from_iter(rows.iter().map(|(at, _)| self.operations[*at].clone()));
         let answers = self.submit_rest(&operations, |done| progress("answered", done)).await;
+        if answers.iter().all(|it| matches!(it, Ok(_) | Err(Error::Conflict))) {
+            // The answers stand without this claim, and the next run makes it.
+            self.claim_end().await.ok();
+        }
 
         let mut conflicts = Vec::new();
         for (&(at, _), answer) in rows.iter().zip(answers) {

@@ -32,6 +32,8 @@ pub enum Status {
 pub enum Doubt {
     /// The file's message id was used for other rows.
     ChangedFile,
+    /// The file has changed, and rows of its first version may still be under way.
+    UnfinishedRun,
     /// The file was sent with other ids.
     OtherIdForm,
     /// The message's id was used for another payer's rows.
@@ -60,6 +62,7 @@ impl Doubt {
     fn explanation(self) -> &'static str {
         match self {
             Self::ChangedFile => "Its file differs from one that was sent under this message id.",
+            Self::UnfinishedRun => "Its file has changed since a run that has not finished.",
             Self::OtherIdForm => "Its file was sent before with other ids.",
             Self::SharedName => "Its message id was used for a file with another payer.",
             Self::OtherId => "A row of its file was sent before under another id.",
@@ -86,6 +89,10 @@ impl Doubt {
             Self::ChangedFile => {
                 "This run sent no row. Send the file as it was, with the directory that it had and any new rows at its \
                  end."
+            }
+            Self::UnfinishedRun => {
+                "This run sent no row. Send the file as it was first. Or, if every row has kept its id, send this one \
+                 under a new --message-id."
             }
             Self::OtherIdForm => {
                 "This run sent no row. Saving or converting the file has changed its ids. Send it with the ids that \

@@ -1,0 +1,27 @@
+# A row whose id was changed by hand was paid again
+
+**Status:** partly fixed. The file must have a message id, and keep a row of its first version.
+
+## How it showed
+
+A review of files corrected a slip in one id, and sent the file again under its message id.
+
+## Cause
+
+A list with plain ids may be edited, so the row passed for an added one.
+
+## Fix
+
+A list that has changed above its end, and keeps a row that its first version sent, is compared with the latest debits since its claim. It is refused if an unpaid row equals one whose id no row has. Behind a settlement account that takes a reference, since the ledger does not show the customer.
+
+## What was tried or ruled out
+
+The first attempt did not ask for a row that was kept. It refused the second month in `name_past_retention_bars_every_later_file.py`. A file in which every id was replaced has the same bytes as the next payroll under the same name, so that has no fix. Nor has a file with no name.
+
+## Test
+
+`check/cases/row_whose_id_is_changed_by_hand_is_paid_again.py`.
+
+## Cost
+
+An edited list reads the statements of up to 32 accounts. One that drops a paid row and gains an equal one needs a new message id.
