@@ -112,10 +112,14 @@ pub fn read<E: From<SheetError>>(
     let last_required =
         names.iter().rposition(|it| it.is_some_and(|it| columns.required.contains(&it)));
     // A comma may split a number, but other delimiters split only free text.
-    let may_split = delimiter == b','
-        || names[..last_required.unwrap_or(0)]
-            .iter()
-            .any(|it| matches!(it, Some("reference" | "name")));
+    let has_early_text = names[..last_required.unwrap_or(0)]
+        .iter()
+        .any(|it| matches!(it, Some("reference" | "name")));
+    let amount = names.iter().position(|it| *it == Some("amount"));
+    let may_split = |record: &ByteRecord| {
+        has_early_text
+            || delimiter == b',' && may_split_number(record, amount, last_required.unwrap_or(0))
+    };
     let is_like_a_row = |line: &[u8]| {
         line.iter().any(u8::is_ascii_digit)
             && line.split(|it| *it == delimiter).nth(last_required.unwrap_or(0)).is_some()
@@ -129,6 +133,7 @@ pub fn read<E: From<SheetError>>(
                 && values.count() >= columns.required.len().min(2)
     };
     let (mut long_row, mut first_width, mut are_alike, mut rows) = (None, None, true, 0u64);
+    let mut two_amounts = None;
     while reader.read_byte_record(&mut record).map_err(SheetError::from)? {
         let line = reader.position().line() - 1;
         if record.iter().any(takes_in_a_row) {
@@ -147,7 +152,7 @@ pub fn read<E: From<SheetError>>(
         }
         if is_empty {
             continue;
-        } else if may_split
+        } else if may_split(&record)
             && may_be_shifted(&record, names.len(), last_required.unwrap_or(0))
             && (delimiter == b',' || !is_all_quoted(&record, reader.position()))
         {
@@ -156,9 +161,24 @@ pub fn read<E: From<SheetError>>(
                 return Err(SheetError::LongRow(line).into());
             }
         }
+        // The tail of a text may look like an amount, and then only the other rows' lengths show the split.
+        if has_early_text
+            && record.len() > names.len()
+            && record
+                .iter()
+                .skip(last_required.unwrap_or(0) + 1)
+                .take(record.len() - names.len())
+                .any(has_decimals)
+            && !is_all_quoted(&record, reader.position())
+        {
+            two_amounts.get_or_insert(line);
+        }
         are_alike &= *first_width.get_or_insert(record.len()) == record.len();
         rows += 1;
-        if let Some(line) = long_row.filter(|_| delimiter == b',' || !are_alike) {
+        if let Some(line) = long_row
+            .filter(|_| delimiter == b',')
+            .or(long_row.or(two_amounts).filter(|_| !are_alike))
+        {
             return Err(SheetError::LongRow(line).into());
         }
         visit(Row { record: &record, names: &names, title: &title, delimiter, line })?;
@@ -173,6 +193,16 @@ fn may_be_shifted(record: &ByteRecord, width: usize, last_required: usize) -> bo
     let mut beyond = record.iter().skip(last_required + 1).take(record.len().saturating_sub(width));
     beyond.any(|cell| is_value(cell) && !is_code(trim(cell)))
         && !has_decimals(&record[last_required])
+}
+
+/// Whether a comma may have split an amount or an account's number. `amount` is the position of that column, if any.
+fn may_split_number(record: &ByteRecord, amount: Option<usize>, last_required: usize) -> bool {
+    let next = trim(record.get(last_required + 1).unwrap_or_default());
+    match amount.and_then(|at| record.get(at)) {
+        Some(amount) => !has_decimals(amount) || next.len() == 3,
+        // Only a payment has an IBAN in a column that is required.
+        None => !matches!(next, [b'A'..=b'Z', b'A'..=b'Z', b'0'..=b'9', ..]),
+    }
 }
 
 /// Whether a cell is a number with decimals, and perhaps a currency.
