@@ -19,7 +19,11 @@ const FEED_TIME_PER_ID: Duration = Duration::from_micros(250);
 /// A statement is read for so many entries more than the file has rows, and for at most so many short pages.
 const FURTHER_ENTRIES_MAX: usize = 10_000;
 const SHORT_PAGES_MAX: usize = 32;
-const PAGE_ENTRIES: u32 = 1000;
+/// Pages grow only while they arrive quickly, so that a thin line carries each before the client tries elsewhere.
+const FIRST_PAGE_ENTRIES: u32 = 32;
+const PAGE_ENTRIES_MAX: u32 = 1000;
+/// A page is quick if it takes at most this much longer than the quickest, which stands for the round trip.
+const QUICK_PAGE: Duration = Duration::from_millis(400);
 /// A statement runs forwards, so it is read in spans of blocks: the newest first, and each longer than the last.
 const FIRST_SPAN_BLOCKS: u64 = 256;
 const SPAN_GROWTH: u64 = 4;
@@ -91,6 +95,7 @@ impl Run<'_> {
     ) -> Result<Vec<(PaymentId, Place, Transfer)>, Error> {
         let (mut debits, mut entries, mut short_pages) = (Vec::new(), 0, 0);
         let (mut last, mut span, mut cursor) = (self.start, FIRST_SPAN_BLOCKS, None);
+        let (mut limit, mut quickest) = (FIRST_PAGE_ENTRIES, Duration::MAX);
         while last > self.since
             && entries < self.file.items.len() + FURTHER_ENTRIES_MAX
             && short_pages < SHORT_PAGES_MAX
@@ -100,9 +105,10 @@ impl Run<'_> {
                 from_height: (before > self.since).then(|| before.next()),
                 to_height: Some(last),
                 cursor,
-                limit: Some(PAGE_ENTRIES),
+                limit: Some(limit),
                 ..Period::default()
             };
+            let asked = Instant::now();
             let page =
                 match Box::pin(self.client.statement(account, period, Freshness::Session)).await {
                     // The file is newer than whatever is past retention, or else its `since` stops all that it sends.
@@ -112,7 +118,13 @@ impl Run<'_> {
                     page => page?.value,
                 };
             entries += page.entries.len();
-            short_pages += usize::from(page.entries.len() < PAGE_ENTRIES as usize);
+            let took = asked.elapsed();
+            quickest = quickest.min(took);
+            if page.entries.len() < limit as usize {
+                short_pages += 1;
+            } else if took <= quickest + QUICK_PAGE {
+                limit = PAGE_ENTRIES_MAX.min(2 * limit);
+            }
             debits.extend(page.entries.into_iter().filter_map(|it| debit(account, it)));
             cursor = page.next;
             if cursor.is_none() {
