@@ -20,6 +20,8 @@ A first fix took two capitalised words after `unit` for a name, and a number tha
 
 What is left has the same form as a file that must be refused: `Unit: Minor Works` as `Unit: Minor Coins`, and `50,123.45/AB` as `50,123.45/PA`. Only a list of all words could part them. The error names the line, and removing the title or writing `50.00` changes no id.
 
+Not even a list would do. One sender writes `50,123.45/AB` for 50 euros and a reference, and another for 50,123.45 and a suffix. One heads a file `SOS Plumbing` as the name of its firm, and another for plumbing bills in Somali shillings (`firm_with_a_currency_code_in_its_name_is_refused.py`). The bytes are the same, and only a refusal pays neither wrongly.
+
 ## Test
 
 `a_title_is_passed_over_only_if_it_changes_nothing`.
