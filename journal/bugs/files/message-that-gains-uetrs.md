@@ -20,6 +20,7 @@ With a new date, a TxId that gained a UETR was still paid again (`transaction_id
 ## Test
 
 `check/cases/corrected_message_that_gains_uetrs_ignores_its_claim.py` and `transaction_id_that_gains_a_uetr_is_paid_again.py`.
+`transaction_id_that_gains_a_uetr_a_month_later_is_paid_again.py` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -21,6 +21,7 @@ A claim for every version would guard the later ones. But a sender that keeps on
 ## Test
 
 `check/cases/renumbered_list_beside_a_slow_run_pays_a_row_twice.py`.
+`unnamed_list_beside_a_slow_run_pays_a_row_twice.py` shows what is left, and is expected to fail.
 
 ## Cost
 

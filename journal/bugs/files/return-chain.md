@@ -22,3 +22,4 @@ Demanding a payer once any history is past retention would refuse sound returns 
 
 [`return_past_retention_goes_to_another_bank`](../../../check/cases/return_past_retention_goes_to_another_bank.py).
 [`return_by_transaction_id_alone_goes_to_another_bank.py`](../../../check/cases/return_by_transaction_id_alone_goes_to_another_bank.py) shows the bare TxId.
+`return_of_an_equal_amount_goes_to_another_bank.py` shows what is left, and is expected to fail.

@@ -25,6 +25,7 @@ What is left has no fix. Under `name;to;amount;reference`, one export writes `Mi
 ## Test
 
 `check/cases/semicolon_in_a_reference_pays_a_wrong_amount.py`.
+`unquoted_row_with_a_last_semicolon_is_refused.py` shows what is left, and is expected to fail.
 
 ## Cost
 
