@@ -1,4 +1,4 @@
-"""An export has the columns amount, to and reference, ends each row with a comma, and has invoice numbers as references.
+"""An export has the columns amount, to and reference, ends each row with a comma, and has numbers as references.
 
 Promised (docs/files.md, N29): "any order of columns" is read rightly. Release 0.2.0 pays it. What happens:
 `may_be_shifted` (crates/sheet/src/lib.rs) seeks decimals in the last required column, which here is the payee. So the
