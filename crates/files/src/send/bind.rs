@@ -46,7 +46,7 @@ impl Run<'_> {
             IdSource::Payment { .. } | IdSource::Return => origin.is_payer_pooled && is_name_shared,
         };
         let claims = Vec::from_iter(items.iter().filter(needs_claim).map(claim::of_transaction));
-        let mut answers = self.submit(&claims, drop).await.into_iter();
+        let mut answers = self.submit_rest(&claims, drop).await.into_iter();
         let mut rows = Vec::new();
         for (at, item) in items.iter().enumerate() {
             match needs_claim(&item).then(|| answers.next()).flatten() {
@@ -61,6 +61,19 @@ impl Run<'_> {
             }
         }
         Ok(rows)
+    }
+
+    /// Records that every row of a list with its own ids has its answer, so that the list may now be edited.
+    pub(super) async fn claim_end(&mut self) -> Result<(), Error> {
+        let items = &self.file.items;
+        if let Some(name) = self.name().filter(|_| items[0].origin.source.is_stable())
+            && let Some((last, claimed)) = self.claims(&name).await?.pop()
+            && last.has_stable_ids
+            && last.begins(items)
+        {
+            self.try_claims(&[claim::of_end(&name, claimed.height)]).await?;
+        }
+        Ok(())
     }
 
     /// Records for ever that the file was sent late. It is [`Error::TooOld`] if such a run is past retention, since

@@ -1,12 +1,15 @@
 //! Finds the payments that earlier runs of a file have made, where no claim of its name accounts for them.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    slice,
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Error, Freshness, Recorded};
 use kestrel_types::{AccountId, Operation, Outcome, PaymentId, Place, Transfer};
 
-use super::{Doubt, READS_MAX, Run, Status, age, claim};
+use super::{Doubt, READS_MAX, Run, Status, age, claim, operation::open_offers};
 use crate::{
     Item,
     file::Origin,
@@ -88,16 +91,55 @@ impl Run<'_> {
                 by_payer.entry(transfer.from).or_default().push(at);
             }
         }
+        let is_offer = |at: &usize| matches!(self.operations[*at].inner(), Operation::Offer { .. });
+        // The offers are read first, so that one which is accepted meanwhile is among the debits.
+        let mut paid = HashMap::new();
+        if by_payer.values().flatten().any(is_offer) {
+            paid.extend(open_offers(self.client).await?.values().map(|it| {
+                (Some((it.from, it.to, it.amount.0, it.reference.text().map(Box::from))), None)
+            }));
+        }
         for (payer, rows) in by_payer.into_iter().take(STATEMENTS_MAX) {
             let debits = self.latest_debits(payer).await?.into_iter();
-            let paid: HashMap<_, _> = debits.map(|(_, place, it)| (gist(&[it]), place)).collect();
+            paid.extend(debits.map(|(_, place, it)| (gist(&[it]), Some(place))));
             for at in rows {
                 if let Some(place) = paid.get(&gist(self.operations[at].transfers())) {
-                    statuses[at] = Status::Withheld(Doubt::MovedRow, Some(*place));
+                    statuses[at] = Status::Withheld(Doubt::MovedRow, *place);
                 }
             }
         }
         Ok(())
+    }
+
+    /// The payments since the file's name was `claimed` that equal an unpaid row, and whose ids no row has any more.
+    pub(super) async fn under_dropped_ids(
+        &self,
+        claimed: Place,
+        rows: &HashMap<usize, Recorded>,
+    ) -> Result<Vec<Stray>, Error> {
+        let items = &self.file.items;
+        let present: HashSet<_> = items.iter().map(|it| it.id).collect();
+        let unknown = (0..items.len()).filter(|at| !rows.contains_key(at));
+        let transfers = unknown.clone().flat_map(|at| self.operations[at].transfers());
+        let mut dropped = HashMap::new();
+        for payer in
+            BTreeSet::from_iter(transfers.map(|it| it.from)).into_iter().take(STATEMENTS_MAX)
+        {
+            for (id, place, transfer) in self.latest_debits(payer).await? {
+                if place > claimed && !present.contains(&id) {
+                    dropped.insert(gist(slice::from_ref(&transfer)), (place, transfer));
+                }
+            }
+        }
+        let mut strays = Vec::from_iter(unknown.filter_map(|at| {
+            let (place, transfer) = dropped.get(&gist(self.operations[at].transfers()))?.clone();
+            // Behind a settlement account, an amount alone shows nothing.
+            let is_pooled = items[at].origin.is_payer_pooled || items[at].origin.is_payee_pooled;
+            (!is_pooled || transfer.reference.is_some()).then_some(Stray { at, place, transfer })
+        }));
+        let paid = self.find_many(self.ids_of(strays.iter().map(|it| it.at)), &[], true).await?;
+        strays.retain(|it| !paid.contains_key(&it.at));
+        Ok(strays)
     }
 
     /// The payments of `unpaid` rows under ids that the `id` column now gives to other rows.
@@ -178,16 +220,17 @@ impl Run<'_> {
         let mut strays = Vec::new();
         for (at, recorded) in found {
             let (item, Some(id)) = (&items[at], items[at].origin.id_without_uetr) else { continue };
-            let claim = claim::of_transaction(&Item {
+            let bare = Item {
                 id,
                 origin: Origin { source: IdSource::Transaction, ..item.origin.clone() },
                 ..item.clone()
-            });
+            };
+            let claim = claim::of_transaction(&bare);
             // A TxId's claim shows whether it was this very transaction. An offer under a new id is a new offer.
             let is_this_one =
                 match self.find_all(claim.payment_id().map(|id| (at, id))).await?.pop() {
                     Some((_, made)) => {
-                        made.operation.transfers() == claim.transfers()
+                        claim::is_of_transaction(&made.operation, bare)
                             && matches!(recorded.operation.inner(), Operation::Transfer(_))
                     }
                     None => Some(recorded.decision.place.height) > last_older,
