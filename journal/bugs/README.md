@@ -11,14 +11,14 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 
 | Bug | Status |
 |---|---|
-| [An earlier timeline fails its audit, and the loss of its first snapshot goes unnoticed](backup/earlier-timelines-first-snapshot.md) | open |
+| [The restore of a backup overlooked the archive and the old disks](backup/backup-is-compared-with-nothing.md) | partly fixed |
 | [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | open |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
-| [The minimal client misses later voters that have moved](clients/minimal-client-and-moved-voters.md) | open |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
+| [One fast clock makes a sound replica give up its boot marker](consensus/fast-clock-restarts-a-sound-replica.md) | open |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
-| [A paused leader whose followers cannot reach each other backdates a payment](consensus/paused-leader-of-parted-followers.md) | open |
+| [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | open |
 | [K35: Wrong clocks carried the date ahead with no confirmation](consensus/wrong-clocks-carry-the-date-ahead.md) | partly fixed |
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
@@ -27,21 +27,21 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
 | [An id with a month in another language was paid again](files/foreign-months.md) | partly fixed |
+| [A row whose id was changed by hand was paid again](files/id-changed-by-hand.md) | partly fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
 | [A new id with an old one's outline is refused](files/ids-with-one-outline.md) | open |
-| [A row whose offer is open under another UETR is reported as rejected](files/offer-whose-uetr-moved.md) | open |
 | [The `file send` of 0.2.0 pays no file once the floor has risen](files/previous-release-pays-no-file-past-retention.md) | open |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
-| [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | open |
+| [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | partly fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
 | [Retiring a wide span of clients barred every late file](files/retired-late-client.md) | partly fixed |
 | [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
-| [After a blackout, one broken link stalls all seven](recovery/blackout-and-a-broken-link.md) | open |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
-| [A peer that has moved to another host accuses a sound replica](recovery/moved-peer-accuses.md) | open |
-| [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | open |
+| [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | open |
+| [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | partly fixed |
+| [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
 | [Losses that no replica can detect](recovery/undetectable-losses.md) | stated limit |
 | [`floor raise` deleted history without proof that it was kept](retention/floor-is-raised-without-proof.md) | partly fixed |
@@ -78,12 +78,15 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [X4: after `restore`, a cursor from above the backup skipped payments in silence](backup/X4-cursor-after-restore.md) | fixed |
 | [Z4: `backup --accept-missing` left out blocks that a running replica held](backup/Z4-backup-skips-too-far.md) | fixed |
 | [The archiver never uploaded over a thin line](backup/archiver-on-a-thin-line.md) | fixed |
+| [The archiver spoilt a backup that it was pointed at](backup/archiver-spoils-a-backup.md) | fixed |
+| [The restore of a backup overlooked the archive and the old disks](backup/backup-is-compared-with-nothing.md) | partly fixed |
 | [A backup left out a block that an observer held](backup/backup-overlooks-observers.md) | fixed |
 | [A disk with a handover that a recovery gave up was not restored](backup/disk-with-a-given-up-handover.md) | fixed |
-| [An earlier timeline fails its audit, and the loss of its first snapshot goes unnoticed](backup/earlier-timelines-first-snapshot.md) | open |
+| [An earlier timeline failed its audit, and the loss of its first snapshot went unnoticed](backup/earlier-timelines-first-snapshot.md) | fixed |
 | [A backup that a recovery gave up is refused once the voters have changed](backup/given-up-backup-after-a-change-of-voters.md) | fixed |
 | [A hole at a backup's start was taken for retention](backup/hole-at-the-start.md) | fixed |
 | [An increment needed more than the earlier manifest](backup/increment-needs-handovers.md) | fixed |
+| [`restore` overlooked an old disk of a newer timeline](backup/old-disks-are-compared-by-height.md) | fixed |
 | [A migrated ledger that was restored onto its old machines refused every saved cursor](backup/old-first-header-after-a-restore.md) | fixed |
 | [Old handovers stopped a restored replica](backup/old-handovers-stop-a-restored-replica.md) | fixed |
 | [Restoring a recent backup let an id be paid twice](backup/recent-backup-pays-again.md) | fixed |
@@ -147,9 +150,9 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | open |
 | [A logbook could not pay again what a recovery had lost](clients/lost-refusals-stay-gaps.md) | fixed |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
-| [The minimal client misses later voters that have moved](clients/minimal-client-and-moved-voters.md) | open |
+| [The minimal client missed later voters that have moved](clients/minimal-client-and-moved-voters.md) | fixed |
 | [The minimal client never found new voters](clients/minimal-client-misses-new-voters.md) | fixed |
-| [A mistimed Python call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
+| [A mistimed call outlasted its deadline](clients/mistimed-call-outlasts-its-deadline.md) | fixed |
 | [One long reference failed 1,023 sound names of a Python logbook](clients/one-long-reference-fails-a-batch-of-names.md) | fixed |
 | [One negative amount failed all names of a Python logbook's call](clients/one-negative-amount.md) | fixed |
 | [An open logbook called a new name retired](clients/open-logbook-calls-a-name-retired.md) | fixed |
@@ -167,6 +170,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A read in a signal handler deadlocked the Python client](clients/signal-handler-deadlocks-python.md) | fixed |
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
+| [A slow page made other reads wait for a replica that hung](clients/slow-page-delays-other-reads.md) | fixed |
 | [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
 
@@ -220,6 +224,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
 | [After a restore, the repeat of an unanswered command paid again](command-line/unanswered-command-after-a-restore.md) | fixed |
+| [A failed wait for a growth left an order's revocations unlisted](command-line/unstored-growth-hides-a-revocation.md) | fixed |
 | [An order issued money after it was withdrawn](command-line/withdrawn-order-issues-money.md) | fixed |
 
 ## Consensus
@@ -257,6 +262,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Clocks that crept past a day's lead were granted another day](consensus/creeping-clocks.md) | fixed |
 | [A leader that doubted its pause also forgot the time before and after it](consensus/doubted-pause-forgets-the-time-around-it.md) | fixed |
 | [One monotonic clock that ran fast ended holds early](consensus/fast-clock-ends-holds-early.md) | fixed |
+| [One fast clock makes a sound replica give up its boot marker](consensus/fast-clock-restarts-a-sound-replica.md) | open |
 | [A flood on thin links filled the log with repeats](consensus/flood-on-thin-links-repeats-itself.md) | fixed |
 | [Three old disks undid a growth that had released two paused voters](consensus/growth-releases-sleepers.md) | fixed |
 | [A growth was called healthy although two earlier voters had never stored it](consensus/growth-that-sleepers-never-stored.md) | fixed |
@@ -267,8 +273,11 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One clock that jumped ahead made three sound replicas give up their boot markers](consensus/one-jumping-clock-unseats-three.md) | fixed |
 | [A leader forgot its pause if its peers had rebooted meanwhile](consensus/pause-that-rebooted-peers-cannot-confirm.md) | fixed |
 | [A leader that was paused with its clocks backdated a payment](consensus/paused-leader-backdates-a-payment.md) | partly fixed |
-| [A paused leader whose followers cannot reach each other backdates a payment](consensus/paused-leader-of-parted-followers.md) | open |
+| [A paused leader whose followers could not reach each other backdated a payment](consensus/paused-leader-of-parted-followers.md) | fixed |
+| [A peer whose clock stood still makes a leader forget its own pause](consensus/paused-witness-refutes-a-pause.md) | open |
 | [A pre-vote waited for the next heartbeat](consensus/pre-vote-waits-for-the-next-heartbeat.md) | fixed |
+| [On a thin link, a catch-up waited long for a source that had died](consensus/pull-waits-for-a-dead-source.md) | fixed |
+| [A follower counted an outage twice, and ignored an honest leader](consensus/replaced-block-counts-an-outage-twice.md) | fixed |
 | [Full gateways refused one batch again and again while newer ones passed](consensus/returning-batch-is-refused-for-ever.md) | fixed |
 | [Short pauses of two machines made the third withhold a hold's age](consensus/short-pauses-silence-a-sound-clock.md) | fixed |
 | [The simulator restarted a paused machine with its clock still standing](consensus/simulated-clock-stands-after-a-restart.md) | fixed |
@@ -286,6 +295,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An answer with a wrong amount accepted an old offer](files/answer-to-an-old-offer.md) | fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
+| [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [A row with a corrected IBAN was called settled](files/corrected-iban.md) | fixed |
@@ -303,6 +313,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A fast clock or `--late` paid a file of the future](files/future-file.md) | fixed |
 | [A group's status was passed over](files/group-status.md) | fixed |
 | [A listed IBAN under `Othr` paid the settlement account](files/iban-under-othr.md) | fixed |
+| [A row whose id was changed by hand was paid again](files/id-changed-by-hand.md) | partly fixed |
 | [Release 0.2.0 paid this release's file again](files/id-of-a-listed-payer.md) | fixed |
 | [A whole file was refused as cut short](files/id-that-ends-like-its-amount.md) | fixed |
 | [Ids that were saved as dates, or in another encoding, were paid again](files/ids-taken-for-dates.md) | partly fixed |
@@ -320,7 +331,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One row in another encoding paid the others again](files/mixed-encodings.md) | fixed |
 | [A message id past retention barred every later file](files/name-past-retention.md) | fixed |
 | [A newer directory paid a file again](files/newer-directory.md) | fixed |
-| [A row whose offer is open under another UETR is reported as rejected](files/offer-whose-uetr-moved.md) | open |
+| [A row whose offer is open under another UETR is reported as rejected](files/offer-whose-uetr-moved.md) | fixed |
 | [An old pacs.004 returned a later payment](files/old-return.md) | fixed |
 | [A run of 0.2.0 under a shared MsgId could not be finished](files/old-run-under-a-shared-message-id.md) | fixed |
 | [A run of 0.2.0 with like rows and a listed number could not be finished](files/old-run-with-a-listed-number.md) | fixed |
@@ -333,7 +344,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [References that lost their zeros were paid again](files/references-without-zeros.md) | fixed |
 | [A message was paid again once its rows had other ids](files/regenerated-ids.md) | partly fixed |
 | [A renamed message was paid again](files/renamed-messages.md) | fixed |
-| [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | open |
+| [A renumbered list beside an unfinished run pays a row twice](files/renumbered-list-beside-a-slow-run.md) | partly fixed |
 | [A report rejected a row that was paid](files/renumbered-paid-row-is-rejected.md) | fixed |
 | [Renumbered rows escaped the check](files/renumbered-rows-escaped-the-check.md) | fixed |
 | [Renumbered rows were paid again](files/renumbered-rows.md) | partly fixed |
@@ -364,6 +375,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A statement in an unlisted currency was a hundred times too large](files/statement-currency.md) | fixed |
 | [A statement gave the next day the closed day's date](files/statement-date.md) | fixed |
 | [A statement named an IBAN that was not paid](files/statement-iban.md) | fixed |
+| [A file of one row was not paid over a thin line](files/statement-over-a-thin-line.md) | fixed |
 | [The status of an enquiry or a cover ended an offer](files/status-of-an-enquiry.md) | fixed |
 | [One stray answer stopped a file of answers](files/stray-answer-stops-a-file.md) | fixed |
 | [A stray quotation mark dropped a row](files/stray-quotation-mark.md) | fixed |
@@ -403,7 +415,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
-| [After a blackout, one broken link stalls all seven](recovery/blackout-and-a-broken-link.md) | open |
+| [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |
 | [A cut by a lost key's file drops a sound key's payment](recovery/cut-by-a-lost-keys-file-drops-a-sound-keys-payment.md) | fixed |
 | [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | fixed |
 | [A cut drops all that a key paid before it revoked itself](recovery/cut-drops-all-that-a-key-paid-before-it-revoked-itself.md) | fixed |
@@ -411,24 +423,29 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A cut keeps the return of a payment that it drops](recovery/cut-keeps-the-return-of-a-payment-that-it-drops.md) | fixed |
 | [`recover --cut` executed a revoked approver's order](recovery/cut-overlooks-a-revoked-approver.md) | fixed |
 | [`--cut` could keep a restored leader's rivals in place of acknowledged blocks](recovery/cut-prefers-rival-blocks.md) | fixed |
+| [A cut raised the floor over its own new blocks](recovery/cut-raises-the-floor.md) | fixed |
 | [`--cut` by key settles a payment whose refusal was acknowledged](recovery/cut-settles-a-payment-that-was-refused.md) | fixed |
 | [A cut undoes the revocation of the key that it names](recovery/cut-undoes-the-revocation-of-the-key-that-it-names.md) | fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
 | [A disk that had slept through a change of the voters had no way out](recovery/disk-that-slept-through-a-change.md) | fixed |
+| [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | open |
+| [`recover` called a later voter's empty disk sound](recovery/empty-later-voter-is-called-sound.md) | fixed |
 | [An interrupted `recover` left the old profile](recovery/interrupted-recover-leaves-the-old-profile.md) | fixed |
 | [After an interrupted `recover`, `open` does not repeat a listed revocation](recovery/interrupted-recover-lets-a-revoked-key-back-in.md) | fixed |
 | [`--json` hides a revoked key that is in force again](recovery/json-hides-a-revoked-key-that-is-in-force-again.md) | fixed |
 | [A key that is replaced again leaves the cluster closed](recovery/key-that-is-replaced-again-as-told-leaves-the-cluster-closed.md) | fixed |
 | [A list without its last line break swallowed the next revocation](recovery/list-without-a-last-line-break.md) | fixed |
 | [K34: A reader of the log that named no timeline joined two ledgers](recovery/log-without-a-timeline.md) | fixed |
-| [A peer that has moved to another host accuses a sound replica](recovery/moved-peer-accuses.md) | open |
+| [A restored peer or a late greeting made a sound replica give up its boot marker](recovery/lower-reading-passes-for-an-uptime.md) | fixed |
+| [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | fixed |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
 | [`verify --online` refused a true receipt after two recoveries](recovery/online-check-after-two-recoveries.md) | fixed |
 | [`open` revokes a sound key that has the id of a lost one](recovery/open-revokes-a-new-key-that-has-a-lost-keys-id.md) | fixed |
-| [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | open |
+| [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | partly fixed |
 | [A key's own revocation is never listed if its answer is lost](recovery/own-revocation-without-an-answer-is-never-listed.md) | fixed |
+| [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | open |
 | [The printed `open` leaves a removed observer in the roster](recovery/printed-open-leaves-a-removed-observer-in-the-roster.md) | fixed |
 | [A rebuilt voter closes an open cluster](recovery/rebuilt-later-voter-closes-an-open-cluster.md) | fixed |
 | [`recover` calls revoked keys in force beside release 0.2.0](recovery/recover-calls-revoked-keys-in-force-beside-the-previous-release.md) | fixed |
@@ -443,6 +460,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A recovery voided its own order](recovery/recovery-voids-its-own-order.md) | fixed |
 | [A released voter stayed closed after `kestrel open`](recovery/released-voter-stays-closed.md) | fixed |
 | [A repeated `recover --cut` settles the payment of a key that it names](recovery/repeated-cut-settles-an-earlier-revoked-keys-payment.md) | fixed |
+| [A repeated `recover` ignored `--revoked`](recovery/repeated-recover-ignores-a-key.md) | fixed |
 | [A replica that is rebuilt before the opening needs the dismissed approvers](recovery/replica-rebuilt-before-the-opening-needs-the-dismissed-approvers.md) | fixed |
 | [A restore counts an approver that the old disks show as revoked](recovery/restore-counts-an-approver-that-the-old-disks-show-revoked.md) | fixed |
 | [A restore overlooks a daily key's own revocation in the logs](recovery/restore-overlooks-a-daily-keys-own-revocation-in-the-logs.md) | fixed |
@@ -583,6 +601,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [One member's feeds took gigabytes](security/long-commands-pass-the-memory-budget.md) | fixed |
 | [A member passed its limit on ranges](security/member-passes-its-limit-on-ranges.md) | fixed |
 | [`member show` hid an archiver's key](security/member-show-hides-an-archivers-key.md) | fixed |
+| [The next observer got the key that an order had removed](security/next-observer-gets-a-removed-key.md) | fixed |
 | [One key can do what cannot be undone](security/one-key-does-what-cannot-be-undone.md) | open |
 | [One member can push the others' history off the replicas](security/one-member-pushes-out-history.md) | open |
 | [One member's search stalled every gateway](security/one-search-stalls-a-gateway.md) | fixed |
@@ -686,6 +705,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [T19: a benchmark's member was not ready in 120 s](tests/T19-member-does-not-connect.md) | open |
 | [T20: a member's address became known only after its first answer](tests/T20-address-known-too-late.md) | fixed |
 | [Z6: The Schemathesis test failed although every response was right](tests/Z6-schemathesis-health-check.md) | fixed |
+| [A case assumed that packs are written in order](tests/case-assumed-an-order-of-packs.md) | fixed |
 | [A test lost its disks before its change of the voters was ordered](tests/change-not-yet-ordered.md) | fixed |
 | [A test read the status twice, and expected the same answer](tests/status-read-twice.md) | fixed |
 
