@@ -1,7 +1,7 @@
 """A pacs.008 is exported three times under its MsgId, each time with a new UETR. Its payee rejects the first offer,
 and accepts the second.
 
-Promised (docs/files.md, P188): a row may take another id only if its payment has failed.
+Hoped for: a row may take another id only if its payment has failed.
 """
 
 import uuid
@@ -15,4 +15,5 @@ for answer in "reject --reason AC04", "accept", None:
     codes.append(office.send("file", pacs_008("A", [row]), 1)[0])
     if answer and codes[-1] == 0:
         office.run(f"offer {answer} {uetr} --payer 1", 2)
-verdict(codes != [0, 0, 4] and f"the runs exit with {codes}")
+assert codes[:2] == [0, 0]
+verdict(codes[2] != 4 and "a transaction that was accepted is offered again")

@@ -1,7 +1,7 @@
 """After step 5 of a recovery, a member names a key that it has revoked. The operator repeats the step with --revoked.
 
 Promised (`kestrel recover --help`): "`kestrel open` revokes it again". docs/runbooks.md: "Step 5 adds each named key
-to the list". What happens: the repeat exits with 0 and says nothing of the key. It is not listed, and pays after `open`.
+to the list". What happens: the repeat exits with 0 and says nothing of the key. It pays after `open`.
 Cause: `run` (cli/src/recover/mod.rs) lists `uncertified.named` only under `Plan::Branch`. With --control the first run
 names the key.
 """

@@ -1,6 +1,6 @@
 # A full batch never left over a thin line
 
-**Status:** fixed.
+**Status:** partly fixed. It takes a deadline of over 10 s.
 
 ## How it showed
 
@@ -26,3 +26,8 @@ It also closes a message at 256 requests. The first reply ends the suspicion, un
 The first batch is still begun four times. After three silent gateways, a client with a large batch leaves a fourth later. The Rust client still leaves at once if another replica reports it down, and so does Python's.
 
 At first the doubling outlasted a reply, and an independent test had failovers at 1 Mbit/s take 13 s, then 25 s (`each_failover_on_a_slow_line_takes_twice_as_long.py`). A reply now ends it, and a client that has timed its uploads allows three times the longest.
+
+## What remains
+
+A later independent test kept the default deadline of 10 s. The three abandoned copies then fill the line until the run ends, so no run pays a row. `thin_line_carries_no_file_in_the_default_deadline.py` is expected to fail.
+`file send` could begin with a few rows, and send more as answers come. That was not attempted.

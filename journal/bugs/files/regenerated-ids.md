@@ -1,6 +1,6 @@
 # A message was paid again once its rows had other ids
 
-**Status:** partly fixed. The claims cover 32 rows.
+**Status:** partly fixed. The claims cover 32 rows, and an accepted offer can be made again under a new id.
 
 ## How it showed
 
@@ -16,7 +16,12 @@ Up to 32 rows claim the id itself, under a name made from the MsgId and the row.
 
 ## What was tried or ruled out
 
-The manual of 0.2.0 makes a second offer by changing only a message's UETR, so offers were at first exempt. Their payee could then accept both. Now an offer may change its id only once it was refused, rejected, cancelled or has expired, and that example needs a new MsgId. `offers_with_new_uetrs_are_made_again.py` and `only_an_offer_that_has_failed_is_made_again.py` show it. A claim for every row would halve a member's rate.
+The manual of 0.2.0 makes a second offer by changing only a message's UETR, so offers were at first exempt. Their payee could then accept both. Now an offer may change its id only once it has ended, which `offers_with_new_uetrs_are_made_again.py` shows.
+
+Refusing a new id after an acceptance too was built, and held. It was taken out, because that manual's example does just this, and means a second payment. A message that is exported again by mistake has the same bytes.
+`only_an_offer_that_has_failed_is_made_again.py` is therefore expected to fail.
+
+A claim for every row would halve a member's rate.
 
 ## Test
 

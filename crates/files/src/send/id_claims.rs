@@ -17,6 +17,16 @@ use crate::ids::SAMPLED_ROWS_MAX;
 /// The most claims in one list.
 const SLOTS_MAX: usize = 2 * SAMPLED_ROWS_MAX;
 
+/// What has become of the payment with a claimed id.
+enum Fate {
+    /// It has moved no money, and never will.
+    Failed,
+    /// It was an offer, and its payee has accepted it.
+    Accepted,
+    /// It is a transfer that has settled, or it may yet pay.
+    Other,
+}
+
 /// The rows that have one [likeness](claim::likeness).
 struct LikeRows {
     likeness: String,
@@ -89,10 +99,14 @@ impl Run<'_> {
         for claim in claimed {
             if rows.iter().any(|at| items[*at].id == claim.id) {
                 kept.push(claim.id);
-            } else if self.has_failed(claim.id).await? {
-                failed.push(claim);
-            } else {
-                lost.push(claim);
+                continue;
+            }
+            let keeps_kind = |at: &usize| ClaimedId::of(&items[*at]).kind == claim.kind;
+            match self.fate(claim.id).await? {
+                Fate::Failed => failed.push(claim),
+                // A message may make its next offer by changing only its id.
+                Fate::Accepted if rows.iter().all(keeps_kind) => {}
+                Fate::Accepted | Fate::Other => lost.push(claim),
             }
         }
         let may_be_paid = |at: &usize| {
@@ -117,19 +131,23 @@ impl Run<'_> {
         Ok(false)
     }
 
-    /// Whether the payment with this id has moved no money, and never will.
-    async fn has_failed(&self, id: PaymentId) -> Result<bool, Error> {
-        let Some(recorded) = self.find(id).await? else { return Ok(false) };
-        let is_refused = matches!(recorded.decision.outcome, Outcome::Refused(_));
-        if is_refused || !matches!(recorded.operation.inner(), Operation::Offer { .. }) {
-            return Ok(is_refused);
+    async fn fate(&self, id: PaymentId) -> Result<Fate, Error> {
+        let Some(recorded) = self.find(id).await? else { return Ok(Fate::Other) };
+        if matches!(recorded.decision.outcome, Outcome::Refused(_)) {
+            return Ok(Fate::Failed);
+        }
+        if !matches!(recorded.operation.inner(), Operation::Offer { .. }) {
+            return Ok(Fate::Other);
         }
         let member = self.client.identity().member;
         let search = PaymentSearch::by_id(id).sent_by(member);
         let found = Box::pin(self.client.find_payments(&search, Freshness::Session)).await?;
-        Ok(found.events.iter().any(|told| {
-            told.event.payer == member
-                && matches!(told.event.kind, EventKind::OfferEnded(_, end) if end != OfferEnd::Accepted)
-        }))
+        let mut own = found.events.iter().filter(|told| told.event.payer == member);
+        let ended = own.find_map(|told| match told.event.kind {
+            EventKind::OfferEnded(_, OfferEnd::Accepted) => Some(Fate::Accepted),
+            EventKind::OfferEnded(..) => Some(Fate::Failed),
+            _ => None,
+        });
+        Ok(ended.unwrap_or(Fate::Other))
     }
 }
