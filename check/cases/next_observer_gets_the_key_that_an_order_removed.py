@@ -1,4 +1,4 @@
-"""An order removes an observer whose machine was stolen. Its successor is proposed before `observer remove` is repeated.
+"""An order removes a stolen observer. Its successor is proposed before `observer remove` is repeated.
 
 Promised (`kestrel observer remove --help`, N56): "its key is never admitted again". `observer add` makes "a new key".
 What happens: the successor, at another address, gets the free id and with it the old replica-7/signing.key. Nothing

@@ -1,7 +1,7 @@
 """Replicas of 0.2.0 lose a leaked key, whose file `recover --revoked` names. The operator makes a new one, and opens.
 
-Promised (docs/runbooks.md): "A file names only that very key", and the list "never applies to a new key that has got a
-lost one's id". What happens: `recover` lists the key, 0.2.0 gives no fingerprint, and `open` revokes the new key.
+Promised (docs/runbooks.md): "A file names only that very key".
+What happens: `recover` lists the key, 0.2.0 gives no fingerprint, and `open` revokes the new key.
 With --control the file is not named.
 """
 

@@ -1,6 +1,5 @@
 """The random stories of `test_forgetting`, with refusals and with files of release 0.1.0."""
 
-import contextlib
 import os
 from collections import Counter
 from pathlib import Path
@@ -148,11 +147,14 @@ def test_no_story_sends_a_refused_name_again_or_pays_an_old_one_twice(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, copies: int, is_old: bool
 ) -> None:
     monkeypatch.setattr(os, "fsync", lambda _: None)
-    ends = Counter[str]()
+    ends, raced = Counter[str](), []
     for seed in range(500):
         story = StoryWithRefusals(tmp_path, seed, copies, is_old)
-        with contextlib.suppress(LostOldNameRacedACopy):
+        try:
             story.run()
+        except LostOldNameRacedACopy:
+            raced.append(seed)
         ends += story.ends
+    assert raced == ([47, 348] if is_old and copies == 3 else [])
     assert set(ends) == {"Decision", "refusal", "Retired", "LogbookError", "TooOld", "Unknown"}
     assert min(ends["Decision"], ends["refusal"]) > 500

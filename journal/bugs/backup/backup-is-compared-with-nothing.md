@@ -14,7 +14,7 @@ Only an archive or a disk was compared with those.
 
 A backup is refused if a listed archive holds later requests, until `--ends-at` gives them up. In two cases the command only warns:
 
-- A majority of the old voters accept connections. That is a rehearsal, since the first step of a restore stops them.
+- An old voter serves members, which makes it a rehearsal. At first, accepting connections was enough, but replicas on empty disks do that too: `restore_takes_emptied_replicas_for_a_rehearsal.py`.
 - The archive is too damaged to tell. That may be the reason for using the backup.
 
 ## What was tried

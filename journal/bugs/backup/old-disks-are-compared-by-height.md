@@ -21,3 +21,8 @@ A block of a newer timeline counts as later at any height, in a history and in a
 ## Cost
 
 Restoring an archive's earlier timeline on purpose, beside such disks, takes `--ends-at`.
+
+## What the fix broke
+
+An independent test had `restore` revoke a sound key, because a newer timeline had given its id to another key and revoked that. Such a revocation is now passed over if a disk's history shows the other key's addition.
+The test is `restore_revokes_a_key_for_its_namesake_of_a_newer_timeline.py`.

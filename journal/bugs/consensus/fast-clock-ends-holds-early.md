@@ -27,3 +27,7 @@ The tests are `one_followers_fast_clock_ends_a_hold_early.py`, and `one_monotoni
 
 That case has no fix. A lone replica whose counter runs at twice the speed reads the same clocks as a sound one whose members send at half the speed. The second must end the hold, and the first must not.
 If only the raw clock gains, the twin is a sound raw clock beside a slow wall clock, which must not lengthen a hold.
+
+## A second reading of the argument
+
+It holds for a counter that drives all of a machine's clocks. The script moves only the raw clock, which the other monotonic clocks could expose. That was not attempted.

@@ -25,3 +25,7 @@ J is the accuser, and X, Y and Z are the accused. None of the four has heard A, 
 
 Each of the four has the same memory, disk, clocks and messages in both. `one_jumping_clock_stalls_a_bare_majority.py` is therefore expected to fail.
 It moves only the raw clock, which J could tell from its other clocks. That was not attempted, since Linux derives all of them from one counter.
+
+## A second reading of the argument
+
+It proves a stall only until the wall clocks are corrected. J's then steps back in one run, and the other three step ahead in the other. Using that was not attempted.

@@ -38,3 +38,7 @@ A replica that restarts allows another day, and the others follow it. A ledger t
 ## Test
 
 `wrong_clocks_carry_the_date_ahead_unconfirmed.py`, `migration_by_a_wrong_clock_carries_the_date_ahead.py`, `steps_of_wrong_clocks_add_up_unconfirmed.py` and `wrong_clocks_give_a_new_ledger_its_date.py`.
+
+## A second reading of the argument
+
+It shows only that the command cannot tell. Demanding `date confirm` after every restore is possible. It was left out because the documented commands of 0.2.0 would then fail as typed.

@@ -12,7 +12,8 @@ That replica took itself for an observer, and only a voter says that its disk we
 
 ## Fix
 
-If no replica serves and such a disk is blank, `recover` fails, and says to give it that file.
+If no replica serves and such a disk lacks the block that promoted it, `recover` fails, and says to give it that file.
+A first fix covered only a blank disk, and an independent test got round it with an old one: `recover_calls_a_new_voters_old_disk_sound.py`.
 
 ## Test
 

@@ -33,3 +33,7 @@ A script that recovers past its archive needs one more option, as [six tests](..
 ## Wrong guesses
 
 Comparing heights is not enough. The archiver's own reads add blocks that hold nothing, and an archive may end in blocks that an earlier recovery gave up.
+
+## A second reading of the argument
+
+It shows only that the command cannot tell. Demanding the operator's word that there is no archive is possible. It was left out because the documented commands of 0.2.0 would then fail as typed.

@@ -12,7 +12,9 @@ Named keys were listed only by the run that began the new timeline.
 
 ## Fix
 
-With `--continue-from`, a run that finds nothing to recover lists them too.
+With `--continue-from`, a run that finds nothing to recover fails if a named key is in force and is not listed. It says how to revoke that key. Replicas of 0.2.0 do not say which keys are in force, so it cannot fail there.
+
+A first fix listed such keys. An independent test of it had `open` revoke a sound key that had got a lost one's id since the first run: see `repeated_recover_revokes_the_replacement_key.py` and `key_named_after_its_replacement_revokes_that.py`.
 
 ## Test
 

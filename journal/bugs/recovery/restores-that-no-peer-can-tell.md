@@ -1,6 +1,6 @@
 # A restored machine that no peer can tell loses a payment, or hides it from a read
 
-**Status:** open. Four cases are fixed, one attempt failed, and most of the rest is proved to have no fix.
+**Status:** open. Four cases are fixed, one attempt failed, and part of the rest is proved to have no fix. Some fixes are left to try.
 
 ## How it showed
 
@@ -100,5 +100,5 @@ Case 4 is sound. The proof claims too much in the other three. None of the fixes
   R could take four that agree as an accusation, unless it has a witness. That would narrow case 2 and not close it, because R can make its majority before the correction.
 - **Case 3** likewise holds only while at most three of the four wall clocks show the lost time.
 
-`restored-memory` seeds 125, 210, 214 and 266 fail too, both before and after the readings were saved. The tests do not run them. Seeds 125, 214 and 266 lose 10, 3 and 275 ms.
+`restored-memory` seeds 125, 210, 214 and 266 fail too, both before and after the readings were saved. They are listed in `crates/sim/tests/failing/seeds.txt`. Seeds 125, 214 and 266 lose 10, 3 and 275 ms.
 In seed 210 the restored process dies at once, and two of its peers reboot. Their traces have not been read further.

@@ -30,3 +30,7 @@ Objects never change, so `restore` is given the same bytes in both. It must succ
 ## Cost
 
 Restoring an earlier state on purpose, beside newer disks, takes `--ends-at`.
+
+## A second reading of the argument
+
+It shows only that the command cannot tell. Demanding `--ends-at` at every restore is possible. It was left out because the documented commands of 0.2.0 would then fail as typed.

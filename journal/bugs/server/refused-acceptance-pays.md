@@ -31,3 +31,8 @@ An answer has no number, so the replicas get the same bytes at the same times in
 ## Cost
 
 After a failover, an answer to an offer that is never made stays unknown for the life of its client.
+
+## A second reading of the argument
+
+The bytes are the same only with bearer keys. A signed attempt that was delayed has an earlier expiry, though so has one from a slow clock.
+The command could also exit with 5 for every `unknown_offer`, at the price of calling a mistyped id unknown. Neither was attempted.

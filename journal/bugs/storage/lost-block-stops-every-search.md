@@ -1,6 +1,6 @@
 # A lost block of the operator's stops every search by reference
 
-**Status:** open. A fix was tried and undone, and none is possible for a member whose funding the block may hold.
+**Status:** open. A fix was tried and undone, and none is possible for a member whose funding the block may hold, unless a page can say that it is incomplete.
 
 ## How it showed
 

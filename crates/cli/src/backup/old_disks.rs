@@ -78,45 +78,60 @@ pub(super) fn later_revocations(
             let block = decode(stored)?.executed;
             let requests = block.body.requests().zip(&block.effects);
             let settled = requests.filter(|(_, it)| **it == Effect::Recorded(Outcome::Settled));
-            settled.for_each(|((_, it), _)| changes.apply(&it.operation));
+            settled.for_each(|((_, it), _)| changes.apply(&it.operation, stored.header.id()));
             decided.insert(stored.header.height);
             Ok(false)
         });
         report(&config, read);
     }
+    // A later timeline that had lost a key may have given its id to another.
+    let mut namesakes = changes.added.clone();
+    namesakes.retain(|(id, new, _)| {
+        stored(*id).is_some_and(|it| it.credential.fingerprint() != new.fingerprint())
+    });
     // A log holds no outcomes. A command there counts if its sender had the right to give it.
     for config in disks(old, end) {
         let read = later_in_log(&config, end, |id, batches| {
             if !decided.contains(&id.height) {
-                batches.iter().for_each(|it| changes.apply_permitted(it, &stored));
+                batches.iter().for_each(|it| changes.apply_permitted(it, id, &stored));
             }
             false
         });
         report(&config, read);
     }
-    changes.revoked
+    let is_of_namesake = |(id, revoked): &(Identity, BlockId)| {
+        namesakes.iter().any(|(other, _, added)| {
+            other == id && added <= revoked && added.term.timeline() == revoked.term.timeline()
+        })
+    };
+    changes.revoked.into_iter().filter(|it| !is_of_namesake(it)).map(|(id, _)| id).collect()
 }
 
 #[derive(Default)]
 struct KeyChanges {
-    added: Vec<(Identity, Credential)>,
-    revoked: Vec<Identity>,
+    added: Vec<(Identity, Credential, BlockId)>,
+    revoked: Vec<(Identity, BlockId)>,
 }
 
 impl KeyChanges {
-    fn apply(&mut self, operation: &Operation) {
-        self.added.extend(added_by(operation));
-        self.revoked.extend(revoked_by(operation));
+    fn apply(&mut self, operation: &Operation, block: BlockId) {
+        self.added.extend(added_by(operation).map(|(id, credential)| (id, credential, block)));
+        self.revoked.extend(revoked_by(operation).map(|id| (id, block)));
     }
 
     /// Applies what the operator, or a member that has signed, asks for that member's keys, and an order's
     /// revocation of an approver. A key of any role may revoke itself.
-    fn apply_permitted(&mut self, batch: &Batch, stored: impl Fn(Identity) -> Option<KeyState>) {
+    fn apply_permitted(
+        &mut self,
+        batch: &Batch,
+        block: BlockId,
+        stored: impl Fn(Identity) -> Option<KeyState>,
+    ) {
         let sender = batch.sender();
         for Request { operation, .. } in &batch.requests {
             let subject = revoked_by(operation).or(added_by(operation).map(|(id, _)| id));
             let Some(subject @ Identity { member, .. }) = subject else { continue };
-            let added = self.added.iter().find_map(|(id, it)| (*id == sender).then_some(*it));
+            let added = self.added.iter().find_map(|(id, it, _)| (*id == sender).then_some(*it));
             // The restore itself has revoked the operator's keys.
             let kept =
                 stored(sender).filter(|it| !it.revoked || sender.member == MemberId::OPERATOR);
@@ -126,11 +141,11 @@ impl KeyChanges {
             let needs_no_role = is_ordered || revoked_by(operation) == Some(sender);
             let has_role = credential.is_some_and(|it| it.role == Role::Full || needs_no_role)
                 && !sender.is_archiver()
-                && !self.revoked.contains(&sender);
+                && self.revoked.iter().all(|(id, _)| *id != sender);
             let is_entitled = sender.member == MemberId::OPERATOR
                 || sender.member == member && batch.annex.signature.is_some();
             if has_role && is_entitled && (member != MemberId::OPERATOR || is_ordered) {
-                self.apply(operation);
+                self.apply(operation, block);
             }
         }
     }

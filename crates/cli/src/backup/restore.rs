@@ -10,13 +10,13 @@
 
 use std::{
     fs,
-    net::{TcpStream, ToSocketAddrs},
     path::{Path, PathBuf},
     process::ExitCode,
-    time::{Duration, UNIX_EPOCH},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::future::join_all;
 use kestrel_archive::{Backup, StoppedDisk};
 use kestrel_ledger::{KeyState, Ledger};
 use kestrel_server::{
@@ -40,6 +40,7 @@ use super::{
 };
 use crate::{
     archive::TimelineChoice,
+    block_on,
     dropped::DroppedKeys,
     init::{ReplicaKeys, Sites, ensure_empty, found, signing_keys},
     key::{FIRST_KEY, new_key},
@@ -47,14 +48,13 @@ use crate::{
     member::session::Cluster,
     old_files::refuse_old_files,
     output::{note, show},
+    recover::serves_members,
     revocations::{ASK_MEMBERS, ExactKey, Revocations, report_lost},
     warrant::WarrantOptions,
 };
 
 /// A backup of the last hour leaves nearly a day in which the new cluster needs no confirmed date.
 const FRESH_BACKUP_AGE_US_MAX: u64 = 3_600_000_000;
-/// An old voter that accepts no connection for this long counts as stopped.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A jump of the date cannot be undone, so this machine's clock must not confirm a long one.
 const CONFIRM_DATE: &str = "\n\nThe backup is over a week old, so payments wait until you run \
     `kestrel date confirm YYYY-MM-DD` with today's date.";
@@ -362,15 +362,13 @@ fn require_end_of_backup(args: &Args, end: &Header) -> Result<()> {
     Ok(())
 }
 
-/// Whether a majority of the old voters accept connections, as they do during a rehearsal.
+/// Whether any old voter serves members, as they do during a rehearsal.
 fn is_running(old: &Cluster) -> Result<bool> {
     let profile = old.load()?;
-    let accepts = |address: &str| {
-        let mut sockets = address.to_socket_addrs().into_iter().flatten();
-        sockets.any(|it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT).is_ok())
-    };
-    let voters = profile.voters();
-    Ok(voters.values().filter(|it| accepts(&it.address)).count() >= voters.ids().quorum())
+    let certificate = fs::read_to_string(old.layout().certificate(MemberId::OPERATOR)).ok();
+    let voters = profile.voters().ids().iter();
+    let answers = join_all(voters.map(|id| serves_members(&profile, certificate.as_deref(), id)));
+    block_on(async { Ok(answers.await.contains(&true)) })
 }
 
 /// What a restore reads.

@@ -143,6 +143,10 @@ impl RosterOptions {
 
     async fn update_files(&self, current: &Current, dropped: &[ReplicaId]) -> Result<Roster> {
         let (mut profile, roster) = fetch(&current.session).await?;
+        // The profile is about to forget every observer that an order has removed.
+        let is_gone = |id: &ReplicaId| roster.replicas.get(*id).is_none() && !dropped.contains(id);
+        let others = current.profile.observers.ids().iter().filter(is_gone);
+        let dropped = &Vec::from_iter(others.chain(dropped.iter().copied()));
         let was_dropped = lists::read(&current.layout.dropped_ids())?;
         current.remember(dropped)?;
         // The next replica to get one of these ids must not get its key. After an earlier run, it may be its own.

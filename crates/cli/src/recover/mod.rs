@@ -242,6 +242,15 @@ pub(crate) async fn run(args: Args, as_json: bool) -> Result<ExitCode> {
     show(as_json, &summary, format_args!("{table}\n\n{text}"))
 }
 
+pub(crate) async fn serves_members(
+    profile: &Profile,
+    certificate: Option<&str>,
+    id: ReplicaId,
+) -> bool {
+    let ping = ping_replica(profile, certificate, id);
+    matches!(timeout(CALL_TIMEOUT, ping).await, Ok(Ok(it)) if it.serving)
+}
+
 fn disk_of(disks: &[Disk], id: ReplicaId) -> &Disk {
     disks.iter().find(|disk| disk.replica == id).expect("the plan was made from these disks")
 }
@@ -282,18 +291,20 @@ async fn nothing_to_recover(replicas: &Replicas, disks: &[Disk], args: &Args) ->
     // Such a replica takes itself for an observer, and so does not say that its disk went back.
     let unaware = disks.iter().find(|disk| {
         let is_founder = disk.replica.index() < replicas.profile.replicas.len();
-        !is_founder && !disk.is_lost && disk.log_end.height == Height(0)
+        let mut handovers = replicas.profile.handovers.iter();
+        let promotion = handovers.find(|it| it.roster.voters().contains(disk.replica));
+        !is_founder && !disk.is_lost && promotion.is_some_and(|it| disk.log_end < it.header.id())
     });
     if let Some(Disk { replica, .. }) = unaware
         && serving.is_none()
     {
         bail!(
-            "replica {replica} has no data, and does not know that it is a voter. Put the newest `{HANDOVERS_FILE}` \
+            "replica {replica} lacks the block that made it a voter. Put the newest `{HANDOVERS_FILE}` \
              of any replica beside its replica.toml, start it again, and run this command again"
         );
     }
-    if args.continue_from.is_some() {
-        replicas.list_named(disks, args).await?;
+    if args.continue_from.is_some() && !args.revoked.is_empty() {
+        replicas.ensure_named_are_listed(disks, args).await?;
     }
     let is_news = serving.map_or(Ok(false), |it| replicas.note_timeline(layout, it))?;
     Ok(format!(
@@ -434,8 +445,7 @@ impl Replicas {
     }
 
     async fn serves_members(&self, id: ReplicaId) -> bool {
-        let ping = ping_replica(&self.profile, self.certificate.as_deref(), id);
-        matches!(timeout(CALL_TIMEOUT, ping).await, Ok(Ok(it)) if it.serving)
+        serves_members(&self.profile, self.certificate.as_deref(), id).await
     }
 
     async fn inspect(&self) -> Result<Vec<Disk>> {

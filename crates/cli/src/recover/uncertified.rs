@@ -138,12 +138,26 @@ impl Replicas {
         Ok(Uncertified { batches, revoked, named })
     }
 
-    /// Lists the keys that `--revoked` names, when the recovery is over already.
-    pub(super) async fn list_named(&self, disks: &[Disk], args: &Args) -> Result<()> {
+    /// Fails if `--revoked` names a key in force that no earlier run has listed. It is too late to list that one, since
+    /// a new key may have got a lost one's id.
+    pub(super) async fn ensure_named_are_listed(&self, disks: &[Disk], args: &Args) -> Result<()> {
         let (by_id, mut named) = split(&args.revoked);
+        let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
         let best = disks.iter().max_by_key(|it| (it.timeline.first_term, it.final_height));
-        named.extend(self.identify(&by_id, best.expect("there are voters"), &[]).await?);
-        Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster).add(&named)
+        let (listed, best) = (list.read()?, best.expect("there are voters"));
+        let identified = self.identify(&by_id, best, &[]).await?.into_iter();
+        named.retain(|key| !listed.contains(key));
+        named.extend(identified.filter(|key| listed.iter().all(|it| it.id != key.id)));
+        for (key, standing) in self.standings(best.replica, &named).await? {
+            let Identity { member, key } = key.id;
+            ensure!(
+                standing != KeyStanding::InForce,
+                "there is nothing to recover, so --revoked does nothing, and key {member}:{key} is in force. If that \
+                 is the key that you mean, run `kestrel member keys revoke {member} {key}`. Then run this command \
+                 again without naming it"
+            );
+        }
+        Ok(())
     }
 
     /// The keys that have these ids in a disk's final state, or else get them in the `tail` of its log.
