@@ -25,3 +25,16 @@ In `check/cases`: `retried_row_is_paid_again_under_a_third_uetr.py`, `row_added_
 ## Cost
 
 A sender that repeats a MsgId and gives no EndToEndId is refused for equal parties and amounts, whatever the text. A list is read in order, and holds at most 64 ids. A claim now has a digest of the text; no release has made the older form.
+
+## What a test of the fix found
+
+An independent test got three second payments and one refusal from the shared list. Each is fixed, and has a case.
+
+| Case | Cause | Now |
+|---|---|---|
+| `renumbered_like_row_of_a_message_is_paid_again.py` | A claimed id counted as kept although another row had taken it. | It is not kept if its text has moved to a row with a new id. |
+| `gap_in_the_claimed_ids_hides_a_paid_row.py` | A withheld row left its slot free, and a reader stopped there. | Slots go only to rows that are sent. |
+| `paid_row_with_a_refused_rows_text_is_paid_again.py` | One failed claim excused every row with its text. | There must be a failed claim for each. |
+| `offer_in_conflict_cannot_take_a_new_uetr.py` | Another payment under the claimed id passed for the row's own. | One with another amount counts as failed. |
+
+It also saw, once, that of two equal offers the rejected one could not be made again alone. That was before accepted offers were exempted again.

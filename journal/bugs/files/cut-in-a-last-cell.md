@@ -21,3 +21,7 @@ An open mark refuses the file. So does a last id, account or currency with no li
 ## Cost
 
 A whole file whose last account number is its shortest needs a last line break.
+
+## What a test of the fix found
+
+An id in groups of four hexadecimal digits was not taken for a hash, so a cut in it paid its row twice. Hyphens no longer end a run of digits: `file_cut_in_a_grouped_hash_pays_its_row_twice.py`.

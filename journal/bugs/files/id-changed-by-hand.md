@@ -25,3 +25,8 @@ The first attempt did not ask for a row that was kept. It refused the second mon
 ## Cost
 
 An edited list reads the statements of up to 32 accounts. One that drops a paid row and gains an equal one needs a new message id.
+
+## What a test of the fix found
+
+The guard missed ids that are UUIDs, and a first run that ended after the edited one had begun. Both are fixed: see `changed_uuid_in_a_named_list_is_paid_again.py` and `slow_edited_list_overlooks_a_run_that_ended.py`.
+A changed id still pays again if its row was added after the first version, or was paid by 0.2.0.

@@ -26,3 +26,7 @@ Seeking each id in every encoding cannot undo a `?`. Dropping every letter outsi
 `unnamed_file_with_cyrillic_ids_is_paid_again.py` shows another alphabet.
 This shows what is left, and is expected to fail:
 [`respelt_file_of_the_previous_release_is_paid_again.py`](../../../check/cases/respelt_file_of_the_previous_release_is_paid_again.py).
+
+## What a test of the fix found
+
+A Cyrillic letter in cp866 is a no-break space in Windows-1252, so `12а` passed for the paid `12`. A reading that is plain ASCII is no longer sought: `id_with_a_cyrillic_suffix_is_refused.py`.

@@ -32,5 +32,7 @@ impl LastCells {
 /// Whether an id holds a UUID or a hash.
 fn is_hexadecimal(id: &str) -> bool {
     const HASH_DIGITS_MIN: usize = 7;
-    id.split(|it: char| !it.is_ascii_hexdigit()).any(|run| run.len() >= HASH_DIGITS_MIN)
+    id.replace('-', "")
+        .split(|it: char| !it.is_ascii_hexdigit())
+        .any(|run| run.len() >= HASH_DIGITS_MIN)
 }

@@ -44,7 +44,7 @@ impl Run<'_> {
         if self.file.is_late {
             self.claim_late_run().await?;
         }
-        let Some(mut claims) = self.missing_id_claims().await? else {
+        let Some(unclaimed) = self.missing_id_claims().await? else {
             return self.refuse(Doubt::OtherIdForm.into()).await;
         };
         let rows = match self.judge_and_claim_name().await? {
@@ -52,7 +52,9 @@ impl Run<'_> {
             Err(objection) => return self.refuse(objection).await,
         };
         // A row that is not sent stays free to take another id.
-        let claims = Vec::from_iter(rows.iter().filter_map(|(at, _)| claims.remove(at)));
+        let sent = rows.iter().map(|(at, _)| *at).collect();
+        let claims =
+            Vec::from_iter(unclaimed.iter().flat_map(|it| it.claims(&self.file.items, &sent)));
         if self.try_claims(&claims).await? {
             Ok(Admission::Granted(rows))
         } else {
@@ -134,8 +136,10 @@ impl Run<'_> {
                 return Ok(Some(Objection { doubt: Doubt::UnfinishedRun, own, earlier }));
             }
             // A file that keeps no row of the claimed version may be the next of a series with one name.
-            if earlier.rows.values().any(|it| Some(it.decision.place) < ended) {
-                earlier.strays.extend(self.under_dropped_ids(claimed, &earlier.rows).await?);
+            if let Some(ended) = ended
+                && earlier.rows.values().any(|it| it.decision.place < ended)
+            {
+                earlier.strays.extend(self.under_dropped_ids(claimed, ended, &earlier.rows).await?);
             }
         }
 

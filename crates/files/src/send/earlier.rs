@@ -60,6 +60,7 @@ impl Run<'_> {
         let items = &self.file.items;
         let sought = (0..items.len()).filter(|at| match &items[*at].origin.source {
             IdSource::Column(_) => true,
+            IdSource::Unique => is_exact && self.file.format == "csv",
             source => source.is_made() && *at >= claimed,
         });
         // Release 0.2.0 sends the first of a series before the rest.
@@ -115,6 +116,7 @@ impl Run<'_> {
     pub(super) async fn under_dropped_ids(
         &self,
         claimed: Place,
+        ended: Place,
         rows: &HashMap<usize, Recorded>,
     ) -> Result<Vec<Stray>, Error> {
         let items = &self.file.items;
@@ -125,7 +127,9 @@ impl Run<'_> {
         for payer in
             BTreeSet::from_iter(transfers.map(|it| it.from)).into_iter().take(STATEMENTS_MAX)
         {
-            for (id, place, transfer) in self.latest_debits(payer).await? {
+            for (id, place, transfer) in
+                self.debits_through(payer, self.start.max(ended.height)).await?
+            {
                 if place > claimed && !present.contains(&id) {
                     dropped.insert(gist(slice::from_ref(&transfer)), (place, transfer));
                 }

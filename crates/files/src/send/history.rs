@@ -93,8 +93,17 @@ impl Run<'_> {
         &self,
         account: AccountId,
     ) -> Result<Vec<(PaymentId, Place, Transfer)>, Error> {
+        self.debits_through(account, self.start).await
+    }
+
+    /// Likewise, as of the height `end`.
+    pub(super) async fn debits_through(
+        &self,
+        account: AccountId,
+        end: Height,
+    ) -> Result<Vec<(PaymentId, Place, Transfer)>, Error> {
         let (mut debits, mut entries, mut short_pages) = (Vec::new(), 0, 0);
-        let (mut last, mut span, mut cursor) = (self.start, FIRST_SPAN_BLOCKS, None);
+        let (mut last, mut span, mut cursor) = (end, FIRST_SPAN_BLOCKS, None);
         let (mut limit, mut quickest) = (FIRST_PAGE_ENTRIES, Duration::MAX);
         while last > self.since
             && entries < self.file.items.len() + FURTHER_ENTRIES_MAX

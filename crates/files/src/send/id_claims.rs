@@ -2,7 +2,7 @@
 //!
 //! Like rows share one list of claims, to which each run adds the ids that it lacks. So their order does not matter.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_client::{Error, Freshness, PaymentSearch};
@@ -12,7 +12,7 @@ use super::{
     READS_MAX, Run,
     claim::{self, ClaimedId},
 };
-use crate::ids::SAMPLED_ROWS_MAX;
+use crate::{Item, ids::SAMPLED_ROWS_MAX};
 
 /// The most claims in one list.
 const SLOTS_MAX: usize = 2 * SAMPLED_ROWS_MAX;
@@ -36,14 +36,27 @@ struct LikeRows {
     sampled: usize,
 }
 
+/// Like rows whose ids are not claimed yet, and as many free slots of their list.
+pub(super) struct Unclaimed {
+    likeness: String,
+    rows: Vec<usize>,
+    free: Vec<usize>,
+}
+
+impl Unclaimed {
+    /// The claims of those that are `sent`. They take the first slots, since a reader stops at a gap.
+    pub(super) fn claims(&self, items: &[Item], sent: &HashSet<usize>) -> Vec<Operation> {
+        let rows = self.rows.iter().filter(|at| sent.contains(at)).zip(&self.free);
+        rows.map(|(at, slot)| claim::of_id(&self.likeness, *slot, &items[*at])).collect()
+    }
+}
+
 impl Run<'_> {
-    /// The claims that are still to be made, by their rows' positions. It is `None` if a row has changed its id.
-    pub(super) async fn missing_id_claims(
-        &self,
-    ) -> Result<Option<BTreeMap<usize, Operation>>, Error> {
+    /// The claims that are still to be made. It is `None` if a row has changed its id.
+    pub(super) async fn missing_id_claims(&self) -> Result<Option<Vec<Unclaimed>>, Error> {
         let missing = stream::iter(self.sample()).map(|like| self.missing_among(like));
         let missing: Vec<_> = missing.buffered(READS_MAX).try_collect().await?;
-        Ok(Option::<Vec<_>>::from_iter(missing).map(|all| all.into_iter().flatten().collect()))
+        Ok(Option::from_iter(missing))
     }
 
     /// The sample is the same however the rows are sorted.
@@ -70,7 +83,7 @@ impl Run<'_> {
     async fn missing_among(
         &self,
         LikeRows { likeness, rows, sampled }: LikeRows,
-    ) -> Result<Option<Vec<(usize, Operation)>>, Error> {
+    ) -> Result<Option<Unclaimed>, Error> {
         let items = &self.file.items;
         let (mut claimed, mut free) = (Vec::new(), Vec::new());
         let mut unclaimed = rows[..sampled].to_vec();
@@ -87,22 +100,27 @@ impl Run<'_> {
                 }
             }
         }
-        let claims = unclaimed.into_iter().zip(free);
-        let claims = claims.map(|(at, slot)| (at, claim::of_id(&likeness, slot, &items[at])));
-        Ok((!self.has_changed_id(&rows, claimed).await?).then(|| claims.collect()))
+        let has_changed = self.has_changed_id(&rows, claimed).await?;
+        Ok((!has_changed).then_some(Unclaimed { likeness, rows: unclaimed, free }))
     }
 
     /// Whether one of these like rows is unpaid, and a `claimed` id that none of them has any more may have paid it.
     async fn has_changed_id(&self, rows: &[usize], claimed: Vec<ClaimedId>) -> Result<bool, Error> {
         let items = &self.file.items;
         let (mut kept, mut failed, mut lost) = (Vec::new(), Vec::new(), Vec::new());
+        let mut new = Vec::from_iter(rows.iter().map(|at| ClaimedId::of(&items[*at])));
+        new.retain(|row| claimed.iter().all(|it| it.id != row.id));
         for claim in claimed {
-            if rows.iter().any(|at| items[*at].id == claim.id) {
+            let holder = rows.iter().map(|at| &items[*at]).find(|it| it.id == claim.id);
+            // A row that has been renumbered leaves its id to another.
+            let has_moved =
+                |holder| ClaimedId::of(holder).text != claim.text && with_text(&new, &claim) > 0;
+            if holder.is_some_and(|it| !has_moved(it)) {
                 kept.push(claim.id);
                 continue;
             }
             let keeps_kind = |at: &usize| ClaimedId::of(&items[*at]).kind == claim.kind;
-            match self.fate(claim.id).await? {
+            match self.fate(claim.id, &self.operations[rows[0]]).await? {
                 Fate::Failed => failed.push(claim),
                 // A message may make its next offer by changing only its id.
                 Fate::Accepted if rows.iter().all(keeps_kind) => {}
@@ -111,10 +129,11 @@ impl Run<'_> {
         }
         let may_be_paid = |at: &usize| {
             let (item, own) = (&items[*at], ClaimedId::of(&items[*at]));
-            let has_text = |claims: &[ClaimedId]| claims.iter().any(|it| it.text == own.text);
             // The file's name binds made ids.
             let is_bound = |it: &ClaimedId| it.kind == own.kind && item.origin.source.is_made();
-            let is_retry = has_text(&failed) && !has_text(&lost);
+            let retries = with_text(&failed, &own);
+            let is_retry =
+                retries > 0 && retries >= with_text(&new, &own) && with_text(&lost, &own) == 0;
             !(kept.contains(&item.id) || is_retry || lost.iter().all(is_bound))
         };
         let doubtful = self.ids_of(rows.iter().copied().filter(may_be_paid));
@@ -131,9 +150,12 @@ impl Run<'_> {
         Ok(false)
     }
 
-    async fn fate(&self, id: PaymentId) -> Result<Fate, Error> {
+    /// `like` is the operation of a row like the one that claimed the id.
+    async fn fate(&self, id: PaymentId, like: &Operation) -> Result<Fate, Error> {
         let Some(recorded) = self.find(id).await? else { return Ok(Fate::Other) };
-        if matches!(recorded.decision.outcome, Outcome::Refused(_)) {
+        let both = recorded.operation.transfers().first().zip(like.transfers().first());
+        let was_conflict = both.is_some_and(|(made, own)| made.amount != own.amount);
+        if was_conflict || matches!(recorded.decision.outcome, Outcome::Refused(_)) {
             return Ok(Fate::Failed);
         }
         if !matches!(recorded.operation.inner(), Operation::Offer { .. }) {
@@ -150,4 +172,9 @@ impl Run<'_> {
         });
         Ok(ended.unwrap_or(Fate::Other))
     }
+}
+
+/// How many of these have the text of that one.
+fn with_text(claims: &[ClaimedId], of: &ClaimedId) -> usize {
+    claims.iter().filter(|it| it.text == of.text).count()
 }
