@@ -1,6 +1,6 @@
 # A second proposal of an order took effect again
 
-**Status:** fixed in part.
+**Status:** partly fixed. It remains for orders that 0.2.0 proposed.
 
 ## How it showed
 
@@ -13,12 +13,7 @@ Each proposal takes a new client number, and nothing related the two.
 ## Fix
 
 An order that changes settings is numbered from the height after its proposal, which its approvers sign. `order submit` reads the operator's feed from there, and sends nothing if the same change has settled. A later proposal of it passes.
-That costs a read of the feed, and two equal changes can no longer be approved ahead. The check is the command's own. It does not cover other programs, or history that is past retention.
-
-An order of 0.2.0 is numbered from 1, so the command dates it 72 hours before its expiry, which is the default lifetime. It finds that height by a search of the headers.
-With a shorter `--valid-hours`, a slow clock at the proposer, or an equal change in the second of its proposal, a sound order can be refused. The error says to propose it with this release.
-
-A longer lifetime is not covered. An order for 168 hours has the same fields as one for 72 that is proposed four days later. A change between those moments must bar the first and not the second.
+That costs a read of the feed, and two equal changes can no longer be approved ahead. The check is the command's own. It does not cover orders that 0.2.0 proposed, other programs, or history that is past retention.
 
 ## What was tried or ruled out
 
@@ -27,4 +22,15 @@ A client number that is made from the commands would let the ledger itself refus
 ## Test
 
 [`second_proposal_of_an_order_takes_effect_again`](../../../check/cases/second_proposal_of_an_order_takes_effect_again.py), [`order_for_a_setting_can_be_proposed_anew`](../../../check/cases/order_for_a_setting_can_be_proposed_anew.py).
-[`second_proposal_by_the_previous_release_takes_effect.py`](../../../check/cases/second_proposal_by_the_previous_release_takes_effect.py) and `previous_release_can_propose_a_setting_anew.py` cover the orders of 0.2.0. `long_lived_second_proposal_takes_effect.py` is expected to fail.
+[`second_proposal_by_the_previous_release_takes_effect.py`](../../../check/cases/second_proposal_by_the_previous_release_takes_effect.py) shows the order that 0.2.0 proposed, and is expected to fail.
+
+## An attempt for the orders of 0.2.0
+
+Those are numbered from 1, so the command was made to date them 72 hours before their expiry, which is the default lifetime. The case then held. But an independent test stopped three sound orders, each of which now has a case:
+
+- The last of four that were approved ahead, which was to end an overdraft: `previous_releases_order_that_ends_a_second_overdraft_is_refused.py`.
+- One with `--valid-hours 24`: `short_lived_order_that_ends_an_overdraft_is_refused.py`. A slow clock at the proposer did the same.
+- One whose search met a gap in the history: `gap_below_its_proposal_stops_an_order.py`.
+
+The change was undone, since a refused order can leave credit in force just as a repeated one can. An order for 24 hours has the same fields as one for 72 that was proposed two days before it.
+A change between those moments must bar the second and not the first, so no rule is right for both.

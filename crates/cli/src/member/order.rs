@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use ed25519_dalek::Signer;
 use kestrel_client::{Error, Freshness, Since};
-use kestrel_types::{Admin, MemberId, MemberKey, Operation, Outcome, Request, Role};
+use kestrel_types::{Admin, MemberId, MemberKey, Operation, Outcome, Place, Request, Role};
 
 use super::{
     attempt::{SINCE_HELP, parse_since},
@@ -159,9 +159,12 @@ async fn submit(
         let (has, needs) = (approval.signatures.len(), operator.policy.approvals);
         ensure!(has >= needs.into(), "nothing was sent: the order has {has} of {needs} approvals");
         ensure!(approval.expires >= expiry(0), "nothing was sent: the order has expired");
-        match twin_order::place(session, client, &requests, approval.expires).await {
+        match twin_order::place(session, client, &requests).await {
             Ok(None) => {}
-            Ok(Some(place)) => bail!("nothing was sent: {}", twin_order::refusal(&requests, place)),
+            Ok(Some(Place { height, index })) => bail!(
+                "nothing was sent: the same change took effect at {height}:{index}, after this order was \
+                 proposed. To make it once more, propose it again"
+            ),
             Err(error) => return report(0, Err(error), None),
         }
         let first = &requests[0].operation;

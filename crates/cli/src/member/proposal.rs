@@ -12,8 +12,6 @@ use serde_json::json;
 use super::{number::Numbering, order_file::OrderFile, session::Session, twin_order};
 use crate::warrant::expiry;
 
-pub(super) const VALID_HOURS_DEFAULT: u16 = 72;
-
 /// The options of a command that may need approvals.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Approval")]
@@ -22,7 +20,7 @@ pub(crate) struct Proposal {
     #[arg(long, global = true, value_name = "FILE", conflicts_with_all = ["seq", "timeline", "since"])]
     propose: Option<PathBuf>,
     /// For how many hours the order can be submitted.
-    #[arg(long, global = true, default_value_t = VALID_HOURS_DEFAULT, value_name = "HOURS")]
+    #[arg(long, global = true, default_value_t = 72, value_name = "HOURS")]
     valid_hours: u16,
 }
 
