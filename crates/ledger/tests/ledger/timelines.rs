@@ -77,13 +77,17 @@ fn a_cut_settles_nothing_that_had_not_settled_and_keeps_each_refusal() {
             model.check(&copy);
 
             let batches = original.body.batches.iter();
-            let batches = batches.flat_map(|it| it.requests.iter().map(move |_| it));
-            let kept = batches.zip(&original.effects).filter(|(batch, _)| {
+            let batches = batches.flat_map(|it| it.requests.iter().map(move |one| (it, one)));
+            let kept = batches.zip(&original.effects).filter(|((batch, _), _)| {
                 batch.timeline == TimelineId::FIRST
                     && !revoked.iter().any(|(key, _)| batch.relies_on(&[*key]))
             });
-            for ((_, before), after) in kept.zip(&copy.effects) {
-                if matches!(after, Effect::Recorded(_))
+            for (((_, request), before), after) in kept.zip(&copy.effects) {
+                if request.operation.floor().is_some()
+                    && *before == Effect::Recorded(Outcome::Settled)
+                {
+                    assert!(!matches!(after, Effect::Recorded(_)), "seed {seed}, block {nth}");
+                } else if matches!(after, Effect::Recorded(_))
                     || revoked.is_empty() && matches!(before, Effect::Recorded(_))
                 {
                     let is_unfunded =
