@@ -41,18 +41,15 @@ A start takes the timeline from there only if its log shows a loss, both files a
 
 The timeline is a frame of its own, and not a field of the summary. Peers, backups and archives pass summaries on, and a replica should record only its own timeline. The format's version is unchanged.
 
-Two things were left. The three losses still stopped a start if they came before that snapshot was written. (One that is skipped because another is being written does no harm, since the other records the timeline that the replica is in when it ends. That was read, and not run.) And a new directory that holds only
+Two things are left. The three losses still stop a start if they come before that snapshot is written. (One that is skipped because another is being written does no harm, since the other records the timeline that the replica is in when it ends. That was read, and not run.) And a new directory that holds only
 the snapshots and history of a timeline that was given up now starts in that timeline. Its peers ignore it, as they do a whole disk of that timeline.
 
 The tests are `a_disk_keeps_its_timeline_from_the_first_block_after_a_recovery`, `a_snapshot_does_not_move_a_sound_log_to_its_timeline`,
 `a_disk_that_loses_its_log_and_both_copies_of_its_timeline_starts` and `disk_that_loses_its_timeline_is_refused.py`, which now empties both files.
+[`disk_that_loses_its_timeline_before_a_snapshot_is_refused.py`](../../../check/cases/disk_that_loses_its_timeline_before_a_snapshot_is_refused.py) shows the three losses before that snapshot, and is expected to fail.
 
-## Before that snapshot
+## An attempt for the time before that snapshot
 
-Until the snapshot is saved, retention cannot delete the timeline's first block. So a start that would refuse a stale disk now looks in the history for the point at which it leaves the last timeline on record.
-It needs the blocks on both sides of that point, and takes the new timeline only if that admits every file. A start that succeeded before does nothing new.
-
-The tests are `disk_that_loses_its_timeline_before_a_snapshot_is_refused.py`, `a_disk_without_a_snapshot_reads_its_timeline_from_its_history` and `a_history_does_not_move_a_sound_log_to_its_timeline`.
-
-The cost is that a new directory may now start in a timeline that was given up if it holds that timeline's history alone, and not only if it holds a snapshot too.
-A disk that has also lost the block at the branch point, or that saved no snapshot through two recoveries, must still be rebuilt.
+A start that would refuse a stale disk was made to read its timeline from its history, and the case then held. But an independent test put a given-up timeline's history into a new directory.
+That replica took the timeline for good, and `recover` then preferred it to the only sound disk. The change was undone, since the old bug loses nothing.
+The tests are `history_of_a_given_up_timeline_is_taken.py` and `recover_prefers_put_back_history_to_the_only_sound_disk.py`.
