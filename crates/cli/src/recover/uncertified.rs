@@ -12,8 +12,12 @@ use kestrel_types::{
     Request, RulesVersion, Term, quorum,
 };
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 
-use super::{Args, Replicas, kept_for_sure, plan::Disk, stored_keys::KeyStanding};
+use super::{
+    Args, CALL_TIMEOUT, POLL_INTERVAL, Replicas, kept_for_sure, plan::Disk,
+    stored_keys::KeyStanding,
+};
 use crate::{
     layout::Layout,
     member::{describe_request, session::read_key},
@@ -197,7 +201,15 @@ impl Replicas {
     }
 
     async fn blocks_after(&self, disk: &Disk, parent: BlockId) -> Result<Vec<Block>> {
-        let (incarnation, blocks) = self.read_blocks(disk, parent.height).await?;
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        let (incarnation, blocks) = loop {
+            let (incarnation, blocks) = self.read_blocks(disk, parent.height).await?;
+            // A replica gives none until it has noticed that no majority is trusted.
+            if !blocks.is_empty() || Instant::now() >= deadline {
+                break (incarnation, blocks);
+            }
+            sleep(POLL_INTERVAL).await;
+        };
         ensure!(
             incarnation == disk.incarnation
                 && !blocks.is_empty()
