@@ -24,7 +24,9 @@ for i in 0, 1:
     site.data(i).rename(site.home / f"lost-{i}")
 site.start(0, 1, 2, program=program)
 site.recover()
-assert site.api(2, "/v1/transfers", transfer(101, 205, 500, client=1, seq=2, reference="given-up"))["verdict"] == "settled"
+assert (
+    site.api(2, "/v1/transfers", transfer(101, 205, 500, client=1, seq=2, reference="given-up"))["verdict"] == "settled"
+)
 until("the history", lambda: any(b"given-up" in it.read_bytes() for it in site.data(2).glob("history-*")))
 site.stop(0, 1, 2)
 site.reboot(0, 1, 2)
@@ -44,4 +46,6 @@ for file in () if IS_CONTROL else site.data(2).glob("history-*"):
 site.start(2, program=program)
 serves = site.ready(0, 1, 2, seconds=15 if is_taken else 60)
 print(site.last_words(2), site.cli("status", "--dir", site.dir)[1])
-verdict(is_taken and "it runs on another timeline's files", not serves and "the cluster does not serve once they are out")
+verdict(
+    is_taken and "it runs on another timeline's files", not serves and "the cluster does not serve once they are out"
+)

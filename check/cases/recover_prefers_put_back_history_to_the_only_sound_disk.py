@@ -23,7 +23,9 @@ for i in 0, 1:
     site.data(i).rename(site.home / f"lost-{i}")
 site.start(0, 1, 2, program=program)
 site.recover()
-assert site.api(2, "/v1/transfers", transfer(101, 205, 500, client=1, seq=2, reference="given-up"))["verdict"] == "settled"
+assert (
+    site.api(2, "/v1/transfers", transfer(101, 205, 500, client=1, seq=2, reference="given-up"))["verdict"] == "settled"
+)
 until("the history", lambda: any(b"given-up" in it.read_bytes() for it in site.data(2).glob("history-*")))
 site.stop(0, 1, 2)
 site.reboot(0, 1, 2)

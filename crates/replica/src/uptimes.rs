@@ -25,6 +25,8 @@ use crate::{
 const WAIT_HEARTBEATS_MAX: u32 = 100;
 /// How far the time between two readings of right wall clocks may be off.
 const WALL_ERROR_MS_MAX: u64 = 200;
+/// An uptime that exceeds the wall clock's time by up to this is taken for a reboot that set that clock back.
+const SET_BACK_MS_MAX: u64 = 60_000;
 
 #[derive(Default)]
 pub(crate) struct Uptimes {
@@ -67,10 +69,12 @@ impl Meeting {
         // A peer that has only lost its boot marker has kept its clock.
         let mut passed_ms =
             less_drift(later.raw_ms.checked_sub(self.peer.raw_ms).unwrap_or(later.raw_ms));
-        if let Some(HeartbeatClocks { wall, process_age }) = heartbeat
-            && passed_ms > wall.0.saturating_sub(self.peer_wall.0) / 1000 + WALL_ERROR_MS_MAX
-        {
-            passed_ms = passed_ms.min(less_drift(process_age.as_millis() as u64));
+        if let Some(HeartbeatClocks { wall, process_age }) = heartbeat {
+            let wall_ms = wall.0.saturating_sub(self.peer_wall.0) / 1000;
+            if passed_ms > wall_ms + WALL_ERROR_MS_MAX {
+                let by_wall = if passed_ms <= wall_ms + SET_BACK_MS_MAX { wall_ms } else { 0 };
+                passed_ms = passed_ms.min(less_drift(by_wall.max(process_age.as_millis() as u64)));
+            }
         }
         ClockReading { raw_ms: self.own.raw_ms.saturating_add(passed_ms), ..self.own }
     }
@@ -179,8 +183,16 @@ mod tests {
         assert!(!accuses(3600, 10, 60), "a move to a younger host");
         assert!(!accuses(90_000, 10, 600), "a move to an older host, whose wall clock is ahead");
         assert!(accuses(300, 10, 400), "lost time and a reboot");
+        assert!(accuses(300, 10, 297), "lost time and a reboot that sets the wall clock back");
+        assert!(!accuses(100, 10, 60), "a move to a host that has just booted");
         assert!(accuses(7600, 10, 400), "lost time and a lost boot marker");
         assert!(accuses(300, 280, -9000), "lost time and a reboot that resets the wall clock");
         assert!(accuses(3600, 280, 400), "lost time and a move");
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for a move")]
+    fn a_peer_whose_reboot_reset_its_wall_clock_tells_as_soon_as_it_has_started() {
+        assert!(accuses(300, 10, -9000), "it passes for a move");
     }
 }

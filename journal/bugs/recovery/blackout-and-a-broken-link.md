@@ -1,6 +1,6 @@
 # After a blackout, one broken link stalled all seven
 
-**Status:** fixed.
+**Status:** partly fixed.
 
 ## How it showed
 
@@ -22,3 +22,9 @@ The leader compares the bytes as if that peer had sent them, so a rival still pr
 ## Cost
 
 Such a roll call takes about 2 s longer than in 0.2.0. If the leader alone holds its last block, a broken link still stalls the cluster, as the guarantees say.
+
+## What a test of the fix found
+
+The leader asked only those who called the roll, so it never asked a holder that it reached and that called none. Once its own round is overdue, it now also asks the live peer with the best log: `leader_never_asks_the_holder_that_it_reaches.py`.
+
+The stall remains while every caller runs 0.2.0, which passes nothing on. `blackout_with_a_broken_link_stalls_a_half_upgraded_cluster.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A peer that had moved to another host accused a sound replica
 
-**Status:** fixed.
+**Status:** partly fixed.
 
 ## How it showed
 
@@ -34,3 +34,13 @@ A peer whose reboot sets its wall clock back by more than it was down shows only
 
 A moved peer still accuses in two cases, which restart a replica only if it has no witness: the new host's wall clock is ahead by as much as its uptime is too long,
 or the old process was still heard after the new one had started. The first looks just like lost time and a reboot.
+
+## What a test of the fix found
+
+**It gave up evidence of a restore.** Three peers whose reboots had set their wall clocks back by 3 s, and whose processes had just restarted, passed for peers that had moved. A payment was lost, as it is on 0.2.0, which uses no uptimes.
+An uptime that exceeds the wall clock's time by at most a minute now counts up to that time: `reboots_that_set_clocks_back_lose_a_payment.py`.
+A clock that went back further still passes for a move, and `a_peer_whose_reboot_reset_its_wall_clock_tells_as_soon_as_it_has_started` is expected to fail.
+
+Undoing the fix would close that gap, which takes a restore and a reboot, a wrong clock and a young process at every peer in touch. The fix was kept, since without it a late message alone can cost a sound replica its trust.
+
+**A move from a host whose wall clock was behind still accuses.** `move_from_a_host_with_a_slow_clock_stalls.py` is expected to fail. Measuring from this machine's wall clock would end that stall, but would give up more evidence, so it was not attempted.

@@ -241,6 +241,18 @@ impl Recovery {
             RecoveryRound::Raised { call, term, end } if call == self.round => {
                 self.protocol.on_raised(from, term, end);
             }
+            // The caller has been asked to confirm this log's end, but a peer that could do so may call no roll.
+            RecoveryRound::Raise { .. }
+                if self.is_overdue(cx) && is_end_undecided(self.is_fencing(), log, cx) =>
+            {
+                let after = log.confirmed_end().height;
+                let longer = cx.peers.live(cx.now).filter(|(_, it)| it.ordered > after);
+                if let Some((best, _)) = longer.max_by_key(|(_, it)| (it.ordered_term, it.ordered))
+                {
+                    let question = RecoveryRound::AskTail { call: NO_ROUND, after };
+                    cx.send(best, Message::RecoveryRound(question));
+                }
+            }
             RecoveryRound::Tail { call: NO_ROUND, blocks, .. } => {
                 blocks.iter().for_each(|block| log.confirm(block));
             }
