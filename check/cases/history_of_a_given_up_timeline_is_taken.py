@@ -3,8 +3,8 @@ directory, into which the operator copies its old files of history.
 
 Promised (docs/guarantees.md, P7): "Blocks of another cluster or timeline that are copied into its directory stop it",
 and (docs/runbooks.md) it "exits with 78, names it, and leaves it as it is". What happens: `next_timeline` in
-crates/node/src/boot/inspect.rs moves the replica into the given-up timeline, and records that. It runs and never serves,
-even once the files are taken out again. With --control nothing is copied.
+crates/node/src/boot/inspect.rs moves the replica into the given-up timeline, and records that. It runs and never
+serves, even once the files are taken out again. With --control nothing is copied.
 """
 
 import os

@@ -2,8 +2,8 @@
 the wall clock back by 3 s, and each of their processes has just restarted.
 
 Promised (docs/known-issues.md): "A rebooted peer still tells if it has been up for longer than the restored process
-remembers not having heard from it". What happens: `Meeting::least` in crates/replica/src/uptimes.rs takes them for peers
-that have moved, and counts only their processes' ages, although uptimes and wall clocks both show the lost time.
+remembers not having heard from it". What happens: `Meeting::least` in crates/replica/src/uptimes.rs takes them for
+peers that have moved, and counts only their processes' ages, although uptimes and wall clocks both show the lost time.
 The four serve without an acknowledged payment. With --control the wall clocks stay right.
 
 A process cannot be copied. So the stopped one is the snapshot, and a second one plays the life that the restore undoes.
@@ -38,7 +38,7 @@ saved_at, snapshot = time.monotonic(), site.running.pop(3)
 site.start_with_clocks(4, 5, 6)
 for i in 4, 5, 6:
     own = ["--config", site.dir / f"replica-{i}/replica.toml", "--set", f'witness_dir="{site.memory}/a{i}"']
-    until("a true vouch", lambda: site.ready(i, seconds=0) or site.cli("vouch", *own)[0] == 0)
+    until("a true vouch", lambda i=i, own=own: site.ready(i, seconds=0) or site.cli("vouch", *own)[0] == 0)
 assert site.ready(4, 5, 6)
 
 site.stop(4, 5, 6)

@@ -1,5 +1,6 @@
-"""A recovery is given up, and the first timeline goes on. Later two disks of three are lost. The operator puts replica 2's
-kept files of history, which are of the given-up timeline, into its new directory, and then does what each message says.
+"""A recovery is given up, and the first timeline goes on. Later two disks of three are lost. The operator puts replica
+2's kept files of history, which are of the given-up timeline, into its new directory, and then does what each message
+says.
 
 Promised (docs/guarantees.md, P7): such files stop the replica. What happens: `next_timeline` in
 crates/node/src/boot/inspect.rs starts it in that timeline. `recover` then says to check the times and rename the only
