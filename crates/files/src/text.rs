@@ -61,8 +61,7 @@ pub(crate) fn in_other_alphabets(text: &str) -> Vec<String> {
     let misread = |written: &'static Encoding, read: &'static Encoding| {
         let (bytes, _, is_lossy) = written.encode(text);
         let other = read.decode_without_bom_handling_and_without_replacement(&bytes)?;
-        // A letter that is taken for a space would leave another id.
-        (!is_lossy && !other.trim().is_ascii()).then(|| other.trim().to_owned())
+        (!is_lossy).then(|| other.trim().to_owned())
     };
     let pages = CODE_PAGES.split(' ').filter_map(|label| Encoding::for_label(label.as_bytes()));
     pages.flat_map(|it| [misread(it, WINDOWS_1252), misread(WINDOWS_1252, it)]).flatten().collect()

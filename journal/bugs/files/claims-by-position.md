@@ -38,3 +38,6 @@ An independent test got three second payments and one refusal from the shared li
 | `offer_in_conflict_cannot_take_a_new_uetr.py` | Another payment under the claimed id passed for the row's own. | One with another amount counts as failed. |
 
 It also saw, once, that of two equal offers the rejected one could not be made again alone. That was before accepted offers were exempted again.
+
+A test of these repairs found that only 32 rows have claims, so a retry of more like rows is refused if another was paid. `many_refused_like_rows_cannot_be_tried_again.py` is expected to fail.
+Excusing them would reopen the second payment for large groups, which is worse.

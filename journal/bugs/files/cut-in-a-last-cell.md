@@ -24,4 +24,5 @@ A whole file whose last account number is its shortest needs a last line break.
 
 ## What a test of the fix found
 
-An id in groups of four hexadecimal digits was not taken for a hash, so a cut in it paid its row twice. Hyphens no longer end a run of digits: `file_cut_in_a_grouped_hash_pays_its_row_twice.py`.
+An id in groups of four hexadecimal digits was not taken for a hash, so a cut in it paid its row twice. Three such groups now count as one: `file_cut_in_a_grouped_hash_pays_its_row_twice.py`.
+Dropping all hyphens was tried first, and refused `INV-2027-002`: `whole_file_with_lettered_invoices_counts_as_cut.py`.

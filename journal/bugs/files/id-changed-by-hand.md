@@ -30,3 +30,4 @@ An edited list reads the statements of up to 32 accounts. One that drops a paid 
 
 The guard missed ids that are UUIDs, and a first run that ended after the edited one had begun. Both are fixed: see `changed_uuid_in_a_named_list_is_paid_again.py` and `slow_edited_list_overlooks_a_run_that_ended.py`.
 A changed id still pays again if its row was added after the first version, or was paid by 0.2.0.
+Seeking the UUIDs has a cost. A second file of 20,000 rows under one `--message-id` took 10.9 s instead of 0.4, in one run of a lightly optimised build on a busy machine.

@@ -26,3 +26,8 @@ A claim for every row would halve a member's rate.
 ## Test
 
 [`message_whose_later_rows_gain_uetrs_is_paid_again`](../../../check/cases/message_whose_later_rows_gain_uetrs_is_paid_again.py) and [`message_with_regenerated_ids_is_paid_again`](../../../check/cases/message_with_regenerated_ids_is_paid_again.py).
+
+## What a test of the exemption found
+
+It also let through a renumbered `TxId`, and a transfer with `--settle`. It now covers only an offer with a UETR, whose old id no row has.
+The tests are `renumbered_accepted_offer_is_paid_again.py` and `accepted_offer_is_settled_again_under_a_new_uetr.py`.

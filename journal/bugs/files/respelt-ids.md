@@ -29,4 +29,5 @@ This shows what is left, and is expected to fail:
 
 ## What a test of the fix found
 
-A Cyrillic letter in cp866 is a no-break space in Windows-1252, so `12а` passed for the paid `12`. A reading that is plain ASCII is no longer sought: `id_with_a_cyrillic_suffix_is_refused.py`.
+A Cyrillic letter in cp866 is a no-break space in Windows-1252, so `12а` passed for the paid `12`. Such a reading now counts only if the amounts are equal: `id_with_a_cyrillic_suffix_is_refused.py`.
+Not seeking it at all was tried first, and paid a row twice: `dos_file_with_a_cyrillic_suffix_is_paid_again.py`.

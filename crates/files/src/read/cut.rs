@@ -32,7 +32,6 @@ impl LastCells {
 /// Whether an id holds a UUID or a hash.
 fn is_hexadecimal(id: &str) -> bool {
     const HASH_DIGITS_MIN: usize = 7;
-    id.replace('-', "")
-        .split(|it: char| !it.is_ascii_hexdigit())
-        .any(|run| run.len() >= HASH_DIGITS_MIN)
+    let runs = Vec::from_iter(id.split(|it: char| !it.is_ascii_hexdigit()).map(str::len));
+    runs.iter().any(|len| *len >= HASH_DIGITS_MIN) || runs.windows(3).any(|it| it == [4; 3])
 }

@@ -207,7 +207,17 @@ impl Run<'_> {
         let found = self.find_all(former).await?;
         let paid = self.find_many(self.ids_of(found.iter().map(|(at, _)| *at)), &[], true).await?;
         let strays = found.iter().filter(|(at, _)| !paid.contains_key(at));
+        let strays = strays.filter(|(at, recorded)| !self.is_of_shorter_id(*at, recorded));
         Ok(strays.filter_map(|(at, recorded)| Stray::of(*at, recorded)).collect())
+    }
+
+    /// Whether this is another amount, under the row's id less its foreign letters. A wrong code page can take
+    /// those for spaces, but `12` is more likely another invoice than `12а`.
+    fn is_of_shorter_id(&self, at: usize, Recorded { operation, .. }: &Recorded) -> bool {
+        let IdSource::Column(text) = &self.file.items[at].origin.source else { return false };
+        let shorter = PaymentId::from_name(text.trim_matches(|it: char| !it.is_ascii_graphic()));
+        let amount = |it: &Operation| it.transfers().first().map(|it| it.amount);
+        operation.payment_id() == Some(shorter) && amount(operation) != amount(&self.operations[at])
     }
 
     /// The payments that a sample of the rows made before they had their UETRs.

@@ -12,7 +12,10 @@ use super::{
     READS_MAX, Run,
     claim::{self, ClaimedId},
 };
-use crate::{Item, ids::SAMPLED_ROWS_MAX};
+use crate::{
+    Item,
+    ids::{IdSource, SAMPLED_ROWS_MAX},
+};
 
 /// The most claims in one list.
 const SLOTS_MAX: usize = 2 * SAMPLED_ROWS_MAX;
@@ -119,11 +122,17 @@ impl Run<'_> {
                 kept.push(claim.id);
                 continue;
             }
-            let keeps_kind = |at: &usize| ClaimedId::of(&items[*at]).kind == claim.kind;
+            // A message may make its next offer by changing only its UETR.
+            let is_next_offer = |at: &usize| {
+                items[*at].origin.source == IdSource::Unique
+                    && ClaimedId::of(&items[*at]).kind == claim.kind
+                    && matches!(self.operations[*at].inner(), Operation::Offer { .. })
+            };
             match self.fate(claim.id, &self.operations[rows[0]]).await? {
                 Fate::Failed => failed.push(claim),
-                // A message may make its next offer by changing only its id.
-                Fate::Accepted if rows.iter().all(keeps_kind) => {}
+                Fate::Accepted
+                    if rows.iter().all(is_next_offer)
+                        && items.iter().all(|it| it.id != claim.id) => {}
                 Fate::Accepted | Fate::Other => lost.push(claim),
             }
         }
