@@ -32,3 +32,5 @@ So while that command must work as typed, no rule can refuse the one and allow t
 ## Cost
 
 The restore of a backup reads the end of each listed archive, and waits for one that does not answer. A rehearsal takes `--ends-at` if its machine can read a listed archive, and cannot reach the voters.
+It also does if members' certificates are required and the operator's is not in `keys/`: `rehearsal_without_the_operators_certificate_is_refused.py` is expected to fail.
+For about a second after a majority has stopped, a survivor still says that it serves, and the command only warns.

@@ -44,3 +44,5 @@ A clock that went back further still passes for a move, and `a_peer_whose_reboot
 Undoing the fix would close that gap, which takes a restore and a reboot, a wrong clock and a young process at every peer in touch. The fix was kept, since without it a late message alone can cost a sound replica its trust.
 
 **A move from a host whose wall clock was behind still accuses.** `move_from_a_host_with_a_slow_clock_stalls.py` is expected to fail. Measuring from this machine's wall clock would end that stall, but would give up more evidence, so it was not attempted.
+
+Counting that minute has a cost too. A move to a host that booted 30 s before, and whose clock is 3 s ahead, now accuses: `move_to_a_new_host_with_a_fast_clock_stalls.py` is expected to fail.

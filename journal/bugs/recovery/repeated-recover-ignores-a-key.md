@@ -16,6 +16,8 @@ With `--continue-from`, a run that finds nothing to recover fails if a named key
 
 A first fix listed such keys. An independent test of it had `open` revoke a sound key that had got a lost one's id since the first run: see `repeated_recover_revokes_the_replacement_key.py` and `key_named_after_its_replacement_revokes_that.py`.
 
+The check at first compared only ids, and so passed a key whose namesake was listed: `repeated_recover_ignores_a_key_with_a_listed_id.py`.
+
 ## Test
 
 `check/cases/repeated_recover_ignores_a_revoked_key.py`.

@@ -14,7 +14,8 @@ An independent test of the operator's tools removed an observer by an order, and
 
 It refuses a key that the profile lists for an observer which the ledger lacks, and says to finish the removal.
 
-An independent test of that removed two observers. The first repeat took both out of the profile, but only one's key away. Now every observer that leaves the profile in that way loses its key: `second_of_two_removed_observers_keeps_its_key.py`.
+An independent test of that removed two observers. The first repeat took both out of the profile, but only one's key away. Now a removal takes the key of every observer that it drops from the profile: `second_of_two_removed_observers_keeps_its_key.py`.
+Doing so at every change deleted a sound key after a recovery: `readmitting_one_lost_observer_bans_the_other.py`. So another kind of change, if it comes before the repeat, still hides a removed key from this check.
 
 ## Test
 
@@ -22,4 +23,4 @@ An independent test of that removed two observers. The first repeat took both ou
 
 ## Cost
 
-An observer whose admission a recovery has lost needs a new key, unless the very next change admits it with `--replica-key`.
+An observer whose admission a recovery has lost needs a new key, unless it is admitted with `--replica-key` before any removal.

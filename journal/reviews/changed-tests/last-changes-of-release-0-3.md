@@ -1,6 +1,6 @@
 # The last changes to tests for release 0.3.0
 
-**Summary:** A second reader found all as strict as before, but for one more excused seed. An excuse in the logbook's stories was too wide, and is now pinned to its two seeds.
+**Summary:** A second reader found all as strict as before, but for one more excused seed and one reopened bug. An excuse in the logbook's stories was too wide, and is now pinned to its two seeds.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -10,6 +10,6 @@
 | Fault seed 6849 | It is listed as failing. | One more seed is excused. Its trace has the shape of H18, though the reader did not see which way the clocks moved. |
 | `check/tests/test_doctored.py` | It doctors a record for the rule on returns. | Stricter. It was read, and not run. |
 | `test_refusal_stories.py` | It excused any old name that was decided twice after a recovery. | Too wide. It now demands exactly seeds 47 and 348, as the reader advised. With two or more files, it still excuses every `LogbookError`. |
-
-Two changes have had no second reading. `crates/files/tests/claims.txt` pins the new form of the claims, which no release has made.
-`only_an_offer_that_has_failed_is_made_again.py` became an expected failure when [a part of its fix was taken out](../../bugs/files/regenerated-ids.md), and demands the same exit codes.
+| `a_cut_settles_nothing_that_had_not_settled_and_keeps_each_refusal` | It demands that a cut leaves a rise of the floor unrecorded. | As strict. |
+| `crates/files/tests/claims.txt` | It pins a new form of the claims, which no release has made. | As strict. |
+| `only_an_offer_that_has_failed_is_made_again.py` | It became an expected failure when [a part of its fix was taken out](../../bugs/files/regenerated-ids.md). | The script is as strict, and its bug is open. |

@@ -229,9 +229,14 @@ mod tests {
                 requests: vec![Request { seq: Seq(1), operation: Operation::Admin(admin.into()) }],
                 annex: Annex { signature: is_signed.then(|| signature.into()), ..Annex::default() },
             };
-            let mut changes = KeyChanges { revoked: vec![gone], ..KeyChanges::default() };
-            changes.apply_permitted(&batch, stored);
-            assert_eq!(changes.revoked.contains(&subject), counts, "{sender}, {is_signed}");
+            let mut changes =
+                KeyChanges { revoked: vec![(gone, BlockId::default())], ..KeyChanges::default() };
+            changes.apply_permitted(&batch, BlockId::default(), stored);
+            assert_eq!(
+                changes.revoked.iter().any(|(id, _)| *id == subject),
+                counts,
+                "{sender}, {is_signed}"
+            );
         }
     }
 }

@@ -145,7 +145,8 @@ impl RosterOptions {
         let (mut profile, roster) = fetch(&current.session).await?;
         // The profile is about to forget every observer that an order has removed.
         let is_gone = |id: &ReplicaId| roster.replicas.get(*id).is_none() && !dropped.contains(id);
-        let others = current.profile.observers.ids().iter().filter(is_gone);
+        let others =
+            current.profile.observers.ids().iter().filter(|id| !dropped.is_empty() && is_gone(id));
         let dropped = &Vec::from_iter(others.chain(dropped.iter().copied()));
         let was_dropped = lists::read(&current.layout.dropped_ids())?;
         current.remember(dropped)?;

@@ -149,9 +149,8 @@ impl Replicas {
         let list = Revocations(Layout(args.dir.clone()).revocations(), self.profile.cluster);
         let best = disks.iter().max_by_key(|it| (it.timeline.first_term, it.final_height));
         let (listed, best) = (list.read()?, best.expect("there are voters"));
-        let identified = self.identify(&by_id, best, &[]).await?.into_iter();
+        named.extend(self.identify(&by_id, best, &[]).await?);
         named.retain(|key| !listed.contains(key));
-        named.extend(identified.filter(|key| listed.iter().all(|it| it.id != key.id)));
         for (key, standing) in self.standings(best.replica, &named).await? {
             let Identity { member, key } = key.id;
             ensure!(
