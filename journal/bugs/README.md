@@ -14,6 +14,8 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The restore of a backup overlooked the archive and the old disks](backup/backup-is-compared-with-nothing.md) | partly fixed |
 | [An old name that a recovery lost is paid twice if a shorter copy pays it at the same time](clients/lost-old-name-races-a-copy.md) | open |
 | [A logbook with over 1,024 gaps is too old at a replica of 0.2.0](clients/many-gaps-at-the-previous-release.md) | open |
+| [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
+| [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | partly fixed |
 | [H1: A leader whose large packets were lost stayed in office for ever](consensus/H1-leader-behind-a-black-hole.md) | stated limit |
 | [H11: A leader that woke from a pause said that it served](consensus/H11-leader-wakes-and-serves.md) | open |
 | [One fast clock makes a sound replica give up its boot marker](consensus/fast-clock-restarts-a-sound-replica.md) | open |
@@ -23,6 +25,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An account at the named bank was paid at another](files/account-at-another-bank.md) | partly fixed |
 | [A message that gained or lost its UETRs was paid again](files/added-uetrs.md) | partly fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
+| [A busy account hides the newest payments of 0.2.0](files/busy-account-hides-its-newest-payments.md) | open |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
 | [K31: A file that was cut short is paid in part](files/cut-file.md) | partly fixed |
@@ -38,8 +41,10 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A return that named its bank in RtrChain went to another](files/return-chain.md) | partly fixed |
 | [More split amounts paid their first part](files/split-amount-in-a-short-row.md) | partly fixed |
 | [W7: after a recovery, a lost payment's receipt still verified](recovery/W7-lost-receipts.md) | stated limit |
+| [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | partly fixed |
 | [A recovery settles an attempt whose repeat was refused](recovery/deposed-leaders-attempt-settles.md) | open |
 | [A replica that was paused for just over half a second stays in doubt for good](recovery/doubt-that-never-ends.md) | open |
+| [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | partly fixed |
 | [On replicas of 0.2.0, `open` revokes the key that replaced a named one](recovery/open-revokes-a-replacement-key.md) | partly fixed |
 | [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | open |
 | [A restored machine that no peer can tell loses a payment, or hides it from a read](recovery/restores-that-no-peer-can-tell.md) | open |
@@ -171,7 +176,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A signal handler that paid ruined a Python logbook](clients/signal-handler-ruins-a-logbook.md) | fixed |
 | [A call with a time as `since` outlasted its deadline](clients/since-outlasts-the-deadline.md) | fixed |
 | [A slow page made other reads wait for a replica that hung](clients/slow-page-delays-other-reads.md) | fixed |
-| [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | fixed |
+| [A full batch never left over a thin line](clients/thin-line-never-carries-a-batch.md) | partly fixed |
 | [A page never arrived over a thin line](clients/thin-line-never-carries-a-page.md) | fixed |
 
 ## Command line
@@ -219,7 +224,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [The repeat of a settled order exited with 1](command-line/repeated-order-exits-as-failed.md) | fixed |
 | [A repeated removal deleted the next observer's key](command-line/repeated-removal-deletes-a-key.md) | fixed |
 | [The repeat of a change of the roster exited with 1 in an outage](command-line/roster-repeat-fails-in-an-outage.md) | fixed |
-| [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | fixed |
+| [A second proposal of an order took effect again](command-line/second-proposal-takes-effect.md) | partly fixed |
 | [An order that ends a second overdraft was refused as a twin](command-line/second-use-of-a-setting-is-a-twin.md) | fixed |
 | [A withdrawal under `--seq 0` was paid twice](command-line/seq-zero-is-dropped.md) | fixed |
 | [`verify --signed-by` refused every signed acceptance and rejection](command-line/signed-by-refuses-an-acceptance.md) | fixed |
@@ -295,6 +300,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [An answer with a wrong amount accepted an old offer](files/answer-to-an-old-offer.md) | fixed |
 | [An answer without its UETR was told that the offer did not exist](files/answer-without-its-uetr.md) | fixed |
 | [A business unit in a title refused a file](files/business-unit-in-a-title.md) | partly fixed |
+| [A busy account hides the newest payments of 0.2.0](files/busy-account-hides-its-newest-payments.md) | open |
 | [Claims by position paid a row twice, and refused a retry](files/claims-by-position.md) | fixed |
 | [K17: A corrected file was paid again](files/corrected-file.md) | partly fixed |
 | [A corrected IBAN claims a row that 0.2.0 paid](files/corrected-iban-claims-an-old-row.md) | open |
@@ -415,7 +421,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Z1: Two processes of one replica took the same generation](recovery/Z1-one-generation-twice.md) | fixed |
 | [Z5: A refusal from a disk that was since replaced still counted](recovery/Z5-refusal-of-a-replaced-disk.md) | fixed |
 | [A restored machine that one uptime accused voted on](recovery/accused-machine-votes-on.md) | fixed |
-| [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | fixed |
+| [After a blackout, one broken link stalled all seven](recovery/blackout-and-a-broken-link.md) | partly fixed |
 | [A cut by a lost key's file drops a sound key's payment](recovery/cut-by-a-lost-keys-file-drops-a-sound-keys-payment.md) | fixed |
 | [`--cut` drops an acknowledged payment that `revocations` lists as final](recovery/cut-drops-a-payment-that-the-list-knows-to-be-final.md) | fixed |
 | [A cut drops all that a key paid before it revoked itself](recovery/cut-drops-all-that-a-key-paid-before-it-revoked-itself.md) | fixed |
@@ -437,7 +443,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [A list without its last line break swallowed the next revocation](recovery/list-without-a-last-line-break.md) | fixed |
 | [K34: A reader of the log that named no timeline joined two ledgers](recovery/log-without-a-timeline.md) | fixed |
 | [A restored peer or a late greeting made a sound replica give up its boot marker](recovery/lower-reading-passes-for-an-uptime.md) | fixed |
-| [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | fixed |
+| [A peer that had moved to another host accused a sound replica](recovery/moved-peer-accuses.md) | partly fixed |
 | [New voters served members before a recovery was opened](recovery/new-voters-serve-before-the-opening.md) | fixed |
 | [An observer closes again while the cluster serves](recovery/observer-closes-again-while-the-cluster-serves.md) | fixed |
 | [Observers that were down during a recovery become voters that are open](recovery/observers-that-slept-through-a-recovery-serve-before-the-opening.md) | fixed |
@@ -448,6 +454,7 @@ The numbers have gaps, and E1 to E14 in [the list of promises](../../check/promi
 | [Peers discard the heartbeat that would expose a restored machine](recovery/peers-discard-a-forgotten-heartbeat.md) | open |
 | [The printed `open` leaves a removed observer in the roster](recovery/printed-open-leaves-a-removed-observer-in-the-roster.md) | fixed |
 | [A rebuilt voter closes an open cluster](recovery/rebuilt-later-voter-closes-an-open-cluster.md) | fixed |
+| [`recover` failed if it ran just after the disks were lost](recovery/recover-asks-too-soon.md) | fixed |
 | [`recover` calls revoked keys in force beside release 0.2.0](recovery/recover-calls-revoked-keys-in-force-beside-the-previous-release.md) | fixed |
 | [`recover` named a false height for a disk that an earlier recovery had left out](recovery/recover-from-a-left-out-disk.md) | fixed |
 | [`recover` gave up a stopped released voter's payments unasked](recovery/recover-gives-up-a-stopped-released-voter.md) | fixed |

@@ -7,6 +7,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 
 - [Changing the voters](changing-voters.md). No payment was lost or answered wrongly. `status` could call a released voter erasable while it held the only copies of some history, and an interrupted `salvage --from` left no mark. Both are fixed. So is the wait of a second at a change.
 - [The first check of the promises of release 0.2.0](check-of-release-0-2.md). Two promises were broken, and both have since been fixed. No payment was lost or answered wrongly. The judge had become more lenient in four places, of which three are tightened.
+- [The last check of the promises of release 0.3.0](check-of-release-0-3.md). No record that could be judged showed a lost or a second payment. One storm left a record that could not be judged.
 - [The checks of the promises, up to release 0.1.0](earlier-checks-of-the-promises.md). The runs and the verdicts of each check from 34ee6a8 to fb52435d, with the promises as they were worded then.
 - [A fifth review of recovery](fifth-recovery-review.md). Files that were left out of a recovery spread from one replica to the others.
 - [Review: payment files, live feeds and the filters of payment ids](files-feeds-and-id-filters.md).
@@ -15,7 +16,7 @@ Each review attacked a change, and was not made by that change's author. A findi
 - [A review of the hard bounds](hard-bounds-review.md). Four findings and their fixes. A response's headers are bounded, accepting never pauses for all, and the backstop closes at most one heavy member for each step of growth. A second review's six findings are fixed too.
 - [Review of the migration, whole answers and genesis files](migration-and-whole-answers.md). No acknowledged payment was lost. Two faults of `kestrel migrate` and three partial answers were fixed.
 - [The new fault seeds of release 0.2.0](new-seeds-of-release-0-2.md). Of 200,000 new seeds, 12 failed. None lost a payment or gave a wrong answer.
-- [The new fault seeds of release 0.3.0](new-seeds-of-release-0-3.md). The failures showed six new bugs. One lets a restored machine go unnoticed, one ends holds late, and four stall or restart a sound replica. Results differed only after a machine was restored with its memory.
+- [The new fault seeds of release 0.3.0](new-seeds-of-release-0-3.md). The failures showed six new bugs. One lets a restored machine go unnoticed, one ends holds late, and four stall or restart a sound replica. Results differed only after a machine was restored with its memory. Five failures are not explained.
 - [A review of observers and the data path](observers-and-the-data-path.md). Three defects were fixed: no observer could start in a restored cluster, one went on trusting a removed source, and one message could take about a hundred megabytes.
 - [A review of the tree for balance proofs, and of the fixes at the edge](review-of-balance-proofs.md).
 - [A review of the changes for crowds](review-of-crowds.md). A client whose nearest replicas were down could wait 12 s to redial the others, and an election left a long send interval behind. Both are fixed.

@@ -1,13 +1,14 @@
 # The new fault seeds of release 0.3.0
 
-**Summary:** The failures showed six new bugs. One lets a restored machine go unnoticed, one ends holds late, and four stall or restart a sound replica. Results differed only after a machine was restored with its memory.
+**Summary:** The failures showed six new bugs. One lets a restored machine go unnoticed, one ends holds late, and four stall or restart a sound replica. Results differed only after a machine was restored with its memory. Five failures are not explained.
 
-Someone who wrote none of the code traced each failure. `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one, with `--hardship FAMILY` unless it is plain. A run ends at its first violation, so it does not show what would have followed.
+Someone who wrote none of the code traced each failure of `302132bc`. `kestrel-lab sim --from SEED --seeds 1 --trace` repeats one, with `--hardship FAMILY` unless it is plain. A run ends at its first violation, so it does not show what would have followed.
 
 | Build | Seeds | How many |
 |---|---|---|
-| `302132bc` | Plain, from 613,000,000 | 200,000 |
-| `302132bc` | Each of ten harder families, from 613,000,000 | 2,000 |
+| `302132bc` | Plain, from 613,000,000 | 100,750 |
+| `09073a60` | The same | 200,000 |
+| Both | Each of ten harder families, from 613,000,000 | 2,000 |
 
 The seeds from 9,000,000 come from runs that were stopped, because older builds had used their ranges. Those from 7,700,000 come from [an earlier review](changed-tests/strict-again.md). Its third, 7700006, passes on this build.
 
@@ -53,6 +54,17 @@ The family is `restored-memory`, unless another is named.
 | `long-pause` 613000017 | Stated limit: holds end late | The date is ahead | All clocks were set back by 103 minutes. After a pause of 90 s the new leader counts 10 s, as [the guarantees](../../docs/guarantees.md) say. The oracle does not allow for that. | Proved |
 | `long-pause` 613000084, `observers` 613000188 | New bug, fixed | [A replaced block](../bugs/consensus/replaced-block-counts-an-outage-twice.md) | A follower adds two leaders' counts of one pause, and refuses the second. Both seeds pass with the fix. | Proved |
 | `size-limit` 9000567, 9000993 | Stated limit | Third unfit leader | Two leaders have been found unfit, so the next gets 18 s. In the first seed it reaches only three peers, and withholds its own vote, since its last process had miscomputed. In the second its site drops large messages. With more time it steps down, and the runs pass. | Proved |
+
+### The later build
+
+Twelve of the 55 failures above pass on `09073a60`. The harder families have no new one there, but these plain seeds fail.
+
+| Seed | What is known |
+|---|---|
+| 613189267, 613199023 | Clocks jump on a new ledger, blocks are called mistimed, and none becomes final. This is probably what H18 leaves, but the dates were not checked. |
+| 613124149, 613130331, 613158289 | There is no progress for 15 s. They were not traced. |
+| 613175103 | 345 errands remain after 32 s. It was not traced. |
+| 613137480 | A new leader counts 10.1 of 11.5 s, so holds end late. It was not traced. |
 
 ## The causes
 
