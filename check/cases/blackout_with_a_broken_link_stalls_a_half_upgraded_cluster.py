@@ -23,7 +23,7 @@ int connect(int fd, const unsigned char *to, unsigned size) {
     return ((int (*)(int, const void *, unsigned))dlsym(RTLD_NEXT, "connect"))(fd, to, size);
 }
 """
-program = os.environ["KESTREL_PREVIOUS"] if "--previous" in sys.argv else KESTREL
+program = os.environ["KESTREL_0_2"] if "--previous" in sys.argv else KESTREL
 site = Site(replicas=7, sets=["tuning.place_leader=false", "tuning.election_timeout_ms=2000"])
 library = site.home / "no_route.so"
 subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=NO_ROUTE, text=True, check=True)
@@ -40,7 +40,7 @@ if not IS_CONTROL:
     until("the last block", lambda: all(site.has_logged(i, "in-flight") for i in holders), seconds=20)
 site.stop(*holders)
 site.reboot(*range(7))
-site.start(*others, program=os.environ["KESTREL_PREVIOUS"])
+site.start(*others, program=os.environ["KESTREL_0_2"])
 for near, far in (leader, follower), (follower, leader):
     site.start(near, program=program, env={"LD_PRELOAD": str(library), "NO_ROUTE": str(site.port + 3 * far)})
 began = time.monotonic()

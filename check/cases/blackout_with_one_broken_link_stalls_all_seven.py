@@ -23,7 +23,7 @@ int connect(int fd, const unsigned char *to, unsigned size) {
     return ((int (*)(int, const void *, unsigned))dlsym(RTLD_NEXT, "connect"))(fd, to, size);
 }
 """
-program = os.environ["KESTREL_PREVIOUS"] if "--previous" in sys.argv else KESTREL
+program = os.environ["KESTREL_0_2"] if "--previous" in sys.argv else KESTREL
 site = Site(replicas=7, sets=["tuning.place_leader=false", "tuning.election_timeout_ms=2000"])
 library = site.home / "no_route.so"
 subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], input=NO_ROUTE, text=True, check=True)

@@ -1,7 +1,7 @@
 """The real program of 0.2.0 pays files, wholly and in part. This build sends them again, as they were and changed.
 
 Promised (docs/files.md): a second run pays exactly the unpaid rows, whichever release made the first. One that could
-pay a row twice is refused. KESTREL_PREVIOUS names the program of 0.2.0.
+pay a row twice is refused. KESTREL_0_2 names the program of 0.2.0.
 """
 
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 from desk import PATIENT
 from files_kit import Office, credit, euros, iban, interbank, pacs_002, pacs_004, pacs_008, pain_001, tag, verdict
 
-PREVIOUS = Path(os.environ["KESTREL_PREVIOUS"]).resolve()
+PREVIOUS = Path(os.environ["KESTREL_0_2"]).resolve()
 BANKS = ["1,101,,ALPHDEFF", "2,201,,BETANL2A", f"2,202,{iban(202)},BETANL2A", f"1,102,{iban(102)},ALPHDEFF"]
 office, faults = Office(replicas=1).open(), []
 office.directory(*BANKS)

@@ -13,7 +13,7 @@ from cluster import KESTREL
 from core_kit import admit, await_healthy, change
 from known_kit import IS_CONTROL, Site, until, verdict
 
-program = os.environ["KESTREL_PREVIOUS"] if "--previous" in sys.argv else KESTREL
+program = os.environ["KESTREL_0_2"] if "--previous" in sys.argv else KESTREL
 site, VOTERS = Site(replicas=3).open(), (0, 1, 7, 8, 9)
 admit(site, 7, 8, 9)
 print(change(site, "--promote", "7,8,9", "--release", 2))

@@ -9,7 +9,7 @@ import os
 from cluster import KESTREL
 from disks_kit import CONTROL, Site, verdict
 
-site = Site(KESTREL if CONTROL else os.environ["KESTREL_PREVIOUS"], 1, signed=True, init=["--bearer-only"]).found()
+site = Site(KESTREL if CONTROL else os.environ["KESTREL_0_2"], 1, signed=True, init=["--bearer-only"]).found()
 site.run("account", "issue", 103, "--amount", 5000, "--reference", "RTGS-in-1")
 height = 0
 while not any(site.data(0).rglob("history-*.index")):

@@ -44,7 +44,7 @@ site.restore(site.dir / "replica-0/replica.toml")
 block()
 time.sleep(1.5)  # An order's expiry is in whole seconds.
 line = f"account overdraft 101 --limit 777 --propose grant {PATIENT}"
-code, said = site.cli(*line.split(), program=Path(os.environ["KESTREL_PREVIOUS"]).resolve())
+code, said = site.cli(*line.split(), program=Path(os.environ["KESTREL_0_2"]).resolve())
 assert code == 0, said
 until("later business", lambda: block() >= lost[10] + 126, pause_s=0)
 code, said = site.attempt("order submit grant --deadline-ms 15000")

@@ -14,7 +14,7 @@ import sys
 from cluster import KESTREL
 from known_kit import IS_CONTROL, Site, transfer, until, verdict
 
-program = os.environ["KESTREL_PREVIOUS"] if "--previous" in sys.argv else KESTREL
+program = os.environ["KESTREL_0_2"] if "--previous" in sys.argv else KESTREL
 site = Site(replicas=3)
 site.start(0, 1, 2, program=program)
 site.bootstrap()

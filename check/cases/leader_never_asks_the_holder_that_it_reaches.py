@@ -15,7 +15,7 @@ import time
 from cluster import KESTREL
 from known_kit import IS_CONTROL, Site, transfer, until, verdict
 
-program = os.environ["KESTREL_PREVIOUS"] if "--previous" in sys.argv else KESTREL
+program = os.environ["KESTREL_0_2"] if "--previous" in sys.argv else KESTREL
 site = Site(replicas=7, sets=["tuning.place_leader=false", "tuning.election_timeout_ms=2000"])
 
 

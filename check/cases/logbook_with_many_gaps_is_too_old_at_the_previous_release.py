@@ -12,7 +12,7 @@ from cluster import KESTREL
 from disks_kit import CONTROL, Site, verdict
 from kestrel import Client, Decision, Logbook, Profile, Transfer, Unknown
 
-site = Site(os.environ["KESTREL_PREVIOUS"], 1, signed=True, init=["--bearer-only"]).found()
+site = Site(os.environ["KESTREL_0_2"], 1, signed=True, init=["--bearer-only"]).found()
 invoices = [(f"invoice-{nth}", Transfer(101, 201, 1)) for nth in range(2200)]
 
 

@@ -15,7 +15,7 @@ from disks_kit import CONTROL, Site, transfer, verdict
 
 # That setting only makes the segments small, as no archiver runs.
 options = {"signed": True, "init": ["--bearer-only"], "sets": ["storage.retention_mib=4"]}
-site = Site(os.environ["KESTREL_PREVIOUS"], 1, **options).found()
+site = Site(os.environ["KESTREL_0_2"], 1, **options).found()
 
 
 def pay_until(sealed):

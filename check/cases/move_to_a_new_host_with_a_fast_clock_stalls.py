@@ -18,7 +18,7 @@ from known_kit import IS_CONTROL, RAW, WALL, Site, transfer, until, verdict
 
 site = Site(replicas=3)
 if "--previous" in sys.argv:
-    site.start = functools.partial(site.start, program=os.environ["KESTREL_PREVIOUS"])
+    site.start = functools.partial(site.start, program=os.environ["KESTREL_0_2"])
 site.start_with_clocks(0, 1, 2)
 site.bootstrap()
 assert site.pay(0, 1, 1)["verdict"] == "settled"

@@ -12,7 +12,7 @@ import cluster
 from known_kit import IS_CONTROL, Site, verdict
 
 cluster.RULES = "2"
-site, previous = Site(replicas=3), os.path.abspath(os.environ["KESTREL_PREVIOUS"])
+site, previous = Site(replicas=3), os.path.abspath(os.environ["KESTREL_0_2"])
 site.start(0, 1, 2, program=previous)
 site.bootstrap()
 site.pay(2, 1, 1)

@@ -11,7 +11,7 @@ from desk import PATIENT
 from known_kit import IS_CONTROL, Site, until, verdict
 
 GRANT, WITHDRAW = (f"account overdraft 101 --limit {limit}" for limit in (777, 0))
-previous = Path(os.environ["KESTREL_PREVIOUS"]).resolve()
+previous = Path(os.environ["KESTREL_0_2"]).resolve()
 site = Site(replicas=1, signed=True).open()
 site.order(GRANT)
 for file in "first", "second":

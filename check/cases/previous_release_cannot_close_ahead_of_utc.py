@@ -12,7 +12,7 @@ import time
 from cluster import KESTREL
 from disks_kit import CONTROL, Site, verdict
 
-DAY_S, PREVIOUS = 86_400, os.environ["KESTREL_PREVIOUS"]
+DAY_S, PREVIOUS = 86_400, os.environ["KESTREL_0_2"]
 to_noon_s = int(DAY_S // 2 - time.time()) % DAY_S + 1
 tomorrow = time.strftime("%F", time.gmtime(time.time() + to_noon_s + DAY_S))
 site = Site(PREVIOUS, replicas=1, init=["--bearer-only"])

@@ -2,7 +2,7 @@
 
 docs/payment-ids.md: "a command that makes its own id" needs no `since`, and CHANGELOG.md does not tell members to
 upgrade. But that command sends its random id bare, and has no `--since`. Once the floor has risen, every such return
-is "too old. It may have settled". With --control the member has this release. KESTREL_PREVIOUS names 0.2.0.
+is "too old. It may have settled". With --control the member has this release. KESTREL_0_2 names 0.2.0.
 """
 
 import os
@@ -11,7 +11,7 @@ from cluster import KESTREL
 from desk import PATIENT
 from known_kit import IS_CONTROL, Site, verdict
 
-program = KESTREL if IS_CONTROL else os.path.abspath(os.environ["KESTREL_PREVIOUS"])
+program = KESTREL if IS_CONTROL else os.path.abspath(os.environ["KESTREL_0_2"])
 site = Site(replicas=1).open()
 site.next_height()
 site.outlast_the_table_of_ids()

@@ -12,7 +12,7 @@ from cluster import KESTREL
 from desk import PATIENT
 from known_kit import IS_CONTROL, Site, verdict
 
-proposer = KESTREL if IS_CONTROL else Path(os.environ["KESTREL_PREVIOUS"]).resolve()
+proposer = KESTREL if IS_CONTROL else Path(os.environ["KESTREL_0_2"]).resolve()
 site = Site(replicas=1, signed=True).open()
 for file, limit in enumerate((500, 0, 700, 0)):
     line = f"account overdraft 101 --limit {limit} --propose {file} {PATIENT}"

@@ -15,7 +15,7 @@ site = Site(replicas=3)
 
 def start():
     site.start(0, 1)
-    site.start(2, program=cluster.KESTREL if IS_CONTROL else os.environ["KESTREL_PREVIOUS"])
+    site.start(2, program=cluster.KESTREL if IS_CONTROL else os.environ["KESTREL_0_2"])
 
 
 start()

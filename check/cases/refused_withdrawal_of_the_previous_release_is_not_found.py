@@ -10,7 +10,7 @@ import uuid
 from cluster import KESTREL
 from disks_kit import CONTROL, OPENING, Site, verdict
 
-site = Site(KESTREL if CONTROL else os.environ["KESTREL_PREVIOUS"], 1, signed=True, init=["--bearer-only"]).found()
+site = Site(KESTREL if CONTROL else os.environ["KESTREL_0_2"], 1, signed=True, init=["--bearer-only"]).found()
 withdrawal = {"account": "101", "amount": str(OPENING + 1), "reference": "RTGS-out-1"}
 assert site.send(1, {"payment_id": str(uuid.uuid4()), "withdraw": withdrawal})[0]["verdict"] == "refused"
 height = 0

@@ -14,7 +14,7 @@ from cluster import KESTREL
 from core_kit import admit
 from disks_kit import CONTROL, Site, verdict, wait_for
 
-site = Site(os.environ["KESTREL_PREVIOUS"], init=["--bearer-only"]).found()
+site = Site(os.environ["KESTREL_0_2"], init=["--bearer-only"]).found()
 admit(site, 7, 8)
 site.program = KESTREL
 for i in site.all:

@@ -11,7 +11,7 @@ import sys
 from cluster import KESTREL
 from operator_kit import Bucket, Operator, verdict
 
-bucket, desk, previous = Bucket(), Operator(replicas=1, init=["--rules", "2"]).open(), os.environ["KESTREL_PREVIOUS"]
+bucket, desk, previous = Bucket(), Operator(replicas=1, init=["--rules", "2"]).open(), os.environ["KESTREL_0_2"]
 desk.pay(0, 1, 5)
 writer = KESTREL if "--control" in sys.argv else previous
 code, said = desk.cli("archive", "--once", "--key", desk.keys / "archiver.key", "--to", "s3://b/a", program=writer)

@@ -19,7 +19,7 @@ from disks_kit import CONTROL, Site, transfer, verdict, wait_for
 
 # That setting only makes the segments small, as no archiver runs.
 sets = ["storage.retention_mib=4", "storage.snapshot_interval_blocks=100"]
-site = Site(os.environ["KESTREL_PREVIOUS"], init=["--bearer-only"], sets=sets).found()
+site = Site(os.environ["KESTREL_0_2"], init=["--bearer-only"], sets=sets).found()
 
 
 def pay_until(sealed):

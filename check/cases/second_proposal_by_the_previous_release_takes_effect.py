@@ -12,7 +12,7 @@ from desk import PATIENT
 from known_kit import IS_CONTROL, Site, verdict
 
 GRANT = "account overdraft 101 --limit 777"
-proposer = KESTREL if IS_CONTROL else Path(os.environ["KESTREL_PREVIOUS"]).resolve()
+proposer = KESTREL if IS_CONTROL else Path(os.environ["KESTREL_0_2"]).resolve()
 site = Site(replicas=1, signed=True).open()
 first = site.approved(GRANT)
 code, said = site.cli(*f"{GRANT} --propose second {PATIENT}".split(), program=proposer)

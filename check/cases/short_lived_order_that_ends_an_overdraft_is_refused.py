@@ -12,7 +12,7 @@ from pathlib import Path
 from desk import PATIENT
 from known_kit import IS_CONTROL, Site, verdict
 
-previous = Path(os.environ["KESTREL_PREVIOUS"]).resolve()
+previous = Path(os.environ["KESTREL_0_2"]).resolve()
 site = Site(replicas=1, signed=True).open()
 for limit in 500, 0, 700:
     site.order(f"account overdraft 101 --limit {limit}")

@@ -18,7 +18,7 @@ FILES = {
     "title": "Q1 2027,3 payments\nid,from,to,amount\nINV-1,101,201,5.00\n",
     "status": pacs_002("B", [tag("OrgnlUETR", uuid.uuid4()) + tag("TxSts", "RJCT")], group),
 }
-program = START / os.environ["KESTREL_PREVIOUS"] if CONTROL else KESTREL
+program = START / os.environ["KESTREL_0_2"] if CONTROL else KESTREL
 for name, content in FILES.items():
     Path(name).write_text(content)
     code, said = office.cli("file", "check", name, program=program)

@@ -11,7 +11,7 @@ from cluster import KESTREL
 from core_kit import admit
 from known_kit import IS_CONTROL, Site, until, verdict
 
-site, previous = Site(replicas=3, init=["--rules", "2"]), os.environ["KESTREL_PREVIOUS"]
+site, previous = Site(replicas=3, init=["--rules", "2"]), os.environ["KESTREL_0_2"]
 site.start(0, program=previous)
 site.start(1, program=KESTREL if IS_CONTROL else previous)
 site.start(2)

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from cluster import KESTREL
 from disks_kit import OPENING, Site, transfer, wait_for
 
-PREVIOUS, PAYERS = os.environ["KESTREL_PREVIOUS"], (1, 2, 3, 4)
+PREVIOUS, PAYERS = os.environ["KESTREL_0_2"], (1, 2, 3, 4)
 site = Site(PREVIOUS, replicas=7, init=["--bearer-only"]).found()
 paid, is_over = {member: [] for member in PAYERS}, threading.Event()
 

@@ -10,7 +10,7 @@ import os
 from cluster import KESTREL
 from disks_kit import CONTROL, Site, verdict, wait_for
 
-site = Site(KESTREL if CONTROL else os.environ["KESTREL_PREVIOUS"], signed=True, init=["--bearer-only"]).found()
+site = Site(KESTREL if CONTROL else os.environ["KESTREL_0_2"], signed=True, init=["--bearer-only"]).found()
 site.run("observer", "add", "--host", "127.0.0.1", "--port", site.port + 21)
 site.start(7)
 assert site.ready(7)

@@ -24,8 +24,11 @@ impl RulesVersion {
     /// The rules of release 0.3.0. They add no operation, so they read a block as version 2 does.
     pub const V3: Self = Self(3);
 
+    /// The rules of release 0.4.0.
+    pub const V4: Self = Self(4);
+
     /// The newest rules of this release.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 
     /// For rehearsing an upgrade on a cluster that will be thrown away: the newest rules, except
     /// that a transfer of one minor unit is refused. A replica runs them only if configured to.
